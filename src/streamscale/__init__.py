@@ -1,0 +1,1 @@
+"""A per-operator autoscaler for stateful stream jobs, and the stream engine that it rescales."""

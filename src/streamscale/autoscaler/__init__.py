@@ -1,0 +1,1 @@
+"""Metrics, rate model, forecast, policies and guards. No I/O."""

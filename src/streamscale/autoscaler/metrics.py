@@ -1,0 +1,62 @@
+"""The measurements that the policy reads. The engine, the simulator and the Flink backend all produce them."""
+
+import msgspec
+
+
+class OperatorMetrics(msgspec.Struct, omit_defaults=True):
+    """One operator's metrics, from one worker or merged over several."""
+
+    # Subtasks covered. Fewer than the parallelism means that the metrics are incomplete.
+    subtask_count: int = 0
+
+    # Counters, summed over the covered subtasks. They start at 0 in each (attempt, generation).
+    elapsed_s: float = 0.0
+    busy_s: float = 0.0  # excludes time spent waiting for a core and migrating state
+    backpressured_s: float = 0.0  # sources: time during which the job's record limit left input unread
+    batch_count: int = 0  # epochs processed
+    records_in: int = 0  # sources: records read
+    records_out: int = 0
+    records_arrived: int = 0  # sources: growth of the end offsets
+
+    # Gauges, summed over the covered subtasks.
+    state_bytes: int = 0
+    backlog: int = 0  # sources: unread records
+    partition_count: int = 0  # sources
+
+    # Gauges, the maximum over the covered subtasks, measured over the last few seconds.
+    max_busy_fraction: float = 0.0
+    max_key_group_busy_fraction: float = 0.0  # the share of one slot that the busiest key group takes
+    hot_key: str = ""  # the most frequent key of that key group, if it has most of its records
+    max_partition_backlog: int = 0
+    max_backlog_partition: str = ""  # the partition that has max_partition_backlog
+    age_s: float = 0.0  # age of the oldest covered measurement at JobMetrics.time_s
+
+
+class JobMetrics(msgspec.Struct):
+    time_s: float
+    attempt: int
+    generation: int
+    # An operator of which no subtask reported is absent.
+    operators: dict[str, OperatorMetrics]
+
+
+def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics) -> None:
+    """Add the subtasks that part covers to total."""
+    total.subtask_count += part.subtask_count
+    total.elapsed_s += part.elapsed_s
+    total.busy_s += part.busy_s
+    total.backpressured_s += part.backpressured_s
+    total.batch_count += part.batch_count
+    total.records_in += part.records_in
+    total.records_out += part.records_out
+    total.records_arrived += part.records_arrived
+    total.state_bytes += part.state_bytes
+    total.backlog += part.backlog
+    total.partition_count += part.partition_count
+    total.max_busy_fraction = max(total.max_busy_fraction, part.max_busy_fraction)
+    total.age_s = max(total.age_s, part.age_s)
+    if part.max_key_group_busy_fraction > total.max_key_group_busy_fraction:
+        total.max_key_group_busy_fraction, total.hot_key = part.max_key_group_busy_fraction, part.hot_key
+    if part.max_partition_backlog > total.max_partition_backlog:
+        total.max_partition_backlog = part.max_partition_backlog
+        total.max_backlog_partition = part.max_backlog_partition

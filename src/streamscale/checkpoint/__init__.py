@@ -1,0 +1,1 @@
+"""Stored checkpoint formats: segment references, the manifest log, output and garbage collection."""

@@ -1,0 +1,48 @@
+"""References from manifests to the state and output that workers uploaded."""
+
+import msgspec
+
+DEAD_LETTER_OUTPUT = "dead-letters"
+
+
+class ObjectRange(msgspec.Struct, frozen=True, array_like=True):
+    path: str
+    offset: int
+    length: int
+
+
+class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
+    """A state segment: the changes to some key groups in the epochs (since_epoch, epoch].
+
+    With since_epoch 0 it holds the whole key groups. For each of its key groups it supersedes the
+    segments of earlier epochs whose since_epoch is not smaller than its own.
+    """
+
+    operator: str
+    since_epoch: int
+    epoch: int
+    key_groups: bytes  # sorted little-endian uint16
+
+
+class SegmentRef(msgspec.Struct, frozen=True, array_like=True):
+    info: SegmentInfo
+    location: ObjectRange
+
+
+class OutputInfo(msgspec.Struct, frozen=True, array_like=True):
+    """An output part: what one worker's sink received between two checkpoints, as an encoded batch.
+
+    (sink, epoch, part_index) identifies a committed part. A sink's parts of one epoch have disjoint keys.
+    """
+
+    sink: str
+    epoch: int
+    part_index: int
+    record_count: int
+    checksum: int  # XXH3-64 of the encoded batch
+
+
+class OutputRef(msgspec.Struct, frozen=True, array_like=True):
+    info: OutputInfo
+    # A small part is stored in the manifest itself.
+    content: ObjectRange | bytes

@@ -1,0 +1,1 @@
+"""Node agent, coordinator, controller, metadata store and node providers."""

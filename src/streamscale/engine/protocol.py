@@ -1,0 +1,174 @@
+"""Messages between a worker and its job's coordinator. The node agent relays them in order."""
+
+import msgspec
+
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
+from streamscale.graph.assignment import Assignment, Slot
+
+NO_WATERMARK_MS = -(2**62)
+
+# Source name -> partition index -> the next offset to read.
+Offsets = dict[str, dict[int, int]]
+# Source name -> partition names. A partition's index is its position in the job's append-only list.
+PartitionNames = dict[str, list[str]]
+
+
+class JobProgram(msgspec.Struct, frozen=True):
+    """A job's Python file and the parameters that it was submitted with."""
+
+    file_name: str
+    source_code: str
+    parameters: dict[str, str] = {}
+
+
+class Message(msgspec.Struct, tag=True, omit_defaults=True):
+    """Receivers ignore a message from an attempt other than their own, except a Deploy of a later one."""
+
+    attempt: int
+
+
+class Deploy(Message):
+    """Start an attempt from the committed checkpoint at epoch (0 for a new job). It has no reply.
+
+    The worker discards uncommitted changes and any prefetch, keeps the local key groups that it still
+    owns, and restores the others lazily. StartEpoch(epoch + 1) may follow at once.
+    """
+
+    assignment: Assignment
+    addresses: list[tuple[Slot, str]]
+    epoch: int
+    watermark_ms: int
+    partitions: PartitionNames
+    offsets: Offsets
+    segments: list[SegmentRef]  # the live segments of this worker's key groups, oldest first
+    unpublished: list[OutputRef]  # committed parts that this worker must publish
+    variables: dict[str, str]
+    # False loads all state before the first record, as the restart rescale mode does.
+    lazy_restore: bool = True
+
+
+class StartEpoch(Message):
+    """Cut and process the next epoch. Sent to every worker of the generation.
+
+    The first epoch of a prefetched generation is the switch. It must directly follow a checkpoint
+    epoch, and also goes to the workers that leave: they hand over their key groups and do not reply.
+    """
+
+    epoch: int
+    generation: int
+    is_checkpoint: bool
+    watermark_ms: int  # windows and timers up to it fire after the epoch's records
+    record_limit: int  # for each source subtask
+    new_partitions: PartitionNames = {}  # appended before the cut
+    # False while a rescale is in flight, so that the segments being prefetched stay live.
+    allow_compaction: bool = True
+    # At the switch: the smallest Prefetched.epoch. Old owners hand over the changes after it.
+    handover_since_epoch: int = 0
+
+
+class Commit(Message):
+    """The checkpoint at epoch is committed under generation. Sent again when publish_epoch advances."""
+
+    epoch: int
+    generation: int
+    # Workers publish their parts up to this epoch, and reply Published for each epoch that had any.
+    publish_epoch: int = 0
+
+
+class Prefetch(Message):
+    """Announce the next generation, and load the key groups that it adds to this worker up to epoch.
+
+    Sent to every old and new worker (a new worker gets a Deploy of the current assignment first, with
+    no segments), and again after later commits. Each is answered by Prefetched once it is loaded.
+    """
+
+    assignment: Assignment
+    addresses: list[tuple[Slot, str]]
+    epoch: int
+    segments: list[SegmentRef]  # for the added key groups, oldest first, without those sent before
+
+
+class CancelPrefetch(Message):
+    """Abort a rescale before its switch. After the switch only a Deploy aborts it."""
+
+
+class SetVariables(Message):
+    variables: dict[str, str]
+
+
+WorkerCommand = Deploy | StartEpoch | Commit | Prefetch | CancelPrefetch | SetVariables
+
+
+class EpochDone(Message):
+    """Every operator of the worker has processed epoch. An upload can delay it past that of later epochs."""
+
+    epoch: int
+    work_s: float = 0.0  # wall-clock time spent on the epoch, and on publishing since the previous one
+    records_read: int = 0  # the most records that one source subtask of this worker read
+    is_limited: bool = False  # record_limit left input unread
+    offsets: Offsets = {}  # the cuts of the partitions that advanced
+    discovered_partitions: PartitionNames = {}  # repeated until a StartEpoch adds them
+    # The minimum over this worker's active partitions, and the maximum over its idle ones. The job's
+    # watermark is the minimum of the former or, if no partition is active, the maximum of the latter.
+    active_watermark_ms: int | None = None
+    idle_watermark_ms: int | None = None
+    segments: list[SegmentRef] = []
+    outputs: list[OutputRef] = []
+    # Small writes. The agent stores them in the node's bundles and moves them to segments and outputs.
+    pending_segments: list[tuple[SegmentInfo, bytes]] = []
+    pending_outputs: list[tuple[OutputInfo, bytes]] = []
+    # At the switch: the bytes handed over to this worker, and how long its input waited for them.
+    handover_bytes: int = 0
+    handover_wait_s: float = 0.0
+
+
+class Prefetched(Message):
+    generation: int
+    epoch: int
+    loaded_bytes: int  # in total for this generation
+
+
+class Published(Message):
+    """This worker has published all of its parts of epoch."""
+
+    epoch: int
+
+
+class MetricsReport(Message):
+    """Sent every second."""
+
+    generation: int
+    operators: dict[str, OperatorMetrics]
+
+
+class KeyGroupLoad(msgspec.Struct, array_like=True):
+    """Little-endian arrays of equal length, for the key groups that a worker owns in one forward group."""
+
+    key_groups: bytes  # uint16
+    record_rates: bytes  # float32, smoothed records/s; for a source, those that arrive in its partitions
+    state_bytes: bytes  # int64
+
+
+class LoadReport(Message):
+    """Sent every few seconds."""
+
+    generation: int
+    groups: dict[str, KeyGroupLoad]
+
+
+class Stalled(Message):
+    """An upload, download or publication is failing and being retried. An empty reason ends the stall."""
+
+    reason: str
+
+
+class Failed(Message):
+    """The attempt cannot continue. The agent also sends it when a worker exits, hangs or exhausts memory."""
+
+    reason: str
+    # True if a retry is likely to fail again (user code, a corrupt segment, a full disk): back off.
+    is_persistent: bool = False
+
+
+WorkerEvent = EpochDone | Prefetched | Published | MetricsReport | LoadReport | Stalled | Failed

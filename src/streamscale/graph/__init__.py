@@ -1,0 +1,1 @@
+"""Job graphs, forward groups, key groups and assignments. No I/O."""

@@ -1,0 +1,39 @@
+"""Which slot runs each subtask, and which subtask owns each key group."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+KeyGroupMask = NDArray[np.bool_]
+
+
+class Slot(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """One core of a node. A job has one worker process on each slot that it uses."""
+
+    node_id: str
+    index: int
+
+
+# Forward group name -> the slot of each subtask. The tuple's length is the parallelism.
+Placement = dict[str, tuple[Slot, ...]]
+
+
+class Assignment(msgspec.Struct, frozen=True):
+    generation: int
+    placement: Placement
+    # Forward group name -> little-endian uint16 subtask index of each key group.
+    owners: dict[str, bytes]
+
+    def get_owners(self, group: str) -> NDArray[np.uint16]:
+        return np.frombuffer(self.owners[group], "<u2")
+
+    def get_parallelism(self) -> dict[str, int]:
+        return {group: len(slots) for group, slots in self.placement.items()}
+
+    def get_slots(self) -> set[Slot]:
+        return {slot for slots in self.placement.values() for slot in slots}
+
+    def get_owned_mask(self, group: str, slot: Slot) -> KeyGroupMask:
+        """Return, for each key group, whether a subtask of group on slot owns it."""
+        is_on_slot = np.array([subtask_slot == slot for subtask_slot in self.placement[group]], bool)
+        return is_on_slot[self.get_owners(group)]

@@ -1,0 +1,46 @@
+"""Stable key hashing. Stored state depends on these functions, so their results must never change."""
+
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+Hashes = NDArray[np.uint64]
+
+
+def mix_integers(values: NDArray[Any]) -> Hashes:
+    """Apply the SplitMix64 output function, a bijection on 64-bit integers."""
+    mixed = values.astype(np.uint64)
+    mixed += np.uint64(0x9E3779B97F4A7C15)
+    mixed ^= mixed >> np.uint64(30)
+    mixed *= np.uint64(0xBF58476D1CE4E5B9)
+    mixed ^= mixed >> np.uint64(27)
+    mixed *= np.uint64(0x94D049BB133111EB)
+    mixed ^= mixed >> np.uint64(31)
+    return mixed
+
+
+def hash_keys(keys: NDArray[Any]) -> tuple[Hashes, Hashes]:
+    """Return (hashes, tags), the two halves of each key's 128-bit identity.
+
+    keys is an int64 array, or an object array of str and int. An integer has tag 0 in both.
+    """
+    if keys.dtype != object:
+        return mix_integers(keys), np.zeros(len(keys), np.uint64)
+    is_text = np.array([isinstance(key, str) for key in keys.tolist()], bool)
+    digests = b"".join([xxhash.xxh3_128_digest(key.encode()) for key in keys[is_text].tolist()])
+    words = np.zeros((2, len(keys)), np.uint64)
+    words[:, is_text] = np.frombuffer(digests, "<u8").reshape(-1, 2).T
+    words[0, ~is_text] = mix_integers(keys[~is_text].astype(np.int64))
+    return words[0], words[1]
+
+
+def get_key_groups(hashes: Hashes, key_group_count: int) -> NDArray[np.int64]:
+    """Map hashes to key groups by their upper 32 bits; the lower bits stay uniform within a key group."""
+    return (((hashes >> np.uint64(32)) * np.uint64(key_group_count)) >> np.uint64(32)).view(np.int64)
+
+
+def get_partition_key_group(partition_index: int, key_group_count: int) -> int:
+    """Return the key group whose owner reads the source partition."""
+    return partition_index % key_group_count

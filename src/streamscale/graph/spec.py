@@ -1,0 +1,150 @@
+"""The structure of a job, without its code. Stored in job records."""
+
+import re
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+
+from streamscale.errors import InvalidInputError
+
+OperatorKind = Literal["source", "map", "keyed", "window", "sink"]
+Partitioning = Literal["forward", "hash", "rebalance"]
+
+MAX_KEY_GROUP_COUNT = 32768
+MAX_SOURCE_COUNT = 31
+NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")
+
+
+def validate_name(description: str, name: str) -> None:
+    """Raise InvalidInputError unless name is safe in object paths, URLs and metric labels."""
+    if not NAME_PATTERN.fullmatch(name):
+        raise InvalidInputError(
+            f"{description} {name!r} must have 1 to 100 letters, digits, '_', '.' or '-', "
+            "and start with a letter or digit"
+        )
+
+
+class Edge(msgspec.Struct, frozen=True):
+    """An input of an operator. Each edge carries all output of its upstream operator."""
+
+    upstream: str
+    partitioning: Partitioning
+
+
+class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    name: str
+    kind: OperatorKind
+    inputs: tuple[Edge, ...] = ()
+    min_parallelism: int = 1
+    max_parallelism: int | None = None
+    initial_parallelism: int | None = None
+    # Describes the stored state. New code can keep the state only if this is unchanged.
+    state_signature: str = ""
+    # True for a sink that publishes committed output to an external system.
+    publishes: bool = False
+
+    @property
+    def is_stateful(self) -> bool:
+        return self.kind in ("keyed", "window")
+
+
+class ForwardGroup(msgspec.Struct, frozen=True):
+    """Operators connected by forward edges. They share subtasks; the first operator names the group."""
+
+    name: str
+    operators: tuple[str, ...]
+    min_parallelism: int
+    max_parallelism: int
+    initial_parallelism: int | None
+
+
+class JobGraph(msgspec.Struct, frozen=True, dict=True):
+    """Operators in topological order. Construction and decoding validate the graph."""
+
+    operators: tuple[OperatorSpec, ...]
+    key_group_count: int
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.key_group_count <= MAX_KEY_GROUP_COUNT:
+            raise InvalidInputError(f"key_groups is {self.key_group_count}; expected 1 to {MAX_KEY_GROUP_COUNT}")
+        if not 1 <= len(self.sources) <= MAX_SOURCE_COUNT:
+            raise InvalidInputError(f"the job has {len(self.sources)} sources; expected 1 to {MAX_SOURCE_COUNT}")
+        preceding: dict[str, OperatorSpec] = {}
+        for operator in self.operators:
+            _validate_operator(operator, preceding)
+            preceding[operator.name] = operator
+        for group in self.groups.values():
+            _validate_group(group)
+
+    @cached_property
+    def operators_by_name(self) -> dict[str, OperatorSpec]:
+        return {operator.name: operator for operator in self.operators}
+
+    @cached_property
+    def sources(self) -> tuple[str, ...]:
+        return tuple(operator.name for operator in self.operators if operator.kind == "source")
+
+    @cached_property
+    def group_names(self) -> dict[str, str]:
+        """The name of each operator's forward group."""
+        labels: dict[str, int] = {}
+        for index, operator in enumerate(self.operators):
+            joined = {labels[edge.upstream] for edge in operator.inputs if edge.partitioning == "forward"}
+            first = min(joined, default=index)
+            labels = {name: first if label in joined else label for name, label in labels.items()}
+            labels[operator.name] = first
+        return {name: self.operators[label].name for name, label in labels.items()}
+
+    @cached_property
+    def groups(self) -> dict[str, ForwardGroup]:
+        members: dict[str, list[OperatorSpec]] = {}
+        for operator in self.operators:
+            members.setdefault(self.group_names[operator.name], []).append(operator)
+        return {name: self._build_group(name, operators) for name, operators in members.items()}
+
+    @cached_property
+    def depth(self) -> int:
+        """The number of stages on the longest path; a forward edge does not start a stage."""
+        depths: dict[str, int] = {}
+        for operator in self.operators:
+            depths[operator.name] = max(
+                (depths[edge.upstream] + (edge.partitioning != "forward") for edge in operator.inputs), default=1
+            )
+        return max(depths.values())
+
+    def _build_group(self, name: str, operators: list[OperatorSpec]) -> ForwardGroup:
+        upper_bounds = [operator.max_parallelism for operator in operators if operator.max_parallelism is not None]
+        initial = [operator.initial_parallelism for operator in operators if operator.initial_parallelism is not None]
+        return ForwardGroup(
+            name,
+            tuple(operator.name for operator in operators),
+            max(operator.min_parallelism for operator in operators),
+            min([self.key_group_count, *upper_bounds]),
+            max(initial, default=None),
+        )
+
+
+def _validate_operator(operator: OperatorSpec, preceding: dict[str, OperatorSpec]) -> None:
+    validate_name("operator name", operator.name)
+    if operator.name in preceding:
+        raise InvalidInputError(f"operator name {operator.name!r} is used twice")
+    if (operator.kind == "source") == bool(operator.inputs):
+        raise InvalidInputError(f"{operator.kind} operator {operator.name!r} has {len(operator.inputs)} inputs")
+    if operator.min_parallelism < 1:
+        raise InvalidInputError(f"min_parallelism of {operator.name!r} is {operator.min_parallelism}; expected >= 1")
+    for edge in operator.inputs:
+        if edge.upstream not in preceding:
+            raise InvalidInputError(f"input {edge.upstream!r} of {operator.name!r} is not defined before it")
+        if preceding[edge.upstream].kind == "sink":
+            raise InvalidInputError(f"input {edge.upstream!r} of {operator.name!r} is a sink, which has no output")
+
+
+def _validate_group(group: ForwardGroup) -> None:
+    bounds = f"min_parallelism {group.min_parallelism} and max_parallelism {group.max_parallelism}"
+    names = ", ".join(group.operators)
+    if group.min_parallelism > group.max_parallelism:
+        raise InvalidInputError(f"no parallelism of forward group [{names}] satisfies {bounds}")
+    initial = group.initial_parallelism
+    if initial is not None and not group.min_parallelism <= initial <= group.max_parallelism:
+        raise InvalidInputError(f"initial_parallelism {initial} of forward group [{names}] is outside {bounds}")
