@@ -22,6 +22,8 @@ class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
     since_epoch: int
     epoch: int
     key_groups: bytes  # sorted little-endian uint16
+    row_count: int = 0
+    checksum: int = 0  # of the segment's header, which holds the checksums of its content
 
 
 class SegmentRef(msgspec.Struct, frozen=True, array_like=True):

@@ -1,0 +1,254 @@
+"""Assigns key groups to subtasks by measured load and size, moving little state. Deterministic, no I/O."""
+
+import heapq
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.graph.assignment import Assignment, KeyGroupMask, Placement, Slot
+from streamscale.graph.key_groups import mix_integers
+
+# A changed placement moves at most this multiple of the bytes that an even distribution requires.
+MAX_MOVEMENT_RATIO = 1.25
+# A subtask's load and bytes may exceed the mean by these fractions at no penalty.
+LOAD_TOLERANCE = 0.015
+SIZE_TOLERANCE = 0.05
+# An unchanged placement is rebalanced only if that lowers the largest load or size by these fractions.
+MIN_LOAD_GAIN = 0.04
+MIN_SIZE_GAIN = 0.15
+
+_UNASSIGNED = -1
+_LOAD_PRIORITY = 30.0  # the weight of load relative to size
+_MAX_SWAP_CANDIDATE_COUNT = 48
+
+Owners = NDArray[np.int64]
+Weights = NDArray[np.float64]
+
+
+class KeyGroupStats(NamedTuple):
+    """Measurements of one forward group. Each array has one element per key group."""
+
+    loads: NDArray[Any]  # in any unit, such as records/s
+    state_bytes: NDArray[Any]
+    # If balancing load would put more bytes than this on a subtask, only bytes are balanced.
+    max_subtask_bytes: float = float("inf")
+
+
+def build_assignment(
+    generation: int,
+    placement: Placement,
+    key_group_count: int,
+    previous: Assignment | None = None,
+    stats: Mapping[str, KeyGroupStats] | None = None,
+) -> Assignment:
+    """Return an assignment for placement. A forward group absent from stats has uniform key groups."""
+    owners = {}
+    for group, slots in placement.items():
+        if previous is None or group not in previous.placement or len(slots) == 1:
+            group_owners = np.arange(key_group_count) % len(slots)
+        else:
+            inherited = _match_subtasks(previous.placement[group], slots)[previous.get_owners(group)]
+            uniform = np.ones(key_group_count)
+            group_stats = (stats or {}).get(group, KeyGroupStats(uniform, uniform))
+            is_unchanged = sorted(previous.placement[group]) == sorted(slots)
+            group_owners = _assign_group(inherited, len(slots), group_stats, is_unchanged)
+        owners[group] = group_owners.astype("<u2").tobytes()
+    return Assignment(generation, placement, owners)
+
+
+def find_moved_key_groups(previous: Assignment, current: Assignment, group: str) -> KeyGroupMask:
+    """Return the key groups of a forward group whose slot differs between two assignments."""
+    slot_ids: dict[Slot, int] = {}
+    previous_ids, current_ids = (
+        np.array([slot_ids.setdefault(slot, len(slot_ids)) for slot in assignment.placement[group]])
+        for assignment in (previous, current)
+    )
+    moved: KeyGroupMask = previous_ids[previous.get_owners(group)] != current_ids[current.get_owners(group)]
+    return moved
+
+
+def _match_subtasks(previous_slots: tuple[Slot, ...], slots: tuple[Slot, ...]) -> Owners:
+    """Map each previous subtask to a new subtask on the same slot, or to _UNASSIGNED."""
+    unmatched: dict[Slot, list[int]] = {}
+    for index, slot in enumerate(slots):
+        unmatched.setdefault(slot, []).append(index)
+    return np.array([unmatched[slot].pop(0) if unmatched.get(slot) else _UNASSIGNED for slot in previous_slots])
+
+
+def _assign_group(inherited: Owners, subtask_count: int, stats: KeyGroupStats, is_unchanged: bool) -> Owners:
+    sizes = stats.state_bytes.astype(np.float64)
+    loads = stats.loads.astype(np.float64) if stats.loads.any() else sizes
+
+    def get_maximum(owners: Owners, weights: Weights) -> float:
+        return float(_sum_by_subtask(owners, weights, subtask_count).max())
+
+    retained_bytes = np.minimum(_sum_by_subtask(inherited, sizes, subtask_count), sizes.sum() / subtask_count).sum()
+    budget_bytes = np.inf if is_unchanged else MAX_MOVEMENT_RATIO * (sizes.sum() - retained_bytes)
+    owners = _balance_group(inherited, subtask_count, loads, sizes, budget_bytes)
+    if get_maximum(owners, sizes) > stats.max_subtask_bytes:
+        owners = _balance_group(inherited, subtask_count, sizes, sizes, budget_bytes)
+    if is_unchanged and get_maximum(inherited, sizes) <= stats.max_subtask_bytes:
+        improves_load = get_maximum(owners, loads) < (1 - MIN_LOAD_GAIN) * get_maximum(inherited, loads)
+        improves_size = get_maximum(owners, sizes) < (1 - MIN_SIZE_GAIN) * get_maximum(inherited, sizes)
+        if not improves_load and not improves_size:
+            return inherited
+    return owners
+
+
+def _balance_group(
+    inherited: Owners, subtask_count: int, loads: Weights, sizes: Weights, budget_bytes: float
+) -> Owners:
+    hot_owners = _isolate_hot_key_groups(inherited, subtask_count, loads, sizes)
+    shared_subtasks = np.array([subtask for subtask in range(subtask_count) if subtask not in hot_owners])
+    # Empty key groups are round-robin, so that source partitions discovered later are spread evenly.
+    owners: Owners = shared_subtasks[np.arange(len(inherited)) % len(shared_subtasks)]
+    is_shared = (loads > 0) | (sizes > 0)
+    for subtask, key_group in hot_owners.items():
+        owners[key_group], is_shared[key_group] = subtask, False
+        budget_bytes -= sizes[key_group] * (inherited[key_group] != subtask)
+    if is_shared.any():
+        shared_indexes = np.full(subtask_count + 1, _UNASSIGNED)  # the last element maps _UNASSIGNED to itself
+        shared_indexes[shared_subtasks] = np.arange(len(shared_subtasks))
+        balancer = _Balancer(
+            shared_indexes[inherited[is_shared]], len(shared_subtasks), loads[is_shared], sizes[is_shared], budget_bytes
+        )
+        owners[is_shared] = shared_subtasks[balancer.compute_owners()]
+    return owners
+
+
+def _isolate_hot_key_groups(inherited: Owners, subtask_count: int, loads: Weights, sizes: Weights) -> dict[int, int]:
+    """Return subtask -> key group, for each key group whose load exceeds an even share of the remainder."""
+    hot_owners: dict[int, int] = {}
+    remaining_load = loads.sum()
+    subtask_sizes = _sum_by_subtask(inherited, sizes, subtask_count)
+    for key_group in np.argsort(-loads, kind="stable")[: subtask_count - 1].tolist():
+        if loads[key_group] <= max(0.0, remaining_load) / (subtask_count - len(hot_owners)):
+            break
+        remaining_load -= loads[key_group]
+        # Either the current owner's other key groups move, or this one and those of the smallest subtask do.
+        owner, smallest, size = int(inherited[key_group]), int(subtask_sizes.argmin()), sizes[key_group]
+        if owner == _UNASSIGNED or subtask_sizes[owner] - size > subtask_sizes[smallest] + size:
+            owner = smallest
+        hot_owners[owner] = key_group
+        subtask_sizes[owner] = np.inf
+    return hot_owners
+
+
+def _sum_by_subtask(owners: Owners, weights: Weights, subtask_count: int) -> Weights:
+    return np.bincount(owners + 1, weights, subtask_count + 1)[1:].astype(np.float64)
+
+
+def _compute_penalty(loads: Weights, sizes: Weights) -> Weights:
+    """Return a convex penalty for subtask loads and sizes, which are relative to their means."""
+    load_excess = np.maximum(loads - (1 + LOAD_TOLERANCE), 0)
+    size_excess = np.maximum(sizes - (1 + SIZE_TOLERANCE), 0)
+    penalty: Weights = _LOAD_PRIORITY * load_excess * (1 + load_excess) + size_excess * (1 + size_excess)
+    return penalty
+
+
+class _Balancer:
+    """Unassigns each subtask's excess, assigns it largest first, then refines by single moves and swaps."""
+
+    def __init__(
+        self, inherited: Owners, subtask_count: int, loads: Weights, sizes: Weights, budget_bytes: float
+    ) -> None:
+        size_scale = subtask_count / (sizes.sum() or 1.0)
+        self._inherited = inherited
+        self._owners = inherited.copy()
+        self._subtask_count = subtask_count
+        self._loads = loads * (subtask_count / (loads.sum() or 1.0))
+        self._sizes = sizes * size_scale
+        self._weights = self._loads + self._sizes / _LOAD_PRIORITY
+        self._budget = max(0.0, budget_bytes * size_scale)
+
+    def compute_owners(self) -> Owners:
+        self._unassign_excess()
+        self._assign_largest_first()
+        self._refine_owners()
+        return self._owners
+
+    def _sum_weights(self, weights: Weights) -> Weights:
+        return _sum_by_subtask(self._owners, weights, self._subtask_count)
+
+    def _get_remaining_budget(self) -> float:
+        return max(0.0, float(self._budget - self._sizes[self._owners != self._inherited].sum()))
+
+    def _unassign_excess(self) -> None:
+        excess = np.maximum(self._sum_weights(self._weights) - self._weights.sum() / self._subtask_count, 0)
+        candidates = np.flatnonzero(self._weights <= np.append(excess, 0)[self._owners] + 1e-9)
+        # A pseudo-random order takes a representative sample, which balances bytes together with load.
+        # If that is over the budget, the key groups with the most load per byte move instead.
+        budget = self._get_remaining_budget()
+        for sort_keys in (mix_integers(candidates), self._sizes[candidates] / self._weights[candidates]):
+            selected = self._select_excess(candidates[np.argsort(sort_keys, kind="stable")], excess.tolist())
+            is_affordable = np.cumsum(self._sizes[selected]) <= budget
+            if is_affordable.all():
+                break
+        self._owners[selected[is_affordable]] = _UNASSIGNED
+
+    def _select_excess(self, candidates: Owners, excess: list[float]) -> Owners:
+        selected = []
+        for key_group, owner, weight in zip(
+            candidates.tolist(), self._owners[candidates].tolist(), self._weights[candidates].tolist(), strict=True
+        ):
+            if weight <= excess[owner] + 1e-9:
+                excess[owner] -= weight
+                selected.append(key_group)
+        return np.array(selected, np.int64)
+
+    def _assign_largest_first(self) -> None:
+        unassigned = np.flatnonzero(self._owners == _UNASSIGNED)
+        unassigned = unassigned[np.argsort(-self._weights[unassigned], kind="stable")]
+        heap = sorted((total, subtask) for subtask, total in enumerate(self._sum_weights(self._weights).tolist()))
+        for key_group, weight in zip(unassigned.tolist(), self._weights[unassigned].tolist(), strict=True):
+            total, subtask = heap[0]
+            heapq.heapreplace(heap, (total + weight, subtask))
+            self._owners[key_group] = subtask
+
+    def _refine_owners(self) -> None:
+        loads, sizes = self._sum_weights(self._loads), self._sum_weights(self._sizes)
+        budget = self._get_remaining_budget()
+        is_improvable = np.ones(self._subtask_count, bool)
+        for _ in range(32 + 2 * self._subtask_count):
+            penalties = _compute_penalty(loads, sizes) * is_improvable
+            source = int(penalties.argmax())
+            if penalties[source] == 0:
+                return
+            for target in dict.fromkeys([int(loads.argmin()), int(sizes.argmin()), *np.argsort(loads)[1:3].tolist()]):
+                if target != source and (cost := self._swap_best(source, target, loads, sizes, budget)) is not None:
+                    budget -= cost
+                    break
+            else:
+                is_improvable[source] = False
+
+    def _swap_best(self, source: int, target: int, loads: Weights, sizes: Weights, budget: float) -> float | None:
+        """Apply the best move or swap, update loads and sizes, and return the budget used; None if none helps."""
+        sent, sent_values = self._list_candidates(source, target)
+        received, received_values = self._list_candidates(target, source)
+        load_changes, size_changes = sent_values[:2, :, None] - received_values[:2, None, :]
+        costs = sent_values[2, :, None] + received_values[2, None, :]
+        penalties = _compute_penalty(loads[source] - load_changes, sizes[source] - size_changes)
+        penalties += _compute_penalty(loads[target] + load_changes, sizes[target] + size_changes)
+        is_allowed = (costs <= budget) & (penalties < penalties[-1, -1] - 1e-9)
+        if not is_allowed.any():
+            return None
+        row, column = divmod(int(np.where(is_allowed, penalties + 0.1 * costs, np.inf).argmin()), len(received) + 1)
+        self._owners[sent[row : row + 1]] = target
+        self._owners[received[column : column + 1]] = source
+        for totals, changes in ((loads, load_changes), (sizes, size_changes)):
+            totals[source] -= changes[row, column]
+            totals[target] += changes[row, column]
+        return float(costs[row, column])
+
+    def _list_candidates(self, source: int, target: int) -> tuple[Owners, Weights]:
+        """Return key groups of source, and their loads, sizes and movement costs. A last column of 0 is no move."""
+        key_groups = np.flatnonzero(self._owners == source)
+        if len(key_groups) > _MAX_SWAP_CANDIDATE_COUNT:
+            ranks = np.linspace(0, len(key_groups) - 1, _MAX_SWAP_CANDIDATE_COUNT).astype(np.int64)
+            key_groups = key_groups[np.argsort(self._loads[key_groups], kind="stable")[ranks]]
+        sizes, inherited = self._sizes[key_groups], self._inherited[key_groups]
+        values = np.zeros((3, len(key_groups) + 1))
+        values[:, :-1] = self._loads[key_groups], sizes, sizes * (inherited == source) - sizes * (inherited == target)
+        return key_groups, values

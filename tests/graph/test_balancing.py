@@ -1,0 +1,87 @@
+import numpy as np
+import pytest
+
+from streamscale.graph.assignment import Slot
+from streamscale.graph.balancing import KeyGroupStats, build_assignment, find_moved_key_groups
+
+
+def assign(node_indexes, stats, previous=None):
+    placement = {"group": tuple(Slot(f"node-{index}", 0) for index in node_indexes)}
+    return build_assignment(1, placement, len(stats.loads), previous, {"group": stats})
+
+
+def create_zipf_stats(key_group_count, seed=0, key_count=300_000):
+    key_groups = np.random.default_rng(seed).integers(key_group_count, size=key_count)
+    loads = np.bincount(key_groups, np.arange(1, key_count + 1) ** -0.8, key_group_count)
+    return KeyGroupStats(loads, np.bincount(key_groups, minlength=key_group_count) * 1000)
+
+
+def get_imbalance(assignment, weights):
+    totals = np.bincount(assignment.get_owners("group"), weights, len(assignment.placement["group"]))
+    return totals.max() / max(totals.mean(), weights.max())
+
+
+def get_moved_fraction(previous, current, stats):
+    return stats.state_bytes[find_moved_key_groups(previous, current, "group")].sum() / stats.state_bytes.sum()
+
+
+def test_first_assignment_is_round_robin():
+    assert assign(range(3), create_zipf_stats(8)).get_owners("group").tolist() == [0, 1, 2, 0, 1, 2, 0, 1]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("key_group_count", "before", "after"),
+    [(128, 3, 4), (128, 4, 3), (128, 1, 5), (512, 6, 12), (1024, 20, 24), (1024, 24, 20), (16384, 400, 440)],
+)
+def test_rescale_balances_and_moves_near_the_minimum(key_group_count, before, after, seed):
+    stats = create_zipf_stats(key_group_count, seed)
+    previous = assign(range(before), stats, assign(range(before), stats))
+    current = assign(range(after), stats, previous)
+    assert get_moved_fraction(previous, current, stats) <= 1.3 * abs(after - before) / max(before, after)
+    assert get_imbalance(current, stats.loads) <= 1.04
+    assert get_imbalance(current, stats.state_bytes) <= 1.25
+
+
+def test_subtasks_are_matched_by_slot():
+    stats = KeyGroupStats(np.ones(120), np.ones(120))
+    previous = assign([0, 1, 2], stats)
+    moved = find_moved_key_groups(previous, assign([2, 7, 0], stats, previous), "group")
+    assert np.array_equal(moved, previous.get_owners("group") == 1)
+
+
+def test_measurement_noise_does_not_move_an_unchanged_group():
+    stats = create_zipf_stats(512)
+    previous = assign(range(8), stats, assign(range(8), stats))
+    noisy = stats._replace(loads=stats.loads * np.random.default_rng(1).normal(1, 0.05, 512))
+    assert assign(range(8), noisy, previous).owners == previous.owners
+
+
+@pytest.mark.parametrize("after", [4, 5])
+def test_hot_key_group_is_isolated(after):
+    stats = create_zipf_stats(256)
+    stats.loads[17] = stats.loads.sum()
+    owners = assign(range(after), stats, assign(range(4), stats)).get_owners("group")
+    assert np.count_nonzero(owners == owners[17]) == 1
+
+
+def test_byte_limit_takes_priority_over_isolation():
+    stats = KeyGroupStats(np.array([1000.0] + [1.0] * 99), np.full(100, 10), max_subtask_bytes=600)
+    current = assign(range(2), stats, assign(range(4), stats))
+    assert np.bincount(current.get_owners("group"), stats.state_bytes).max() <= 600
+
+
+def test_source_partitions_are_spread_evenly():
+    stats = KeyGroupStats((np.arange(1024) < 16) * 100.0, np.zeros(1024))
+    current = assign(range(1), stats)
+    for parallelism in (4, 3, 8, 5, 16, 20, 2):
+        current = assign(range(parallelism), stats, current)
+        assert np.bincount(current.get_owners("group")[:16]).max() == -(-16 // parallelism)
+
+
+def test_group_without_measurements_is_balanced_by_count():
+    slots = tuple(Slot("node", index) for index in range(4))
+    previous = build_assignment(1, {"group": slots[:3]}, 120)
+    current = build_assignment(2, {"group": slots}, 120, previous)
+    assert np.bincount(current.get_owners("group")).tolist() == [30] * 4
+    assert find_moved_key_groups(previous, current, "group").sum() == 30
