@@ -1,0 +1,88 @@
+"""Empties underused nodes by moving their jobs into the free capacity of other nodes."""
+
+from streamscale.control.cycle import Cycle, isolate_errors
+from streamscale.control.job import ManagedJob
+from streamscale.control.views import ClusterSettings
+from streamscale.scheduler.ledger import LedgerNode
+
+# Below the overload limit, so that a consolidated node is not relieved again at once.
+CONSOLIDATION_FILL_LIMIT = 1.0
+MAX_FAILURES_PER_CYCLE = 8
+# (curve seconds, minimum in wall-clock seconds)
+INTERVAL_S = (60.0, 1.0)
+JOB_COOLDOWN_S = (300.0, 5.0)
+NODE_RETRY_DELAY_S = (600.0, 3.0)
+GROWTH_COOLDOWN_S = (600.0, 10.0)
+
+
+class Consolidator:
+    """Decides when consolidation is safe from being undone, and which nodes it empties."""
+
+    def __init__(self, settings: ClusterSettings) -> None:
+        self._settings = settings
+        self._next_run_s: float | None = None
+        self._node_retry_times_s: dict[str, float] = {}
+
+    def record_growth(self, now_s: float) -> None:
+        """Postpone consolidation: capacity that is free while nodes are being requested will soon be needed."""
+        self._next_run_s = now_s + self._get_duration_s(GROWTH_COOLDOWN_S)
+
+    def consolidate_nodes(self, cycle: Cycle, releasable_node_ids: set[str]) -> None:
+        now_s = cycle.now_s
+        if self._next_run_s is None:  # a new controller has not measured the jobs yet
+            self.record_growth(now_s)
+            return
+        if now_s < self._next_run_s:
+            return
+        self._next_run_s = now_s + self._get_duration_s(INTERVAL_S)
+        self._node_retry_times_s = {key: time_s for key, time_s in self._node_retry_times_s.items() if time_s > now_s}
+        nodes = [node for node in cycle.ledger.nodes.values() if node.is_in_use and node.is_ready]
+        free_slots = sum(max(0.0, node.free_slots) for node in nodes)
+        surplus_count, failure_count = len(nodes) - self._settings.min_nodes, 0
+        for node in sorted(nodes, key=lambda node: node.total.final_slots):
+            if free_slots < node.capacity.slot_count or surplus_count <= 0 or failure_count == MAX_FAILURES_PER_CYCLE:
+                return
+            jobs = [cycle.jobs[name] for name, footprint in node.footprints.items() if footprint.final_worker_count]
+            is_candidate = node.node_id in releasable_node_ids and node.node_id not in self._node_retry_times_s
+            if not (is_candidate and all(self._can_move(cycle, job) for job in jobs)):
+                continue
+            if _empty_node(cycle, node, jobs):
+                free_slots -= node.capacity.slot_count
+                surplus_count -= 1
+            else:
+                self._node_retry_times_s[node.node_id] = now_s + self._get_duration_s(NODE_RETRY_DELAY_S)
+                failure_count += 1
+
+    def _can_move(self, cycle: Cycle, job: ManagedJob) -> bool:
+        if job.view.name in cycle.accepted:
+            return bool(job.view.placement)
+        return (
+            cycle.is_movable(job)
+            and job.is_measured
+            and job.decision is not None
+            and job.decision.deferral is None
+            and job.view.settings.policy != "static"
+            and not job.view.restarts_to_rescale
+            and cycle.now_s - job.moved_at_s >= self._get_duration_s(JOB_COOLDOWN_S)
+        )
+
+    def _get_duration_s(self, duration: tuple[float, float]) -> float:
+        curve_s, minimum_s = duration
+        return max(curve_s / self._settings.time_scale, minimum_s)
+
+
+def _empty_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:
+    """Accept a move off node for all of jobs, or for none."""
+    reason = f"Node {node.node_id} can be released."
+    moved = []
+    for job in sorted(jobs, key=lambda job: -node.footprints[job.view.name].final_slots):
+        previous = cycle.accepted.get(job.view.name)
+        with isolate_errors(job.view.name, cycle.errors):
+            move = cycle.build_eviction(job, "consolidation", reason, node.node_id, 0.0)
+            if cycle.try_move(job, move, CONSOLIDATION_FILL_LIMIT, use_empty_nodes=False):
+                moved.append((job, previous))
+                continue
+        for moved_job, previous in moved:
+            cycle.restore_move(moved_job, previous)
+        return False
+    return True

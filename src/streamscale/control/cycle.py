@@ -1,0 +1,130 @@
+"""The working state of one planning cycle."""
+
+import traceback
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+
+import msgspec
+
+from streamscale.control.actions import Cause, PlacementAction
+from streamscale.control.job import ManagedJob
+from streamscale.control.views import ClusterSettings
+from streamscale.graph.assignment import Placement
+from streamscale.scheduler.demand import JobDemand, get_footprints
+from streamscale.scheduler.ledger import Ledger, LedgerNode
+from streamscale.scheduler.placement import PlacementOptions, place_job
+
+
+class Move(msgspec.Struct, frozen=True):
+    """A change of a job's size or location that does not have a placement yet."""
+
+    cause: Cause
+    reason: str
+    demand: JobDemand
+    node_limits: Mapping[str, float] = {}  # see PlacementOptions
+    rebalance_groups: tuple[str, ...] = ()
+
+
+@contextmanager
+def isolate_errors(job: str, errors: dict[str, str]) -> Iterator[None]:
+    """Record an exception in errors, so that it does not affect other jobs."""
+    try:
+        yield
+    except Exception:
+        errors[job] = traceback.format_exc()
+
+
+class Cycle:
+    """Collects at most one move per job, and books the capacity of those that must wait for nodes.
+
+    Accepted moves and bookings are entered in the ledger at once, so later ones see them. Bookings last
+    for this cycle only: they determine which nodes are requested and which empty nodes are kept.
+    """
+
+    def __init__(
+        self,
+        settings: ClusterSettings,
+        ledger: Ledger,
+        jobs: Mapping[str, ManagedJob],
+        errors: dict[str, str],
+        now_s: float,
+    ) -> None:
+        self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
+        self.accepted: dict[str, tuple[Move, Placement]] = {}
+        self.booked_jobs: set[str] = set()
+        self.is_short_of_capacity = False  # a job cannot get what it needs to stay fresh, even with new nodes
+        self._new_node_ids: list[str] = []
+
+    def is_movable(self, job: ManagedJob) -> bool:
+        return job.can_rescale(self.now_s) and job.view.name not in self.booked_jobs
+
+    def build_eviction(self, job: ManagedJob, cause: Cause, reason: str, node_id: str, limit_slots: float) -> Move:
+        """Return a move of job off node_id, merged with the move that was accepted for it in this cycle."""
+        accepted = self.accepted.get(job.view.name)
+        move = accepted[0] if accepted else Move(cause, reason, job.demand)
+        return msgspec.structs.replace(move, node_limits={**move.node_limits, node_id: limit_slots})
+
+    def find_placement(
+        self, job: ManagedJob, move: Move, fill_limit: float = 1.0, use_empty_nodes: bool = True
+    ) -> Placement | None:
+        """Return a placement of move on ready nodes, or None."""
+        options = PlacementOptions(move.node_limits, fill_limit, use_empty_nodes)
+        return place_job(self.ledger, job.view.name, move.demand, job.view.placement, options)
+
+    def accept_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:
+        self.accepted[job.view.name] = (move, placement)
+        self._enter_footprints(job, move, placement)
+
+    def restore_move(self, job: ManagedJob, previous: tuple[Move, Placement] | None) -> None:
+        """Undo accept_move. previous is the job's entry of accepted before that call."""
+        if previous:
+            self.accept_move(job, *previous)
+        else:
+            del self.accepted[job.view.name]
+            self.ledger.set_footprints(job.view.name, job.get_footprints())
+
+    def try_move(self, job: ManagedJob, move: Move, fill_limit: float = 1.0, use_empty_nodes: bool = True) -> bool:
+        placement = self.find_placement(job, move, fill_limit, use_empty_nodes)
+        if placement:
+            self.accept_move(job, move, placement)
+        return placement is not None
+
+    def book_move(self, job: ManagedJob, move: Move) -> bool:
+        """Hold capacity for move on ready, starting and new nodes. Return False if max_nodes is too low."""
+        options = PlacementOptions(move.node_limits, use_starting_nodes=True, add_node=self._add_node)
+        placement = place_job(self.ledger, job.view.name, move.demand, job.view.placement, options)
+        if placement:
+            self.booked_jobs.add(job.view.name)
+            self._enter_footprints(job, move, placement)
+        return placement is not None
+
+    def release_bookings(self) -> tuple[set[str], int]:
+        """Return the IDs of the existing nodes that only bookings use, and the number of new nodes they use."""
+        used_node_ids = {node_id for name in self.booked_jobs for node_id in self.ledger.get_footprints(name)}
+        for name in self.booked_jobs:
+            self.ledger.set_footprints(name, self.jobs[name].get_footprints())
+        for node_id in self._new_node_ids:
+            self.ledger.remove_node(node_id)
+        existing_ids = used_node_ids & self.ledger.nodes.keys()
+        empty_ids = {node_id for node_id in existing_ids if not self.ledger.nodes[node_id].footprints}
+        return empty_ids, len(used_node_ids.intersection(self._new_node_ids))
+
+    def build_actions(self) -> Iterator[PlacementAction]:
+        for name, (move, placement) in self.accepted.items():
+            view = self.jobs[name].view
+            if placement != view.placement or move.rebalance_groups or move.cause == "manual":
+                utilization = view.settings.target_utilization
+                loads = {group: demand.subtask_slots * utilization for group, demand in move.demand.items()}
+                yield PlacementAction(
+                    name, move.cause, move.reason, view.generation, placement, move.demand, loads, move.rebalance_groups
+                )
+
+    def _enter_footprints(self, job: ManagedJob, move: Move, placement: Placement) -> None:
+        footprints = get_footprints(job.view.placement or placement, placement, move.demand)
+        self.ledger.set_footprints(job.view.name, footprints)
+
+    def _add_node(self) -> LedgerNode | None:
+        if len(self.ledger.nodes) >= self.settings.max_nodes:
+            return None
+        self._new_node_ids.append(f"<new node {len(self._new_node_ids)}>")
+        return self.ledger.add_node(self._new_node_ids[-1], self.settings.node_capacity, is_ready=False)

@@ -1,0 +1,121 @@
+"""What the control loop remembers about one job."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.autoscaler import JobAutoscaler
+from streamscale.autoscaler.decision import Decision, Environment, Parallelism
+from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.settings import get_group_bounds
+from streamscale.control.views import JobView
+from streamscale.graph.assignment import Placement
+from streamscale.scheduler.demand import Footprint, GroupDemand, JobDemand, get_footprints, resize_demand
+
+# Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
+SMALL_JOB_SLOTS = 0.2
+# A smaller relative change of load or state leaves the job's footprints as they are.
+DEMAND_RESOLUTION = 0.01
+MAX_RETRY_DELAY_S = 60.0
+
+
+class ManagedJob:
+    def __init__(self, view: JobView, environment: Environment, saved_state: bytes | None) -> None:
+        self.view = view
+        self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
+        self.decision: Decision | None = None
+        # False once the job has changed since decision was made.
+        self.is_decision_current = False
+        self.demand = self._estimate_demand()
+        self.is_measured = False
+        self.moved_at_s = -math.inf
+        self.waiting_since_s: float | None = None
+        self._retry_at_s = -math.inf
+        self._failure_count = 0
+
+    @property
+    def parallelism(self) -> Parallelism:
+        return {name: group.parallelism for name, group in self.demand.items()}
+
+    @property
+    def overload_limit(self) -> float:
+        """The reserved fraction of a shared worker or node above which load is moved off it."""
+        return 1 + min(0.1, (1 / self.view.settings.target_utilization - 1) / 2)
+
+    def can_rescale(self, now_s: float) -> bool:
+        view = self.view
+        return bool(view.placement) and view.is_running and not view.pending_placement and now_s >= self._retry_at_s
+
+    def update_view(self, view: JobView, now_s: float) -> bool:
+        """Return whether the job's footprints have changed."""
+        previous, self.view = self.view, view
+        if view.settings != previous.settings:
+            self.autoscaler.update_settings(view.settings)
+            self.is_decision_current = False
+        if previous.pending_placement and not view.pending_placement:
+            is_applied = view.generation != previous.generation and view.placement == previous.pending_placement
+            self._failure_count = 0 if is_applied else min(self._failure_count + 1, 10)
+            self._retry_at_s = now_s + min(2.0**self._failure_count - 1, MAX_RETRY_DELAY_S)
+        if not view.placement:
+            self.demand = self._estimate_demand()
+        if (view.placement, view.pending_placement) == (previous.placement, previous.pending_placement):
+            return False
+        self.is_decision_current = False
+        if view.placement:
+            self.demand = resize_demand(self.demand, view.placement)
+        return True
+
+    def begin_move(self, target: Placement, demand: JobDemand, now_s: float) -> None:
+        """Assume that an action is applied, until the next view says otherwise."""
+        current = self.view.placement
+        if current:
+            self.view = msgspec.structs.replace(self.view, pending_placement=target)
+            self.moved_at_s = now_s
+        else:
+            self.view = msgspec.structs.replace(self.view, placement=target, is_running=False)
+        self.demand = resize_demand(demand, current or target)
+        self.is_decision_current = False
+        self.waiting_since_s = None
+
+    def evaluate(self, metrics: JobMetrics | None, now_s: float, slot_limit: float) -> bool:
+        """Make a decision. Return whether the job's footprints have changed."""
+        parallelism, is_rescaling = self.parallelism, self.view.pending_placement is not None
+        self.is_decision_current = False
+        if metrics is not None and metrics.generation == self.view.generation:
+            self.autoscaler.observe_metrics(metrics, parallelism)
+        self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
+        self.is_decision_current = True
+        is_static = self.view.settings.policy == "static"
+        if not decision.is_measured or is_rescaling or (is_static and self.view.initial_demand):
+            return False
+        demand, is_changed = {}, not self.is_measured
+        for name, group in decision.groups.items():
+            previous = self.demand[name]
+            # A static job keeps the largest reservation that it has needed.
+            slots = max(group.reserved_slots, previous.reserved_slots if is_static else 0.0)
+            demand[name] = GroupDemand(previous.parallelism, slots, group.state_bytes)
+            is_changed |= not (
+                math.isclose(slots, previous.reserved_slots, rel_tol=DEMAND_RESOLUTION, abs_tol=0.002)
+                and math.isclose(group.state_bytes, previous.state_bytes, rel_tol=DEMAND_RESOLUTION)
+            )
+        if is_changed:
+            self.demand, self.is_measured = demand, True
+        return is_changed
+
+    def get_footprints(self) -> dict[str, Footprint]:
+        current = self.view.placement
+        return get_footprints(current, self.view.pending_placement or current, self.demand) if current else {}
+
+    def _estimate_demand(self) -> JobDemand:
+        view = self.view
+        if view.initial_demand:
+            return resize_demand(view.initial_demand, view.placement) if view.placement else view.initial_demand
+        if view.placement:
+            parallelism = {name: len(slots) for name, slots in view.placement.items()}
+        else:
+            parallelism = {
+                name: min(max(view.graph.groups[name].initial_parallelism or minimum, minimum), maximum)
+                for name, (minimum, maximum) in get_group_bounds(view.graph, view.settings).items()
+            }
+        subtask_slots = 1.0 if max(parallelism.values()) > 1 else SMALL_JOB_SLOTS / len(parallelism)
+        return {name: GroupDemand(count, count * subtask_slots) for name, count in parallelism.items()}

@@ -1,0 +1,83 @@
+"""Moves subtasks off overloaded workers, overloaded nodes and draining nodes, at unchanged parallelism."""
+
+from streamscale.control.cycle import Cycle, Move, isolate_errors
+from streamscale.control.job import ManagedJob
+from streamscale.scheduler.demand import DISK_FILL_LIMIT, get_worker_slots
+from streamscale.scheduler.ledger import LedgerNode
+
+# An overloaded node is relieved to this reserved fraction, and its subtasks fill other nodes up to it.
+RELIEF_FILL_LIMIT = 0.97
+DISK_OVERLOAD_LIMIT = 0.92
+
+
+def has_overloaded_worker(job: ManagedJob) -> bool:
+    """Return whether subtasks that share a thread have outgrown it, as they also do after a recovery."""
+    placement = job.view.placement
+    if not (placement and (job.is_measured or job.view.initial_demand)):
+        return False
+    return max(get_worker_slots(placement, job.demand).values()) > job.overload_limit
+
+
+def relieve_workers(cycle: Cycle, job: ManagedJob) -> None:
+    if cycle.is_movable(job) and job.view.name not in cycle.accepted:
+        _move_or_book(cycle, job, Move("overload", "Subtasks that share a slot need more than one.", job.demand))
+
+
+def relieve_nodes(cycle: Cycle) -> None:
+    for node in list(cycle.ledger.nodes.values()):
+        if node.is_cordoned:
+            for name in list(node.footprints):
+                job = cycle.jobs[name]
+                if cycle.is_movable(job):
+                    reason = f"Node {node.node_id} is being drained."
+                    _move_or_book(cycle, job, cycle.build_eviction(job, "drain", reason, node.node_id, 0.0))
+        elif node.total.final_slots > node.capacity.slot_count and len(node.footprints) > 1:
+            _relieve_slots(cycle, node)
+        elif node.total.state_bytes > node.capacity.disk_bytes * DISK_OVERLOAD_LIMIT:
+            _relieve_disk(cycle, node)
+
+
+def _move_or_book(cycle: Cycle, job: ManagedJob, move: Move) -> bool:
+    with isolate_errors(job.view.name, cycle.errors):
+        if cycle.try_move(job, move, RELIEF_FILL_LIMIT) or cycle.try_move(job, move) or cycle.book_move(job, move):
+            return True
+        cycle.is_short_of_capacity = True
+    return False
+
+
+def _relieve_slots(cycle: Cycle, node: LedgerNode) -> None:
+    slot_count = node.capacity.slot_count
+    jobs = [cycle.jobs[name] for name in node.footprints if cycle.jobs[name].is_measured]
+    job_slots = {job.view.name: node.footprints[job.view.name].final_slots for job in jobs}
+    if not jobs or sum(job_slots.values()) <= slot_count * min(job.overload_limit for job in jobs):
+        return
+    target_slots = slot_count * RELIEF_FILL_LIMIT
+    reason = f"Node {node.node_id} has {node.total.final_slots:.2f} of {slot_count} slots reserved."
+    candidates = [job for job in jobs if cycle.is_movable(job) and job_slots[job.view.name] > 0]
+
+    def get_cost(job: ManagedJob) -> tuple[bool, bool, float]:
+        """Prefer a job that runs only on this node, and whose reservation is closest to the excess."""
+        mismatch = job_slots[job.view.name] / (node.total.final_slots - target_slots)
+        is_distributed = len(cycle.ledger.get_footprints(job.view.name)) > 1
+        return job.view.restarts_to_rescale, is_distributed, max(mismatch, 1 / mismatch)
+
+    while candidates and node.total.final_slots > slot_count:
+        job = min(candidates, key=get_cost)
+        candidates.remove(job)
+        limit_slots = 0.0 if node.footprints[job.view.name].final_worker_count == 1 else target_slots
+        _move_or_book(cycle, job, cycle.build_eviction(job, "overload", reason, node.node_id, limit_slots))
+
+
+def _relieve_disk(cycle: Cycle, node: LedgerNode) -> None:
+    """Move one worker off a node whose state has grown. A single subtask that outgrows a disk is the policy's."""
+    jobs = [cycle.jobs[name] for name in node.footprints]
+    is_changing = any(job.view.pending_placement or job.view.name in cycle.accepted for job in jobs)
+    candidates = [job for job in jobs if cycle.is_movable(job) and node.footprints[job.view.name].state_bytes]
+    if is_changing or node.total.worker_count < 2:
+        return
+    reason = f"State fills more than {DISK_OVERLOAD_LIMIT:.0%} of the disk of node {node.node_id}."
+    excess_bytes = node.total.state_bytes - node.capacity.disk_bytes * DISK_FILL_LIMIT
+    for job in sorted(candidates, key=lambda job: abs(node.footprints[job.view.name].state_bytes - excess_bytes)):
+        limit_slots = node.total.final_slots / 2 if len(jobs) == 1 else 0.0
+        if _move_or_book(cycle, job, cycle.build_eviction(job, "overload", reason, node.node_id, limit_slots)):
+            return

@@ -1,0 +1,154 @@
+"""Turns submissions, manual rescales and policy decisions into placements, or into bookings of new nodes."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.decision import Decision, RefusalReason
+from streamscale.autoscaler.settings import get_group_bounds
+from streamscale.control.cycle import Cycle, Move
+from streamscale.control.job import ManagedJob
+from streamscale.scheduler.demand import GroupDemand, JobDemand
+
+# Fractions of a change that are tried, in this order, when all of it does not fit.
+PARTIAL_FRACTIONS = (0.9, 0.75, 0.6, 0.45, 0.3, 0.15, 0.05)
+# Reservations tried for a new job that a full cluster has no room for. At 0 only disk and memory limit it.
+OVERCOMMIT_FRACTIONS = (1.0, 0.5, 0.25, 0.1, 0.0)
+# A move that has waited this many node start-ups proceeds with the nodes that are ready.
+MAX_WAIT_STARTUPS = 2.0
+MIN_WAIT_S = 10.0
+
+
+def needs_resizing(job: ManagedJob) -> bool:
+    """Return whether plan_resize or book_forecast has anything to do for job."""
+    if not job.view.placement or job.view.manual_parallelism:
+        return True
+    decision = _get_current_decision(job)
+    return decision is not None and (decision.action == "rescale" or _expects_growth(decision))
+
+
+def has_drain_capacity(job: ManagedJob) -> bool:
+    """Return whether job has, or asks for, subtasks that only drain a backlog."""
+    decision = _get_current_decision(job)
+    return decision is not None and any(
+        group.drain_slots > 0 and group.steady_parallelism < group.parallelism for group in decision.groups.values()
+    )
+
+
+def plan_resize(cycle: Cycle, job: ManagedJob, allow_drain: bool) -> RefusalReason | None:
+    """Accept or book the change that job needs. Return the reason if some of it cannot be applied."""
+    if not job.view.placement:
+        _plan_start(cycle, job)
+        return None
+    move = _get_requested_move(job, allow_drain) if job.can_rescale(cycle.now_s) else None
+    if move is None:
+        job.waiting_since_s = None
+        return None
+    if cycle.try_move(job, move):
+        return None
+    partial_moves = _get_partial_moves(job, move) if move.cause == "policy" else []
+    is_overdue = _is_overdue(cycle, job) and job.decision is not None and job.decision.is_urgent
+    if is_overdue and any(cycle.try_move(job, partial) for partial in partial_moves):
+        return "cluster_capacity"
+    if cycle.book_move(job, move):
+        return None
+    stateless = {name: GroupDemand(group.parallelism, group.reserved_slots) for name, group in move.demand.items()}
+    is_disk_bound = cycle.find_placement(job, msgspec.structs.replace(move, demand=stateless)) is not None
+    granted = next(
+        (partial for partial in partial_moves if cycle.try_move(job, partial) or cycle.book_move(job, partial)), None
+    )
+    if is_disk_bound:
+        return "state_fit"
+    if job.decision and move.cause == "policy":
+        demand = granted.demand if granted else job.demand
+        groups = job.decision.groups
+        cycle.is_short_of_capacity |= any(demand[name].parallelism < groups[name].steady_parallelism for name in groups)
+    return "cluster_capacity"
+
+
+def book_forecast(cycle: Cycle, job: ManagedJob) -> None:
+    """Book the size that the policy expects one node start-up from now, so that its nodes are ready by then."""
+    decision = _get_current_decision(job)
+    if decision and _expects_growth(decision) and cycle.is_movable(job) and job.view.name not in cycle.accepted:
+        demand = {
+            name: GroupDemand(group.forecast_parallelism, group.forecast_reserved_slots, group.state_bytes)
+            for name, group in decision.groups.items()
+        }
+        cycle.book_move(job, Move("policy", decision.reason, demand))
+
+
+def _get_current_decision(job: ManagedJob) -> Decision | None:
+    return job.decision if job.is_decision_current else None
+
+
+def _expects_growth(decision: Decision) -> bool:
+    return any(group.forecast_parallelism > group.parallelism for group in decision.groups.values())
+
+
+def _is_overdue(cycle: Cycle, job: ManagedJob) -> bool:
+    if job.waiting_since_s is None:
+        job.waiting_since_s = cycle.now_s
+    return cycle.now_s - job.waiting_since_s > MAX_WAIT_STARTUPS * cycle.settings.node_startup_s + MIN_WAIT_S
+
+
+def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
+    for fraction in OVERCOMMIT_FRACTIONS:
+        demand = {
+            name: GroupDemand(group.parallelism, group.subtask_slots * group.parallelism * fraction, group.state_bytes)
+            for name, group in job.demand.items()
+        }
+        move = Move("start", "The job was submitted.", demand)
+        if cycle.try_move(job, move) or cycle.book_move(job, move):
+            return
+
+
+def _get_requested_move(job: ManagedJob, allow_drain: bool) -> Move | None:
+    view, decision = job.view, _get_current_decision(job)
+    if view.manual_parallelism:
+        demand = {}
+        for name, (minimum, maximum) in get_group_bounds(view.graph, view.settings).items():
+            current = job.demand[name]
+            count = min(max(view.manual_parallelism.get(name, current.parallelism), minimum), maximum)
+            demand[name] = msgspec.structs.replace(current, parallelism=count)
+        return Move("manual", "A user set the parallelism.", demand)
+    is_reclaimed = not allow_drain and has_drain_capacity(job)
+    if decision is None or not (decision.action == "rescale" or is_reclaimed):
+        return None
+    demand = {}
+    for name, group in decision.groups.items():
+        if not decision.is_measured:
+            demand[name] = msgspec.structs.replace(job.demand[name], parallelism=group.parallelism)
+        elif is_reclaimed:
+            steady_slots = group.reserved_slots - group.drain_slots
+            demand[name] = GroupDemand(group.steady_parallelism, steady_slots, group.state_bytes)
+        else:
+            demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes)
+    reason = "The cluster is full, so the backlog gets no extra subtasks." if is_reclaimed else decision.reason
+    return Move("policy", reason, demand, rebalance_groups=decision.rebalance_groups)
+
+
+def _get_partial_moves(job: ManagedJob, move: Move) -> list[Move]:
+    """Return smaller versions of move, largest first.
+
+    Each raises every growing group to the same fraction of its requested size, so the group that is
+    furthest below its size (the bottleneck) is served first.
+    """
+    current = job.parallelism
+    bounds = get_group_bounds(job.view.graph, job.view.settings)
+    lowest_ratio = min(current[name] / group.parallelism for name, group in move.demand.items())
+    moves, tried = [], [current]
+    for fraction in PARTIAL_FRACTIONS:
+        demand: JobDemand = {}
+        for name, group in move.demand.items():
+            if lowest_ratio >= 1:  # a scale-down whose copies in transit do not fit
+                count = current[name] - math.floor((current[name] - group.parallelism) * fraction)
+            else:
+                ratio = lowest_ratio + (1 - lowest_ratio) * fraction
+                count = min(group.parallelism, max(current[name], math.ceil(group.parallelism * ratio)))
+            count = min(max(count, bounds[name][0]), bounds[name][1])
+            demand[name] = msgspec.structs.replace(group, parallelism=count)
+        parallelism = {name: group.parallelism for name, group in demand.items()}
+        if parallelism not in tried:
+            tried.append(parallelism)
+            moves.append(msgspec.structs.replace(move, demand=demand))
+    return moves

@@ -1,0 +1,45 @@
+"""The inputs of the control loop. Times are wall-clock seconds on the clock of now_s."""
+
+import msgspec
+
+from streamscale.autoscaler.decision import Parallelism
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.graph.assignment import Placement
+from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.demand import JobDemand, NodeCapacity
+
+
+class ClusterSettings(msgspec.Struct, frozen=True):
+    node_capacity: NodeCapacity  # of a newly requested node
+    max_nodes: int
+    min_nodes: int = 0
+    node_startup_s: float = 0.0
+    min_billing_s: float = 0.0
+    time_scale: float = 1.0  # curve seconds per wall-clock second
+
+
+class NodeView(msgspec.Struct, frozen=True):
+    """A node that is running or requested. Failed requests, lost nodes and released nodes are left out."""
+
+    node_id: str
+    capacity: NodeCapacity
+    is_ready: bool
+    requested_at_s: float = 0.0
+    is_draining: bool = False  # an operator asked to move everything off the node
+
+
+class JobView(msgspec.Struct, frozen=True):
+    """A submitted job, as the metadata store records it."""
+
+    name: str
+    graph: JobGraph
+    settings: JobSettings
+    placement: Placement | None = None  # None until the job has been placed
+    generation: int = 0
+    pending_placement: Placement | None = None  # the target of the rescale in flight
+    is_running: bool = True  # False while the job starts, recovers or backs off: it is not rescaled
+    restarts_to_rescale: bool = False  # True in the restart mode: it is never moved only to release a node
+    # By forward group. It takes precedence over the policy until the caller clears it.
+    manual_parallelism: Parallelism | None = None
+    # Used until the first measurement. When absent, it is estimated from the initial parallelism.
+    initial_demand: JobDemand | None = None

@@ -1,0 +1,63 @@
+"""One node's part of a placement under construction."""
+
+from streamscale.scheduler.demand import DISK_FILL_LIMIT, WORKER_MEMORY_BYTES, Footprint, JobDemand
+from streamscale.scheduler.ledger import LedgerNode
+
+EPSILON = 1e-9
+
+# Forward group name, slot index, and the disk bytes that the subtask adds to the node.
+Subtask = tuple[str, int, int]
+
+
+class NodeDraft:
+    """Tracks one job's subtasks on a node.
+
+    The subtasks of a job on one slot share a thread, so together they reserve at most one slot. Workers of
+    different jobs are separate processes, so only the node's total limits them.
+    """
+
+    def __init__(self, node: LedgerNode, job: str, demand: JobDemand, resident_bytes: int) -> None:
+        own = node.footprints.get(job) or Footprint()
+        capacity, total = node.capacity, node.total
+        self.node = node
+        self.is_shared = total.final_worker_count > own.final_worker_count
+        self.reserved_slots = total.reserved_slots - own.reserved_slots
+        # Reserved by other jobs only until their rescales complete.
+        self.leaving_slots = self.reserved_slots - (total.final_slots - own.final_slots)
+        self.free_bytes = capacity.disk_bytes * DISK_FILL_LIMIT - total.state_bytes + own.state_bytes - resident_bytes
+        self.worker_slots = [0.0] * capacity.slot_count
+        self.subtasks: list[Subtask] = []
+        self._demand = demand
+        self._max_worker_count = (
+            max(1, capacity.memory_bytes // WORKER_MEMORY_BYTES) - total.worker_count + own.worker_count
+        )
+
+    def add_subtask(self, subtask: Subtask) -> None:
+        self.subtasks.append(subtask)
+        self._update_totals(subtask, 1)
+
+    def remove_subtask(self, subtask: Subtask) -> None:
+        self.subtasks.remove(subtask)
+        self._update_totals(subtask, -1)
+
+    def find_slot_index(self, reserved_slots: float, state_bytes: int, fill_limit: float) -> int | None:
+        """Return the fullest slot that has room for reserved_slots and state_bytes, or None."""
+        slot_count = len(self.worker_slots)
+        # The margin below a full node applies only to pooled slots: a job can always use one thread per slot.
+        node_limit = slot_count * fill_limit if self.is_shared else slot_count
+        if self.reserved_slots + reserved_slots > node_limit + EPSILON or (0 < state_bytes > self.free_bytes):
+            return None
+        used_indexes = {index for _, index, _ in self.subtasks}
+        fitting = [index for index in used_indexes if self.worker_slots[index] + reserved_slots <= fill_limit + EPSILON]
+        if fitting:
+            return max(fitting, key=self.worker_slots.__getitem__)
+        if len(used_indexes) >= min(slot_count, self._max_worker_count):
+            return None
+        return next(index for index in range(slot_count) if index not in used_indexes)
+
+    def _update_totals(self, subtask: Subtask, sign: int) -> None:
+        group, index, added_bytes = subtask
+        reserved_slots = sign * self._demand[group].subtask_slots
+        self.reserved_slots += reserved_slots
+        self.worker_slots[index] += reserved_slots
+        self.free_bytes -= sign * added_bytes
