@@ -1,0 +1,69 @@
+"""Limits how often a job is rescaled."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.decision import Parallelism
+from streamscale.autoscaler.job_model import GroupLoads
+from streamscale.autoscaler.timing import Timing
+
+# A group may change direction within Timing.reversal_window_s only if its load has changed by this factor.
+REVERSAL_LOAD_RATIO = 1.25
+MAX_SCALE_DOWN_DELAY_WINDOWS = 4
+
+
+class GroupChange(msgspec.Struct, gc=False):
+    """The last change of a group's parallelism."""
+
+    parallelism: int
+    direction: int = 0
+    time_s: float = 0.0
+    load: float = 0.0
+
+
+class Damping(msgspec.Struct):
+    changes: dict[str, GroupChange] = {}
+    is_scaling_up: bool = False  # a scale-up has been decided and not yet applied
+    time_s: float = 0.0
+    saving_s: float = 0.0  # what a scale-down would have saved so far, in seconds of the whole job's slots
+    oversized_s: float = 0.0
+    # Grows each time a scale-down is soon undone, so that a job with periodic bursts stays sized for them.
+    scale_down_delay_s: float = 0.0
+
+    def track_changes(self, now_s: float, parallelism: Parallelism, loads: GroupLoads, timing: Timing) -> None:
+        is_undone = False
+        for name, subtask_count in parallelism.items():
+            change = self.changes.get(name)
+            if change is None:
+                self.changes[name] = GroupChange(subtask_count)
+            elif subtask_count != change.parallelism:
+                direction = 1 if subtask_count > change.parallelism else -1
+                is_undone |= direction > 0 > change.direction and now_s - change.time_s < timing.reversal_window_s / 2
+                self.changes[name] = GroupChange(subtask_count, direction, now_s, loads[name])
+                self.is_scaling_up, self.saving_s, self.oversized_s = False, 0.0, 0.0
+        if is_undone:
+            self.scale_down_delay_s = min(
+                2 * self.scale_down_delay_s + timing.reversal_window_s / 2,
+                MAX_SCALE_DOWN_DELAY_WINDOWS * timing.reversal_window_s,
+            )
+
+    def is_reversal(self, now_s: float, group: str, direction: int, load: float, timing: Timing) -> bool:
+        """Return whether a change in direction would undo a recent one at nearly the same load."""
+        change = self.changes[group]
+        return (
+            change.direction == -direction
+            and now_s - change.time_s < timing.reversal_window_s
+            and change.load / REVERSAL_LOAD_RATIO <= load <= change.load * REVERSAL_LOAD_RATIO
+        )
+
+    def accumulate_saving(self, now_s: float, saving_fraction: float, timing: Timing) -> None:
+        """Add the time since the last call, during which a scale-down would have saved saving_fraction of the job."""
+        step_s = min(max(now_s - self.time_s, 0.0), timing.confirmation_s / 2)
+        self.time_s = now_s
+        self.saving_s = max(self.saving_s + saving_fraction * step_s, 0.0)
+        self.oversized_s = self.oversized_s + step_s if saving_fraction > 0 else 0.0
+        self.scale_down_delay_s *= math.exp(-step_s / timing.memory_s)
+
+    def is_scale_down_due(self, rescale_cost_s: float) -> bool:
+        return self.saving_s >= rescale_cost_s and self.oversized_s > self.scale_down_delay_s

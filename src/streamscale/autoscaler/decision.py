@@ -1,0 +1,95 @@
+"""What a policy is told about its surroundings, and what it returns."""
+
+import math
+from typing import Literal
+
+import msgspec
+
+# Forward group name -> subtask count.
+Parallelism = dict[str, int]
+
+Action = Literal["hold", "rescale", "recommend", "defer", "refuse"]
+DeferralReason = Literal["incomplete_metrics", "stale_metrics", "no_scale_down_period"]
+RefusalReason = Literal["state_fit", "slot_quota", "cluster_capacity"]
+# What determines a recommended parallelism.
+Constraint = Literal[
+    "demand",
+    "backlog",
+    "schedule",
+    "window_burst",
+    "damping",
+    "min_parallelism",
+    "max_parallelism",
+    "partition_count",
+    "partition_backlog",
+    "forward_group",
+    "hot_key",
+    "external_limit",
+    "state_fit",
+    "slot_quota",
+    "cluster_capacity",
+    "no_scale_down_period",
+    "missing_metrics",
+    "policy",
+]
+
+
+class Environment(msgspec.Struct, frozen=True):
+    """Properties of the cluster that runs the job. Durations are wall-clock seconds."""
+
+    time_scale: float = 1.0  # curve seconds per wall-clock second
+    node_startup_s: float = 0.0
+    slots_per_node: int = 1
+    disk_per_node_bytes: float = math.inf
+    # Assumed until JobAutoscaler.record_rescale reports a measurement.
+    rescale_duration_s: float = 3.0  # from the request, with nodes ready, to completion
+    rescale_pause_s: float = 0.1  # the part of it during which no record is processed
+    max_metrics_age_s: float = 5.0  # measurements with a larger OperatorMetrics.age_s are stale
+
+
+class GroupDecision(msgspec.Struct):
+    """The size of one forward group. Loads are busy seconds per second, summed over its subtasks."""
+
+    parallelism: int  # to run at; the current value unless Decision.action is "rescale"
+    recommended_parallelism: int  # differs from parallelism when the action is "recommend"
+    steady_parallelism: int  # parallelism without the subtasks that only drain a backlog
+    load_slots: float  # at the current demand, without headroom or backlog; 0 before the first measurement
+    # Slots to set aside, headroom included. Each subtask takes reserved_slots / parallelism, at most 1.
+    reserved_slots: float
+    drain_slots: float  # the part of reserved_slots that only drains a backlog
+    # The size expected one node start-up from now, so that nodes can be requested ahead. Never smaller.
+    forecast_parallelism: int
+    forecast_reserved_slots: float
+    state_bytes: int
+    utilization: float  # load_slots per current subtask; the highest is the bottleneck
+    constraint: Constraint = "demand"
+    detail: str = ""  # names the key, the partition or the limit
+
+
+class Decision(msgspec.Struct):
+    time_s: float
+    action: Action
+    reason: str  # one sentence for the history
+    groups: dict[str, GroupDecision]
+    is_measured: bool = True  # False without usable metrics, and for the static policy: keep the reservations
+    is_urgent: bool = False  # freshness is at risk: apply what fits now instead of waiting for nodes
+    rebalance_groups: tuple[str, ...] = ()  # groups whose key groups should be reassigned by load
+    deferral: DeferralReason | None = None
+    refusal: RefusalReason | None = None  # also set with "rescale", when it goes to the nearest size that fits
+
+    def get_parallelism(self) -> Parallelism:
+        return {name: group.parallelism for name, group in self.groups.items()}
+
+
+class OperatorExplanation(msgspec.Struct):
+    """One row of `streamscale explain`. None means not measured."""
+
+    operator: str
+    group: str
+    demand_rate: float | None  # input records/s at the sources' arrival rates
+    true_rate: float | None  # records per busy second of one subtask
+    utilization: float | None  # measured busy fraction of this operator per subtask
+    current_parallelism: int
+    recommended_parallelism: int
+    constraint: Constraint
+    detail: str = ""

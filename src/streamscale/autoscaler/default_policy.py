@@ -1,0 +1,166 @@
+"""The `default` policy, and `whole-job`, which differs only in giving every group the largest size."""
+
+import math
+
+from streamscale.autoscaler.damping import Damping
+from streamscale.autoscaler.decision import Constraint, Parallelism
+from streamscale.autoscaler.demand import Demand, estimate_demand, get_pause_cost_s
+from streamscale.autoscaler.drain import DRAIN_UTILIZATION, DrainPlan
+from streamscale.autoscaler.guards import get_state_fit_parallelism
+from streamscale.autoscaler.job_model import GroupLoads, JobModel
+from streamscale.autoscaler.proposal import Proposal
+from streamscale.autoscaler.sizing import GroupSizer
+
+# A saving under this share of the band's width never causes a scale-down.
+IGNORED_SAVING_SHARE = 0.7
+# A scale-up also shrinks the groups that need at most this share of their subtasks.
+OVERSIZED_SHARE = 0.7
+BURST_TOLERANCE = 1.4
+WITHIN_BAND_REASON = "Utilization is within the band around the target."
+
+Sizers = dict[str, GroupSizer]
+
+
+class DefaultPolicy:
+    def __init__(self, model: JobModel, damping: Damping, drain: DrainPlan) -> None:
+        self._model = model
+        self._damping = damping
+        self._drain = drain
+
+    def propose_parallelism(self, now_s: float, parallelism: Parallelism) -> Proposal:
+        model, damping = self._model, self._damping
+        if self._is_far_below_one_subtask(parallelism):
+            return Proposal(dict(parallelism), "Every forward group fits in one subtask.")
+        sizers = {name: GroupSizer(model, name, now_s) for name in parallelism}
+        demand = estimate_demand(model, now_s)
+        damping.track_changes(now_s, parallelism, demand.current, model.timing)
+        if not all(model.is_group_ready(name, count) for name, count in parallelism.items()):
+            reason = "The cost per record is being measured."
+            return Proposal(dict(parallelism), reason, dict.fromkeys(sizers, "damping"), {}, self._drain.extra_loads)
+        self._drain.update_plan(model, sizers, demand.current)
+
+        up_reason = self._find_scale_up_reason(now_s, parallelism, sizers, demand)
+        damping.is_scaling_up = up_reason is not None
+        proposal = self._size_groups(sizers, demand.scale_up if up_reason else demand.scale_down, demand)
+        required = proposal.parallelism
+        lower = self._size_groups(sizers, demand.scale_down, demand).parallelism if up_reason else required
+        reduced = {
+            name: lower[name] if lower[name] < count and self._may_shrink(now_s, name, demand) else count
+            for name, count in parallelism.items()
+        }
+        if up_reason:
+            proposal.reason = up_reason
+            proposal.is_urgent = any(demand.current[name] > count for name, count in parallelism.items())
+            proposal.parallelism = {
+                name: max(required[name], reduced[name] if reduced[name] <= OVERSIZED_SHARE * count else count)
+                for name, count in parallelism.items()
+            }
+        elif self._is_scale_down_due(now_s, parallelism, reduced, demand):
+            proposal.parallelism, proposal.reason = reduced, "The saving outweighs the cost of a rescale."
+        else:
+            proposal.parallelism = dict(parallelism)
+        for name, count in proposal.parallelism.items():
+            sizer = sizers[name]
+            if count > sizer.maximum and sizer.upper_constraint == "external_limit":
+                proposal.parallelism[name], proposal.constraints[name] = sizer.maximum, "external_limit"
+                proposal.reason = f"More subtasks did not raise the throughput of {name}."
+            elif count != required[name]:
+                is_state_bound = required[name] < count <= get_state_fit_parallelism(model, name)
+                proposal.constraints[name] = "state_fit" if is_state_bound else "damping"
+        proposal.rebalance_groups = tuple(
+            name for name, skew in model.skew.items() if skew.is_skewed and now_s >= skew.rebalance_time_s
+        )
+        return proposal
+
+    def _is_far_below_one_subtask(self, parallelism: Parallelism) -> bool:
+        """The fast path for most jobs of a fleet: no forecast within MAX_TREND_FACTOR could change their size."""
+        model = self._model
+        if model.is_lagging or model.settings.schedules or self._drain.extra_loads:
+            return False
+        for name, count in parallelism.items():
+            scaling = model.scaling[name]
+            if count > 1 or scaling.parallelism != 1 or scaling.busy_fraction > model.band.target / 2:
+                return False
+        return all(source.lagging_partition is None for source in model.sources.values())
+
+    def _find_scale_up_reason(
+        self, now_s: float, parallelism: Parallelism, sizers: Sizers, demand: Demand
+    ) -> str | None:
+        band, timing = self._model.band, self._model.timing
+        # Lower thresholds keep a decision in force while its nodes start.
+        hysteresis = (band.upper - band.target) / 2 if self._damping.is_scaling_up else 0.0
+        for name, count in parallelism.items():
+            sizer = sizers[name]
+            if count >= sizer.maximum:
+                continue
+            if (utilization := sizer.predict_utilization(demand.peak[name], count)) > band.risk - hysteresis:
+                return f"Freshness is at risk: the utilization of {name} is forecast to reach {utilization:.2f}."
+            utilization = sizer.predict_utilization(demand.sustained[name], count)
+            if utilization > band.upper - hysteresis and not self._damping.is_reversal(
+                now_s, name, 1, demand.current[name], timing
+            ):
+                return f"The sustained utilization of {name} is forecast to reach {utilization:.2f}."
+            scheduled = demand.scheduled[name]
+            if scheduled and sizer.predict_utilization(scheduled, count) > band.target * (1 + band.width / 4):
+                return f"A schedule requires more subtasks of {name}."
+            if self._get_drain_parallelism(name, sizer, demand) > count * (1 + 2 * band.width):
+                return f"The backlog would drain too slowly through {name}."
+            if sizer.burst_parallelism > BURST_TOLERANCE * count:
+                return f"The results of one window keep {name} busy for too long."
+        return None
+
+    def _get_drain_parallelism(self, name: str, sizer: GroupSizer, demand: Demand) -> int:
+        extra_load = self._drain.extra_loads.get(name)
+        return (
+            sizer.find_required_parallelism(demand.current[name] + extra_load, DRAIN_UTILIZATION) if extra_load else 0
+        )
+
+    def _size_groups(self, sizers: Sizers, loads: GroupLoads, demand: Demand) -> Proposal:
+        """Return the sizes for loads and the backlog, without damping."""
+        model = self._model
+        proposal = Proposal({}, WITHIN_BAND_REASON, drain_loads=self._drain.extra_loads)
+        for name, sizer in sizers.items():
+            count = sizer.find_required_parallelism(loads[name], model.band.target)
+            constraint: Constraint = "schedule" if 0 < loads[name] <= demand.scheduled[name] else "demand"
+            if sizer.burst_parallelism > count:
+                count, constraint = math.ceil(sizer.burst_parallelism), "window_burst"
+            if (drain_count := self._get_drain_parallelism(name, sizer, demand)) > count:
+                proposal.steady_parallelism[name] = max(count, sizer.minimum)
+                count, constraint = drain_count, "backlog"
+            if sizer.has_hot_key(demand.current[name]):
+                constraint = "hot_key"
+            if count > sizer.maximum:
+                count, constraint = sizer.maximum, sizer.upper_constraint
+            elif count < sizer.minimum:
+                count, constraint = sizer.minimum, "min_parallelism"
+            proposal.parallelism[name], proposal.constraints[name] = count, constraint
+        for name, source in model.sources.items():
+            if source.lagging_partition is not None:
+                proposal.constraints[model.graph.group_names[name]] = "partition_backlog"
+        if model.settings.policy == "whole-job":
+            largest = max(proposal.parallelism.values())
+            for name, sizer in sizers.items():
+                if proposal.parallelism[name] < min(largest, sizer.maximum):
+                    proposal.parallelism[name], proposal.constraints[name] = min(largest, sizer.maximum), "policy"
+        return proposal
+
+    def _may_shrink(self, now_s: float, name: str, demand: Demand) -> bool:
+        model = self._model
+        return not (
+            self._drain.is_catching_up
+            or model.skew[name].skewed_s > 0
+            or model.is_awaiting_window(name)
+            or self._damping.is_reversal(now_s, name, -1, demand.current[name], model.timing)
+        )
+
+    def _is_scale_down_due(self, now_s: float, parallelism: Parallelism, reduced: Parallelism, demand: Demand) -> bool:
+        model = self._model
+        saved_count = sum(
+            max(count - max(reduced[name], get_state_fit_parallelism(model, name)), 0)
+            for name, count in parallelism.items()
+            if reduced[name] < count
+        )
+        saving_fraction = saved_count / sum(parallelism.values()) - IGNORED_SAVING_SHARE * model.band.width
+        self._damping.accumulate_saving(now_s, saving_fraction, model.timing)
+        cost_s = model.timing.rescale_cost_s + get_pause_cost_s(model)
+        return demand.is_settled and self._damping.is_scale_down_due(cost_s)

@@ -1,0 +1,105 @@
+"""Learns how a forward group's capacity departs from linear: contention, external limits and skew."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.timing import Timing
+
+MAX_COST_EXPONENT = 0.6
+# The weight of the prior exponent 0, as a squared logarithm of a parallelism ratio.
+EXPONENT_PRIOR_WEIGHT = 0.05
+EXPONENT_DECAY = 0.85
+# Below this busy fraction the fixed cost hides the cost per record.
+MIN_INFORMATIVE_BUSY_FRACTION = 0.15
+# A scale-up by MIN_LIMIT_RATIO or more that leaves the group this busy, at this cost exponent, met an external limit.
+MIN_LIMIT_RATIO = 1.15
+LIMIT_BUSY_FRACTION = 0.7
+LIMIT_EXPONENT = 0.75
+LIMIT_LIFTED_RATIO = 1.25
+PROBE_RATIO = 1.3
+MIN_SKEW = 1.15
+MAX_RESIDUAL_SKEW = 1.5
+SKEW_CONFIRMATION_S = 4.0
+
+
+class ExternalLimit(msgspec.Struct):
+    rate: float  # input records/s of the group
+    parallelism: int  # the fewest subtasks known to reach rate
+    probe_time_s: float
+    probe_interval_s: float
+
+    def get_max_parallelism(self, now_s: float) -> int:
+        return self.parallelism if now_s < self.probe_time_s else math.ceil(self.parallelism * PROBE_RATIO)
+
+
+class ScalingModel(msgspec.Struct):
+    """The cost per record is proportional to parallelism ** cost_exponent, up to an external limit."""
+
+    parallelism: int = 0  # of the last complete measurement
+    busy_fraction: float = 0.0
+    cost_exponent: float = 0.0
+    sum_of_products: float = 0.0
+    sum_of_squares: float = 0.0
+    limit: ExternalLimit | None = None
+
+    def compare_sizes(
+        self, time_s: float, parallelism: int, cost_ratio: float, busy_fraction: float, capacity: float, timing: Timing
+    ) -> None:
+        """Learn from a rescale to parallelism that multiplied the cost per record by cost_ratio."""
+        size_ratio = parallelism / self.parallelism
+        size_change = math.log(size_ratio)
+        exponent = math.log(cost_ratio) / size_change
+        if exponent < LIMIT_EXPONENT:
+            self.limit = None
+            if exponent > -LIMIT_EXPONENT and min(busy_fraction, self.busy_fraction) > MIN_INFORMATIVE_BUSY_FRACTION:
+                self.sum_of_products = EXPONENT_DECAY * self.sum_of_products + exponent * size_change**2
+                self.sum_of_squares = EXPONENT_DECAY * self.sum_of_squares + size_change**2
+        elif size_ratio >= MIN_LIMIT_RATIO and busy_fraction >= LIMIT_BUSY_FRACTION:
+            interval_s = (
+                min(2 * self.limit.probe_interval_s, timing.memory_s) if self.limit else timing.probe_interval_s
+            )
+            gain = size_ratio / cost_ratio
+            sufficient = math.ceil(self.parallelism * gain) if gain > MIN_LIMIT_RATIO else self.parallelism
+            self.limit = ExternalLimit(capacity, sufficient, time_s + interval_s, interval_s)
+            self.sum_of_products = self.sum_of_squares = 0.0
+        estimate = self.sum_of_products / (self.sum_of_squares + EXPONENT_PRIOR_WEIGHT)
+        self.cost_exponent = min(max(estimate, 0.0), MAX_COST_EXPONENT)
+
+    def check_limit(self, capacity: float) -> None:
+        """Forget the external limit if capacity, in input records/s, clearly exceeds it."""
+        if self.limit and capacity > LIMIT_LIFTED_RATIO * self.limit.rate:
+            self.limit = None
+
+
+class SkewModel(msgspec.Struct, gc=False):
+    """Requests a rebalance when one subtask is overloaded, and remembers the skew that a rebalance leaves."""
+
+    hot_share: float = 0.0  # of the group's load, in its busiest key group
+    residual_skew: float = 1.0  # the busiest subtask's load over the mean
+    skewed_s: float = 0.0  # for how long movable load has overloaded one subtask, in this generation
+    rebalance_count: int = 0  # consecutive reassignments that did not remove the skew
+    rebalance_time_s: float = 0.0
+
+    def add_gauges(
+        self, duration_s: float, mean: float, busiest: float, hottest: float, overload: float, timing: Timing
+    ) -> None:
+        """Add the busy fractions of the mean subtask, the busiest subtask and the hottest key group."""
+        if busiest > overload and busiest > MIN_SKEW * max(mean, hottest):
+            self.skewed_s += duration_s
+            is_persistent = self.rebalance_count > 0 or self.skewed_s > timing.reversal_window_s
+            if is_persistent and self.is_skewed and mean > 0:
+                self.residual_skew = min(busiest / mean, MAX_RESIDUAL_SKEW)
+        else:
+            self.skewed_s = 0.0
+            self.residual_skew = 1 + (self.residual_skew - 1) * math.exp(-duration_s / timing.memory_s)
+
+    def record_reassignment(self, time_s: float, timing: Timing) -> None:
+        """Note a new generation. Repeated rebalances back off exponentially."""
+        self.rebalance_count = min(self.rebalance_count + 1, 10) if self.is_skewed else 0
+        self.rebalance_time_s = time_s + timing.confirmation_s * (3**self.rebalance_count - 1)
+        self.skewed_s = 0.0
+
+    @property
+    def is_skewed(self) -> bool:
+        return self.skewed_s >= SKEW_CONFIRMATION_S

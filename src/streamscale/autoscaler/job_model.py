@@ -1,0 +1,227 @@
+"""Folds a job's metrics into the models of its sources, operators and forward groups."""
+
+import msgspec
+
+from streamscale.autoscaler.decision import Environment, Parallelism
+from streamscale.autoscaler.group_model import ScalingModel, SkewModel
+from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.operator_model import MIN_MEASURED_S, OperatorModel
+from streamscale.autoscaler.samples import Interval, SampleTracker
+from streamscale.autoscaler.settings import JobSettings, get_group_bounds
+from streamscale.autoscaler.source_model import SourceModel
+from streamscale.autoscaler.timing import build_timing
+from streamscale.autoscaler.utilization_band import build_band
+from streamscale.autoscaler.window_cycles import WindowCycles
+from streamscale.graph.spec import JobGraph
+
+SATURATED_BUSY_FRACTION = 0.7
+# Up to one epoch of input is unread at any time.
+MIN_TOLERATED_LAG_S = 1.5
+
+# Source name -> records/s.
+SourceRates = dict[str, float]
+# Forward group name -> busy seconds per second at the current parallelism, without the fixed cost.
+GroupLoads = dict[str, float]
+
+
+class LearnedModels(msgspec.Struct):
+    """The part of a JobModel that survives a controller failover."""
+
+    sources: dict[str, SourceModel] = {}
+    operators: dict[str, OperatorModel] = {}
+    scaling: dict[str, ScalingModel] = {}
+    skew: dict[str, SkewModel] = {}
+    burst_work_s: dict[str, float] = {}  # by operator, once a whole window has been measured
+    rescale_cost: tuple[float, float] | None = None  # measured (duration_s, pause_s)
+
+
+class JobModel:
+    def __init__(self, graph: JobGraph, settings: JobSettings, environment: Environment, saved: LearnedModels) -> None:
+        self.graph = graph
+        self.environment = environment
+        self.timing = build_timing(environment.time_scale)
+        self.samples = SampleTracker(graph, environment.max_metrics_age_s)
+        self.sources = {name: saved.sources.get(name, SourceModel()) for name in graph.sources}
+        self.operators = {name: saved.operators.get(name, OperatorModel()) for name in graph.operators_by_name}
+        self.scaling = {name: saved.scaling.get(name, ScalingModel()) for name in graph.groups}
+        self.skew = {name: saved.skew.get(name, SkewModel()) for name in graph.groups}
+        self.learned = LearnedModels(
+            self.sources, self.operators, self.scaling, self.skew, saved.burst_work_s, saved.rescale_cost
+        )
+        self.members = {
+            name: [self.operators[operator] for operator in group.operators] for name, group in graph.groups.items()
+        }
+        self.is_lagging = False
+        self._is_measured = False
+        for operator in self.operators.values():
+            operator.measured_s = 0.0  # saved costs can be old
+        self._cycles = WindowCycles(graph, self.timing.max_window_s)
+        self._topology = [
+            (spec.name, graph.group_names[spec.name], self.operators[spec.name], [e.upstream for e in spec.inputs])
+            for spec in graph.operators
+        ]
+        self.update_settings(settings)
+
+    def update_settings(self, settings: JobSettings) -> None:
+        self.bounds = get_group_bounds(self.graph, settings)
+        self.settings = settings
+        self.band = build_band(settings.target_utilization)
+        self.tolerated_lag_s = max(settings.freshness_target_s / 2, MIN_TOLERATED_LAG_S)
+
+    def get_rescale_cost(self) -> tuple[float, float]:
+        """Return the expected (duration_s, pause_s) of a rescale."""
+        return self.learned.rescale_cost or (self.environment.rescale_duration_s, self.environment.rescale_pause_s)
+
+    def get_lead_s(self) -> float:
+        """Return the time from a decision to scale up until the capacity is in use."""
+        return self.environment.node_startup_s + self.get_rescale_cost()[0]
+
+    def add_sample(self, metrics: JobMetrics, parallelism: Parallelism) -> dict[str, Interval]:
+        """Update the models, and return the intervals that metrics completed."""
+        time_s, execution = metrics.time_s, self.samples.execution
+        intervals = self.samples.add_sample(metrics, parallelism)
+        if execution != self.samples.execution:
+            for skew in self.skew.values():
+                skew.record_reassignment(time_s, self.timing)
+        self._update_sources(time_s, intervals, parallelism)
+        self._update_operators(intervals, parallelism)
+        for name, subtask_count in parallelism.items():
+            if name in intervals:
+                self._update_group(time_s, name, subtask_count, intervals)
+        return intervals
+
+    def has_usable_metrics(self, now_s: float) -> bool:
+        """Return whether the metrics are complete and recent, and every rate and cost has been measured once."""
+        if not self._is_measured:
+            self._is_measured = all(operator.parallelism for operator in self.operators.values()) and all(
+                source.forecast.sample_count for source in self.sources.values()
+            )
+        return self._is_measured and self.samples.find_defect(now_s) is None
+
+    def is_group_ready(self, group: str, parallelism: int) -> bool:
+        """Return whether a rescale may rely on the group's costs. It does not wait for the end of a window."""
+        return all(
+            name in self.learned.burst_work_s or self.operators[name].is_measured_at(parallelism)
+            for name in self.graph.groups[group].operators
+        )
+
+    def predict_busy_slots(self, group: str, load: float, parallelism: int) -> float:
+        """Return the busy seconds per second that a load of compute_loads takes at parallelism."""
+        members = self.members[group]
+        if exponent := self.scaling[group].cost_exponent:
+            load *= (parallelism / (members[0].parallelism or parallelism)) ** exponent
+        for operator in members:
+            load += operator.fixed_load * parallelism
+        return load
+
+    def is_awaiting_window(self, group: str) -> bool:
+        """Return whether a window affects the group and no whole window has been measured yet."""
+        cycles, measured = self._cycles.open_cycles, self.learned.burst_work_s
+        return bool(cycles) and any(
+            name in cycles and name not in measured for name in self.graph.groups[group].operators
+        )
+
+    def get_arrival_rates(self) -> SourceRates:
+        return {name: source.forecast.rate for name, source in self.sources.items()}
+
+    def compute_loads(self, rates: SourceRates, demands: dict[str, float] | None = None) -> GroupLoads:
+        """Carry rates through the graph. demands, if given, receives each operator's input rate."""
+        loads = dict.fromkeys(self.members, 0.0)
+        outputs: dict[str, float] = {}
+        for name, group, operator, upstreams in self._topology:
+            demand = 0.0 if upstreams else rates[name]
+            for upstream in upstreams:
+                demand += outputs[upstream]
+            outputs[name] = operator.predict_output_rate(demand)
+            loads[group] += demand * operator.cost_s
+            if demands is not None:
+                demands[name] = demand
+        return loads
+
+    def get_state_bytes(self, group: str) -> int:
+        latest = self.samples.latest
+        return sum([latest[name].state_bytes for name in self.graph.groups[group].operators if name in latest])
+
+    def get_busiest_fraction(self, group: str) -> float:
+        latest = self.samples.latest
+        busiest = sum(latest[name].max_busy_fraction for name in self.graph.groups[group].operators if name in latest)
+        return min(busiest, 1.0)
+
+    def _update_sources(self, time_s: float, intervals: dict[str, Interval], parallelism: Parallelism) -> None:
+        self.is_lagging = False
+        for name, source in self.sources.items():
+            if interval := intervals.get(name):
+                # The first epoch of a generation counts arrivals from before the generation started.
+                if not interval.starts_generation or interval.duration_s > 2 * MIN_MEASURED_S:
+                    rate = max(interval.records_arrived, 0) / interval.duration_s
+                    source.forecast.add_sample(time_s, rate, interval.duration_s, self.get_lead_s(), self.timing)
+                source.update_backlog(self.samples.latest[name], interval, self.tolerated_lag_s)
+                if source.lag_s > self.tolerated_lag_s or source.fetch_wait_s or source.slow_fetch_count:
+                    self._add_fetch_wait(time_s, name, intervals, parallelism)
+            self.is_lagging = self.is_lagging or source.lag_s > self.tolerated_lag_s
+
+    def _add_fetch_wait(
+        self, time_s: float, name: str, intervals: dict[str, Interval], parallelism: Parallelism
+    ) -> None:
+        """Count the time that the source waits for fetches as busy time in its interval."""
+        source, interval, group = self.sources[name], intervals[name], self.graph.group_names[name]
+        is_starved = source.lag_s > self.tolerated_lag_s and all(
+            max(self.get_busiest_fraction(other), self._get_busy_slots(other, intervals) / subtask_count)
+            < SATURATED_BUSY_FRACTION
+            for other, subtask_count in parallelism.items()
+        )
+        busy_fraction = self._get_busy_slots(group, intervals) / parallelism[group]
+        source.update_fetch_wait(time_s, interval, parallelism[group], busy_fraction, is_starved, self.timing.memory_s)
+        interval.busy_s += source.fetch_wait_s * interval.records_in
+
+    def _get_busy_slots(self, group: str, intervals: dict[str, Interval]) -> float:
+        names = self.graph.groups[group].operators
+        return sum(intervals[name].busy_s / intervals[name].duration_s for name in names if name in intervals)
+
+    def _update_operators(self, intervals: dict[str, Interval], parallelism: Parallelism) -> None:
+        cycles = self._cycles.add_intervals(intervals)
+        open_cycles, burst_work_s = self._cycles.open_cycles, self.learned.burst_work_s
+        smoothing_s = self.timing.cost_smoothing_s
+        for name, group, operator, _ in self._topology:
+            if name not in open_cycles:
+                if name in intervals:
+                    operator.add_interval(intervals[name], parallelism[group], smoothing_s, self.is_lagging)
+            elif name in cycles:
+                if name not in burst_work_s:
+                    operator.measured_s = 0.0
+                burst_work_s[name] = cycles[name].get_burst_work_s()
+                operator.add_interval(cycles[name].total, parallelism[group], smoothing_s, self.is_lagging)
+                if not self.is_lagging:
+                    operator.learn_output_exponent()
+            elif name not in burst_work_s and name in intervals:
+                # Until a whole window has been measured, the mean so far is the best estimate.
+                operator.measured_s = 0.0
+                operator.add_interval(self._cycles.totals[name], parallelism[group], smoothing_s, is_lagging=True)
+
+    def _update_group(self, time_s: float, name: str, parallelism: int, intervals: dict[str, Interval]) -> None:
+        scaling, skew, members = self.scaling[name], self.skew[name], self.members[name]
+        busy_fraction = 0.0
+        for operator in members:
+            busy_fraction += operator.busy_fraction
+        if parallelism == scaling.parallelism and scaling.limit is None:
+            scaling.busy_fraction = busy_fraction
+        elif all(operator.is_measured_at(parallelism) for operator in members):
+            load = sum(operator.cost_s * operator.input_rate for operator in members)
+            previous_load = sum(operator.previous_cost_s * operator.input_rate for operator in members)
+            if load > 0:
+                capacity = members[0].input_rate * parallelism / load
+                if scaling.parallelism not in (0, parallelism) and previous_load > 0:
+                    scaling.compare_sizes(
+                        time_s, parallelism, load / previous_load, busy_fraction, capacity, self.timing
+                    )
+                scaling.check_limit(capacity)
+            scaling.parallelism, scaling.busy_fraction = parallelism, busy_fraction
+        if parallelism > 1 or busy_fraction > SATURATED_BUSY_FRACTION:
+            latest, duration_s = self.samples.latest, intervals[name].duration_s
+            names = self.graph.groups[name].operators
+            hottest = sum(latest[member].max_key_group_busy_fraction for member in names if member in latest)
+            mean = max(self._get_busy_slots(name, intervals) / parallelism, busy_fraction)
+            if mean > 0:
+                weight = duration_s / (duration_s + MIN_MEASURED_S)
+                skew.hot_share += weight * (min(hottest / (mean * parallelism), 1.0) - skew.hot_share)
+            skew.add_gauges(duration_s, mean, self.get_busiest_fraction(name), hottest, self.band.risk, self.timing)

@@ -1,0 +1,101 @@
+"""Learns one operator's cost per record, fixed cost and output ratio."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.samples import Interval
+
+MIN_MEASURED_S = 2.5
+MAX_FIXED_LOAD = 0.15
+# Two input rates must differ by this factor to separate what follows the rate from what does not.
+MIN_RATE_CONTRAST = 1.5
+# The cost has changed if two consecutive intervals miss the predicted busy time by both of these.
+COST_STEP_FRACTION = 0.25
+COST_STEP_BUSY_FRACTION = 0.1
+
+
+class OperatorModel(msgspec.Struct, gc=False):
+    """Busy seconds per second = fixed_load * parallelism + cost_s * input rate."""
+
+    cost_s: float = 0.0
+    fixed_load: float = 0.0
+    # Smoothed over the intervals that had input, and summed over the subtasks.
+    input_rate: float = 0.0
+    output_rate: float = 0.0
+    busy_slots: float = 0.0
+    busy_fraction: float = 0.0  # smoothed over all intervals
+    parallelism: int = 0  # at which the values above were measured
+    measured_s: float = 0.0  # since the parallelism or the cost last changed
+    previous_cost_s: float = 0.0  # at the previous parallelism
+    output_exponent: float = 1.0  # the output rate is proportional to the input rate ** output_exponent
+    cost_error_sign: int = 0
+    cost_anchor: tuple[float, float] | None = None  # an earlier (input rate per subtask, busy fraction)
+    output_anchor: tuple[float, float] | None = None  # an earlier (input rate, output rate)
+
+    def add_interval(self, interval: Interval, parallelism: int, smoothing_s: float, is_lagging: bool) -> None:
+        duration_s = interval.duration_s
+        input_rate, busy_slots = interval.records_in / duration_s, interval.busy_s / duration_s
+        if parallelism != self.parallelism:
+            self.parallelism, self.previous_cost_s = parallelism, self.cost_s
+            self.measured_s, self.cost_error_sign = 0.0, 0
+            if self.busy_fraction > MAX_FIXED_LOAD:
+                self.cost_anchor = None
+        else:
+            predicted = self.fixed_load * parallelism + self.cost_s * input_rate
+            error = abs(busy_slots - predicted)
+            if error > COST_STEP_BUSY_FRACTION * parallelism and error > COST_STEP_FRACTION * predicted:
+                sign = 1 if busy_slots > predicted else -1
+                if sign == self.cost_error_sign:
+                    self.measured_s, self.cost_error_sign = 0.0, 0
+                else:
+                    self.cost_error_sign = sign
+            else:
+                self.cost_error_sign = 0
+        weight = duration_s / (min(self.measured_s, smoothing_s) + duration_s)
+        self.measured_s += duration_s
+        self.busy_fraction += weight * (busy_slots / parallelism - self.busy_fraction)
+        if input_rate <= 0:
+            self.fixed_load = min(busy_slots / parallelism, MAX_FIXED_LOAD)
+            return
+        self.input_rate += weight * (input_rate - self.input_rate)
+        self.output_rate += weight * (interval.records_out / duration_s - self.output_rate)
+        self.busy_slots += weight * (busy_slots - self.busy_slots)
+        if is_lagging:
+            # A saturated operator stays fully busy whatever its throughput, which resembles a fixed cost.
+            self.cost_anchor = None
+        elif self.measured_s >= smoothing_s:
+            self._learn_fixed_load(self.input_rate / parallelism, self.busy_slots / parallelism)
+        if self.fixed_load * parallelism > self.busy_slots:
+            self.fixed_load = self.busy_slots / parallelism
+        self.cost_s = max(self.busy_slots - self.fixed_load * parallelism, 0.01 * self.busy_slots) / self.input_rate
+
+    def is_measured_at(self, parallelism: int) -> bool:
+        return self.parallelism == parallelism and self.measured_s >= MIN_MEASURED_S
+
+    def learn_output_exponent(self) -> None:
+        """Update output_exponent after a whole window: one result per key does not follow the input rate."""
+        if self.input_rate <= 0 or self.output_rate <= 0:
+            return
+        if self.output_anchor is not None:
+            input_change = math.log(self.input_rate / self.output_anchor[0])
+            if abs(input_change) < math.log(MIN_RATE_CONTRAST) / 2:
+                return
+            exponent = math.log(self.output_rate / self.output_anchor[1]) / input_change
+            self.output_exponent = min(max(exponent, 0.0), 1.0)
+        self.output_anchor = (self.input_rate, self.output_rate)
+
+    def predict_output_rate(self, input_rate: float) -> float:
+        if self.input_rate <= 0 or input_rate <= 0:
+            return 0.0
+        return self.output_rate * math.pow(input_rate / self.input_rate, self.output_exponent)
+
+    def _learn_fixed_load(self, rate: float, busy_fraction: float) -> None:
+        if self.cost_anchor is not None:
+            anchor_rate, anchor_busy_fraction = self.cost_anchor
+            if anchor_rate / MIN_RATE_CONTRAST < rate < anchor_rate * MIN_RATE_CONTRAST:
+                return
+            intercept = (anchor_busy_fraction * rate - busy_fraction * anchor_rate) / (rate - anchor_rate)
+            if intercept <= MAX_FIXED_LOAD:
+                self.fixed_load = max(intercept, 0.0)
+        self.cost_anchor = (rate, busy_fraction)

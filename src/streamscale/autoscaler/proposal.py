@@ -1,0 +1,16 @@
+"""What a policy asks for, before the guards and the user's controls apply."""
+
+import msgspec
+
+from streamscale.autoscaler.decision import Constraint, Parallelism
+from streamscale.autoscaler.job_model import GroupLoads
+
+
+class Proposal(msgspec.Struct):
+    parallelism: Parallelism
+    reason: str
+    constraints: dict[str, Constraint] = {}  # "demand" where absent
+    steady_parallelism: Parallelism = {}  # of the groups that have subtasks only to drain a backlog
+    drain_loads: GroupLoads = {}
+    is_urgent: bool = False
+    rebalance_groups: tuple[str, ...] = ()

@@ -1,0 +1,74 @@
+"""Converts between a forward group's load, parallelism and utilization."""
+
+import math
+
+from streamscale.autoscaler.decision import Constraint
+from streamscale.autoscaler.job_model import JobModel
+
+ROUNDING_TOLERANCE = 1e-6
+# A window's burst of work may take this share of the freshness target.
+BURST_FRESHNESS_SHARE = 0.4
+
+
+class GroupSizer:
+    """A view of one group's models at one time. Loads are those of JobModel.compute_loads."""
+
+    def __init__(self, model: JobModel, name: str, now_s: float) -> None:
+        members, scaling, skew = model.members[name], model.scaling[name], model.skew[name]
+        self._model, self._name, self._band = model, name, model.band
+        self._measured_parallelism = members[0].parallelism or 1
+        self._exponent = scaling.cost_exponent
+        self._fixed_load = min(sum([operator.fixed_load for operator in members]), model.band.target / 2)
+        self._hot_share, self._residual_skew = skew.hot_share, skew.residual_skew
+        self.minimum, self.maximum = model.bounds[name]
+        self.upper_constraint: Constraint = "max_parallelism"
+        partition_count = get_partition_limit(model, name)
+        self._unit_count = min(partition_count or model.graph.key_group_count, model.graph.key_group_count)
+        if partition_count and partition_count < self.maximum:
+            self.maximum, self.upper_constraint = max(partition_count, self.minimum), "partition_count"
+        if scaling.limit and (limit := scaling.limit.get_max_parallelism(now_s)) < self.maximum:
+            self.maximum, self.upper_constraint = max(limit, self.minimum), "external_limit"
+        self.burst_parallelism = 0.0
+        if burst_work_s := model.learned.burst_work_s:
+            work_s = sum(burst_work_s.get(operator, 0.0) for operator in model.graph.groups[name].operators)
+            self.burst_parallelism = work_s / (BURST_FRESHNESS_SHARE * model.settings.freshness_target_s)
+
+    def predict_utilization(self, load: float, parallelism: int) -> float:
+        """Return the mean busy fraction, raised where skew would take the busiest subtask out of the band."""
+        granularity_skew = -(-self._unit_count // parallelism) * parallelism / self._unit_count
+        skew = max(granularity_skew, self._residual_skew) * self._band.target / self._band.upper
+        busy_slots = self._model.predict_busy_slots(self._name, self._get_divisible_load(load), parallelism)
+        return busy_slots / parallelism * max(skew, 1.0)
+
+    def find_required_parallelism(self, load: float, utilization: float) -> int:
+        """Return the fewest subtasks that stay within utilization. It exceeds maximum if that is too few."""
+        linear = self._get_divisible_load(load) / (utilization - self._fixed_load) / self._measured_parallelism
+        estimate = self._measured_parallelism * math.pow(linear, 1 / (1 - self._exponent))
+        parallelism = max(math.ceil(estimate - ROUNDING_TOLERANCE), 1)
+        limit = utilization + ROUNDING_TOLERANCE
+        while parallelism <= self.maximum and self.predict_utilization(load, parallelism) > limit:
+            parallelism += 1
+        return parallelism
+
+    def get_max_capacity(self) -> float:
+        """Return the highest load that any permitted parallelism can process."""
+        return min(self.maximum, 1 / self._hot_share) if self._hot_share > 0 else self.maximum
+
+    def has_hot_key(self, load: float) -> bool:
+        return load * self._hot_share > self._band.target
+
+    def _get_divisible_load(self, load: float) -> float:
+        """Count a key group that fills a subtask as one subtask: no parallelism can split it."""
+        return load - max(load * self._hot_share - self._band.target, 0.0)
+
+
+def get_partition_limit(model: JobModel, group: str) -> int:
+    """Return the partition count if only the subtasks of group that read a partition have work, and otherwise 0."""
+    partition_count = 0
+    for name in model.graph.groups[group].operators:
+        operator = model.graph.operators_by_name[name]
+        if operator.kind == "source":
+            partition_count = max(partition_count, model.samples.latest[name].partition_count)
+        elif operator.kind != "map" or any(edge.partitioning != "forward" for edge in operator.inputs):
+            return 0
+    return partition_count

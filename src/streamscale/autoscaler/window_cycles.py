@@ -1,0 +1,102 @@
+"""Sums the intervals of window operators, and of the operators downstream of them, over whole windows."""
+
+import msgspec
+
+from streamscale.autoscaler.samples import Interval
+from streamscale.graph.spec import JobGraph
+
+# A keyed operator counts as a window once it emits this many records after an interval with input and no output.
+MIN_BURST_RECORD_COUNT = 100
+# An operator that has output in this many consecutive intervals fires at least once per interval.
+CONTINUOUS_INTERVAL_COUNT = 4
+BURST_RATIO = 1.25
+
+
+class Cycle(msgspec.Struct):
+    """One operator's counters since the start of a firing."""
+
+    total: Interval = msgspec.field(default_factory=Interval)
+    is_whole: bool = False  # False for the first cycle, which starts between two firings
+    intervals: list[Interval] = []
+
+    def get_burst_work_s(self) -> float:
+        """Return the busy time above the cycle's mean, in the intervals that are far above it."""
+        mean = self.total.busy_s / self.total.duration_s
+        return sum(
+            interval.busy_s - mean * interval.duration_s
+            for interval in self.intervals
+            if interval.busy_s > BURST_RATIO * mean * interval.duration_s
+        )
+
+
+class _FiringDetector(msgspec.Struct):
+    is_window: bool
+    period_s: float = 0.0
+    since_firing_s: float = 0.0
+    output_interval_count: int = 1  # consecutive intervals with output
+
+    def detect_firing(self, interval: Interval, max_window_s: float) -> bool:
+        """Return whether interval is the first of a new cycle."""
+        is_firing = self.since_firing_s >= max_window_s
+        if interval.records_out > 0:
+            if self.output_interval_count == 0:
+                is_firing = True
+                self.is_window = self.is_window or interval.records_out >= MIN_BURST_RECORD_COUNT
+            elif self.output_interval_count >= CONTINUOUS_INTERVAL_COUNT and self.since_firing_s >= self.period_s:
+                is_firing, self.since_firing_s = True, 0.0
+            self.output_interval_count += 1
+        elif interval.records_in > 0:
+            self.output_interval_count = 0
+        if is_firing:
+            self.period_s, self.since_firing_s = self.since_firing_s, 0.0
+        self.since_firing_s += interval.duration_s
+        return is_firing
+
+
+class WindowCycles:
+    def __init__(self, graph: JobGraph, max_window_s: float) -> None:
+        self.open_cycles: dict[str, Cycle] = {}  # by the name of each operator that a window affects
+        self.totals: dict[str, Interval] = {}  # of the same operators, over all cycles
+        self._graph = graph
+        self._max_window_s = max_window_s
+        self._detectors = {
+            operator.name: _FiringDetector(operator.kind == "window")
+            for operator in graph.operators
+            if operator.is_stateful
+        }
+
+    def add_intervals(self, intervals: dict[str, Interval]) -> dict[str, Cycle]:
+        """Return the whole cycles that ended just before intervals."""
+        firings = {}
+        for name, detector in self._detectors.items():
+            is_firing = name in intervals and detector.detect_firing(intervals[name], self._max_window_s)
+            if detector.is_window:
+                firings[name] = is_firing
+        if not firings:
+            return {}
+        completed = {}
+        for name, window in self._find_slowest_windows().items():
+            cycle = self.open_cycles.setdefault(name, Cycle())
+            if firings[window]:
+                if cycle.total.duration_s > 0 and (cycle.is_whole or cycle.total.duration_s >= self._max_window_s):
+                    completed[name] = cycle
+                cycle = self.open_cycles[name] = Cycle(is_whole=True)
+            if interval := intervals.get(name):
+                cycle.intervals.append(interval)
+                for total in (cycle.total, self.totals.setdefault(name, Interval())):
+                    total.duration_s += interval.duration_s
+                    total.busy_s += interval.busy_s
+                    total.records_in += interval.records_in
+                    total.records_out += interval.records_out
+        return completed
+
+    def _find_slowest_windows(self) -> dict[str, str]:
+        """Return, for each operator at or downstream of a window, the one of them with the longest period."""
+        windows: dict[str, str] = {}
+        for operator in self._graph.operators:
+            candidates = [windows[edge.upstream] for edge in operator.inputs if edge.upstream in windows]
+            if operator.is_stateful and self._detectors[operator.name].is_window:
+                candidates.append(operator.name)
+            if candidates:
+                windows[operator.name] = max(candidates, key=lambda name: self._detectors[name].period_s)
+        return windows
