@@ -85,3 +85,9 @@ def test_group_without_measurements_is_balanced_by_count():
     current = build_assignment(2, {"group": slots}, 120, previous)
     assert np.bincount(current.get_owners("group")).tolist() == [30] * 4
     assert find_moved_key_groups(previous, current, "group").sum() == 30
+
+
+def test_subtasks_on_one_slot_share_its_key_groups():
+    stats = KeyGroupStats(np.ones(120), np.ones(120))
+    current = assign([0, 1, 0], stats, assign([0, 1, 2], stats))
+    assert np.bincount(current.get_owners("group")).tolist() == [30, 60, 30]

@@ -75,10 +75,11 @@ class SegmentCatalog:
 
 def _remove_superseded(buckets: dict[int, list[_Entry]], added: dict[int, list[_Entry]]) -> None:
     superseded_bits = 0
-    for since_epoch in sorted(buckets.keys() | added.keys()):
+    earliest = min(added)
+    for since_epoch in sorted(added.keys() | [since_epoch for since_epoch in buckets if since_epoch >= earliest]):
         for entry in added.get(since_epoch, ()):
             superseded_bits |= entry.live_bits
-        if superseded_bits and since_epoch in buckets:
+        if since_epoch in buckets:
             for entry in buckets[since_epoch]:
                 if common_bits := entry.live_bits & superseded_bits:
                     entry.live_bits ^= common_bits

@@ -32,7 +32,7 @@ class KeyGroupStats(NamedTuple):
 
     loads: NDArray[Any]  # in any unit, such as records/s
     state_bytes: NDArray[Any]
-    # If balancing load would put more bytes than this on a subtask, only bytes are balanced.
+    # If balancing load would put more bytes than this on a slot, only bytes are balanced.
     max_subtask_bytes: float = float("inf")
 
 
@@ -45,36 +45,42 @@ def build_assignment(
 ) -> Assignment:
     """Return an assignment for placement. A forward group absent from stats has uniform key groups."""
     owners = {}
-    for group, slots in placement.items():
+    for group, subtask_slots in placement.items():
+        # Subtasks on one slot share its thread, so they are balanced as one.
+        slots = {slot: index for index, slot in enumerate(dict.fromkeys(subtask_slots))}
         if previous is None or group not in previous.placement or len(slots) == 1:
-            group_owners = np.arange(key_group_count) % len(slots)
+            slot_indexes = np.arange(key_group_count) % len(slots)
         else:
-            inherited = _match_subtasks(previous.placement[group], slots)[previous.get_owners(group)]
             uniform = np.ones(key_group_count)
             group_stats = (stats or {}).get(group, KeyGroupStats(uniform, uniform))
-            is_unchanged = sorted(previous.placement[group]) == sorted(slots)
-            group_owners = _assign_group(inherited, len(slots), group_stats, is_unchanged)
-        owners[group] = group_owners.astype("<u2").tobytes()
+            is_unchanged = set(previous.placement[group]) == slots.keys()
+            inherited = _get_slot_indexes(previous, group, slots)
+            slot_indexes = _assign_group(inherited, len(slots), group_stats, is_unchanged)
+        owners[group] = _split_among_subtasks(slot_indexes, [slots[slot] for slot in subtask_slots]).tobytes()
     return Assignment(generation, placement, owners)
 
 
 def find_moved_key_groups(previous: Assignment, current: Assignment, group: str) -> KeyGroupMask:
     """Return the key groups of a forward group whose slot differs between two assignments."""
-    slot_ids: dict[Slot, int] = {}
-    previous_ids, current_ids = (
-        np.array([slot_ids.setdefault(slot, len(slot_ids)) for slot in assignment.placement[group]])
-        for assignment in (previous, current)
-    )
-    moved: KeyGroupMask = previous_ids[previous.get_owners(group)] != current_ids[current.get_owners(group)]
+    slots = {slot: index for index, slot in enumerate(current.placement[group])}
+    moved: KeyGroupMask = _get_slot_indexes(previous, group, slots) != _get_slot_indexes(current, group, slots)
     return moved
 
 
-def _match_subtasks(previous_slots: tuple[Slot, ...], slots: tuple[Slot, ...]) -> Owners:
-    """Map each previous subtask to a new subtask on the same slot, or to _UNASSIGNED."""
-    unmatched: dict[Slot, list[int]] = {}
-    for index, slot in enumerate(slots):
-        unmatched.setdefault(slot, []).append(index)
-    return np.array([unmatched[slot].pop(0) if unmatched.get(slot) else _UNASSIGNED for slot in previous_slots])
+def _get_slot_indexes(assignment: Assignment, group: str, slots: dict[Slot, int]) -> Owners:
+    """Return, for each key group, the value in slots of its owner's slot, or _UNASSIGNED."""
+    return np.array([slots.get(slot, _UNASSIGNED) for slot in assignment.placement[group]])[
+        assignment.get_owners(group)
+    ]
+
+
+def _split_among_subtasks(slot_indexes: Owners, subtask_slot_indexes: list[int]) -> NDArray[np.uint16]:
+    _, first_subtasks, subtask_counts = np.unique(subtask_slot_indexes, return_index=True, return_counts=True)
+    owners = first_subtasks[slot_indexes].astype("<u2")
+    for slot_index in np.flatnonzero(subtask_counts > 1):
+        key_groups = np.flatnonzero(slot_indexes == slot_index)
+        owners[key_groups] = np.resize(np.flatnonzero(subtask_slot_indexes == slot_index), len(key_groups))
+    return owners
 
 
 def _assign_group(inherited: Owners, subtask_count: int, stats: KeyGroupStats, is_unchanged: bool) -> Owners:
@@ -84,8 +90,9 @@ def _assign_group(inherited: Owners, subtask_count: int, stats: KeyGroupStats, i
     def get_maximum(owners: Owners, weights: Weights) -> float:
         return float(_sum_by_subtask(owners, weights, subtask_count).max())
 
-    retained_bytes = np.minimum(_sum_by_subtask(inherited, sizes, subtask_count), sizes.sum() / subtask_count).sum()
-    budget_bytes = np.inf if is_unchanged else MAX_MOVEMENT_RATIO * (sizes.sum() - retained_bytes)
+    empty_fraction = np.mean(np.bincount(inherited + 1, minlength=subtask_count + 1)[1:] == 0)
+    minimum_bytes = max(sizes[inherited == _UNASSIGNED].sum(), empty_fraction * sizes.sum())
+    budget_bytes = np.inf if is_unchanged else MAX_MOVEMENT_RATIO * float(minimum_bytes)
     owners = _balance_group(inherited, subtask_count, loads, sizes, budget_bytes)
     if get_maximum(owners, sizes) > stats.max_subtask_bytes:
         owners = _balance_group(inherited, subtask_count, sizes, sizes, budget_bytes)

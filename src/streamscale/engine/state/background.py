@@ -1,0 +1,72 @@
+"""The threads that download state and rewrite local files. They never access the table."""
+
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+from streamscale.checkpoint.references import ObjectRange
+from streamscale.storage.base import ObjectStore, StoreUnavailableError
+
+Result = TypeVar("Result")
+
+RETRY_TIMEOUT_S = 20.0
+_RETRY_INTERVAL_S = 0.2
+_READ_THREAD_COUNT = 4
+_COPY_THREAD_COUNT = 2
+
+
+class BackgroundIo:
+    """Threads start on first use. Row reads have their own pool, so they never queue behind value copies."""
+
+    def __init__(self, object_store: ObjectStore, wake: Callable[[], None]) -> None:
+        self.stall_reason = ""
+        # False while the compute thread waits for the copies, so that there is no processing to protect.
+        self.is_throttled = True
+        self._object_store = object_store
+        self._wake = wake
+        self._completed = threading.Event()
+        self._closed = threading.Event()
+        self._read_executor = ThreadPoolExecutor(_READ_THREAD_COUNT, "state-read")
+        self._copy_executor = ThreadPoolExecutor(_COPY_THREAD_COUNT, "state-copy")
+
+    def submit_read(self, function: Callable[[], Result]) -> Future[Result]:
+        future = self._read_executor.submit(function)
+        future.add_done_callback(self._notify_completion)
+        return future
+
+    def submit_copy(self, function: Callable[[], Result]) -> Future[Result]:
+        future = self._copy_executor.submit(function)
+        future.add_done_callback(self._notify_completion)
+        return future
+
+    def wait_for_completion(self) -> None:
+        """Block until a function has completed since the previous call."""
+        self._completed.wait()
+        self._completed.clear()
+
+    def read_ranges(self, location: ObjectRange, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+        """Read each (offset, length) within location, retrying for RETRY_TIMEOUT_S. Any thread may call it."""
+        absolute_ranges = [(location.offset + offset, length) for offset, length in ranges]
+        deadline_s = time.monotonic() + RETRY_TIMEOUT_S
+        try:
+            while True:
+                try:
+                    return self._object_store.get_ranges(location.path, absolute_ranges)
+                except StoreUnavailableError as error:
+                    self.stall_reason = f"cannot download state: {error}"
+                    if time.monotonic() >= deadline_s or self._closed.wait(_RETRY_INTERVAL_S):
+                        raise
+        finally:
+            self.stall_reason = ""
+
+    def close(self) -> None:
+        self._closed.set()
+        self._copy_executor.shutdown(cancel_futures=True)
+        self._read_executor.shutdown(cancel_futures=True)
+
+    def _notify_completion(self, _future: object) -> None:
+        self._completed.set()
+        if not self._closed.is_set():
+            self._wake()

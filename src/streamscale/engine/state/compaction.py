@@ -1,0 +1,146 @@
+"""Decides which key groups each checkpoint rewrites, so that their segment chains stay short. No I/O.
+
+Compaction never reads segments. It exports from the table everything that changed after an earlier epoch,
+which supersedes the segments written since then.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.checkpoint.catalog import SegmentCatalog
+from streamscale.checkpoint.references import SegmentRef
+from streamscale.engine.state.loading import get_share
+from streamscale.engine.state.table import RowTable
+from streamscale.graph.assignment import KeyGroupMask
+
+# A checkpoint rewrites at most this many bytes or twice its delta, but at least one key group.
+MIN_BUDGET_BYTES = 4 << 20
+# Limits on what a restore reads, as multiples of the live state, with allowances for tiny state.
+MAX_BYTES_RATIO = 2.0
+MAX_ROWS_RATIO = 2.5
+SLACK_BYTES = 16 << 10
+SLACK_ROW_COUNT = 1024
+MIN_MERGE_COUNT = 8
+
+# A segment since epoch 1 supersedes every segment except the base, whose since_epoch is 0.
+_SINCE_BASE = 1
+_INDEX_BYTES_PER_KEY_GROUP = 16
+
+
+class Compaction(NamedTuple):
+    since_epoch: int
+    key_groups: KeyGroupMask
+
+
+class CompactionPlanner:
+    def __init__(self, operator: str, table: RowTable) -> None:
+        key_group_count = table.layout.key_group_count
+        # For each key group: the epoch of its latest base, and the epoch up to which it lacks tombstones.
+        self.base_epochs = np.zeros(key_group_count, np.int64)
+        self.purged_epochs = np.zeros(key_group_count, np.int64)
+        self._operator = operator
+        self._table = table
+        self._cumulative_epochs = np.zeros(key_group_count, np.int64)
+        self._catalog = SegmentCatalog()
+        self._inherited: list[SegmentRef] = []
+        self._unpurged_bases: deque[tuple[int, NDArray[np.uint16]]] = deque()
+
+    def record_written(self, segments: Sequence[SegmentRef]) -> None:
+        self._catalog.add_segments(segments)
+        for segment in segments:
+            key_groups = np.frombuffer(segment.info.key_groups, "<u2")
+            self._update_epochs(segment, key_groups)
+            if segment.info.since_epoch == 0:
+                self._unpurged_bases.append((segment.info.epoch, key_groups))
+
+    def record_loaded(self, segments: Sequence[tuple[SegmentRef, KeyGroupMask]]) -> None:
+        for segment, key_groups in segments:
+            self._inherited.append(segment)
+            self._update_epochs(segment, key_groups)
+            if segment.info.since_epoch == 0:
+                self.purged_epochs[key_groups] = segment.info.epoch
+
+    def retain_key_groups(self, key_groups: KeyGroupMask) -> None:
+        """Forget all other key groups."""
+        for epochs in (self.base_epochs, self.purged_epochs, self._cumulative_epochs):
+            epochs[~key_groups] = 0
+        self._unpurged_bases = deque((epoch, listed[key_groups[listed]]) for epoch, listed in self._unpurged_bases)
+
+    def advance_purged_epochs(self, committed_epoch: int) -> bool:
+        """Raise purged_epochs to the bases that have committed, and return whether there were any."""
+        has_advanced = False
+        while self._unpurged_bases and self._unpurged_bases[0][0] <= committed_epoch:
+            epoch, key_groups = self._unpurged_bases.popleft()
+            self.purged_epochs[key_groups], has_advanced = epoch, True
+        return has_advanced
+
+    def plan_compaction(self, owned: KeyGroupMask, delta_bytes: int) -> Compaction | None:
+        if self._table.count_remote_bytes():
+            # Superseding a segment lets garbage collection delete it, but lazy restore still reads from it.
+            return None
+        if self._inherited:
+            segments = [*self._catalog.select_segments(self._operator, owned), *self._inherited]
+            self._catalog, self._inherited = SegmentCatalog(dict.fromkeys(segments)), []
+        stored_key_groups = np.zeros_like(owned)
+        stored_bytes = stored_row_count = stored_delta_bytes = 0.0
+        deltas = []
+        for segment, key_groups in self._catalog.select_live_masks(self._operator, owned):
+            share = get_share(segment, key_groups)
+            size_bytes = share * segment.location.length
+            stored_key_groups |= key_groups
+            stored_bytes += size_bytes
+            stored_row_count += share * segment.info.row_count
+            stored_delta_bytes += size_bytes * (segment.info.since_epoch > 0)
+            if segment.info.since_epoch > _SINCE_BASE:
+                deltas.append((segment.info.since_epoch, size_bytes))
+
+        table = self._table
+        sizes = table.key_group_bytes * owned + _INDEX_BYTES_PER_KEY_GROUP * stored_key_groups
+        live_bytes = int(sizes.sum())
+        budget_bytes = max(MIN_BUDGET_BYTES, 2 * delta_bytes)
+        has_many_tombstones = table.row_count > 2 * table.live_row_count + SLACK_ROW_COUNT and not self._unpurged_bases
+        if not stored_key_groups.any():
+            return None
+        if stored_bytes > MAX_BYTES_RATIO * live_bytes + SLACK_BYTES or has_many_tombstones:
+            return Compaction(0, _select_oldest(self.base_epochs, sizes, budget_bytes))
+        if stored_row_count > MAX_ROWS_RATIO * table.row_count + SLACK_ROW_COUNT:
+            # Counter updates beside large values: rewrite the changed rows, and keep the values in the base.
+            changed_fraction = min(1.0, (stored_delta_bytes + delta_bytes) / live_bytes)
+            selected = _select_oldest(self._cumulative_epochs, sizes, budget_bytes / changed_fraction)
+            return Compaction(_SINCE_BASE, selected)
+        since_epoch = _find_merge_epoch(sorted(deltas, reverse=True), delta_bytes)
+        return None if since_epoch is None else Compaction(since_epoch, sizes > 0)
+
+    def _update_epochs(self, segment: SegmentRef, key_groups: KeyGroupMask | NDArray[np.uint16]) -> None:
+        if segment.info.since_epoch == 0:
+            self.base_epochs[key_groups] = segment.info.epoch
+        if segment.info.since_epoch <= _SINCE_BASE:
+            self._cumulative_epochs[key_groups] = segment.info.epoch
+
+
+def _select_oldest(epochs: NDArray[np.int64], sizes: NDArray[np.int64], budget_bytes: float) -> KeyGroupMask:
+    candidates = np.flatnonzero(sizes)
+    candidates = candidates[np.argsort(epochs[candidates], kind="stable")]
+    selected = np.zeros(len(sizes), bool)
+    selected[candidates[: max(1, int(np.count_nonzero(np.cumsum(sizes[candidates]) <= budget_bytes)))]] = True
+    return selected
+
+
+def _find_merge_epoch(deltas: Sequence[tuple[int, float]], delta_bytes: float) -> int | None:
+    """Return the since_epoch of the longest run of small deltas, newest first, in which none dominates.
+
+    A byte is rewritten only into a segment four times as large, so the write amplification is logarithmic.
+    """
+    merge_epoch = None
+    total_bytes = largest_bytes = delta_bytes
+    for segment_count, (since_epoch, size_bytes) in enumerate(deltas, start=2):
+        total_bytes, largest_bytes = total_bytes + size_bytes, max(largest_bytes, size_bytes)
+        if total_bytes > MIN_BUDGET_BYTES:
+            break
+        if segment_count >= MIN_MERGE_COUNT and 4 * largest_bytes <= total_bytes:
+            merge_epoch = since_epoch
+    return merge_epoch

@@ -1,0 +1,101 @@
+"""A vectorised open-addressing hash index from 128-bit key identities to row numbers."""
+
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.engine.state.arrays import SpillingArray
+from streamscale.engine.state.layout import FREE, Records, Rows
+from streamscale.graph.key_groups import Hashes
+
+# Row 0 is never allocated, so a zero slot is empty.
+NO_ROW = 0
+_MAX_LOAD_FACTOR = 0.4
+REHASH_STEP_ROW_COUNT = 32768
+
+
+class HashIndex:
+    """Slots hold only row numbers, and a lookup compares the identity in the row itself.
+
+    A removed row therefore needs no index update: its slot stops matching, and the next rehash drops it.
+    A rehash is incremental, with lookups in both slot arrays, so that growth never pauses the job.
+    """
+
+    def __init__(self, records: SpillingArray, directory: Path) -> None:
+        self._records = records
+        self._directory = directory
+        self._rehash_count = 0
+        self._slots = SpillingArray(np.uint32, 16, directory / "index-0")
+        self._used_slot_count = 0
+        self._previous_slots: SpillingArray | None = None
+        self._unmigrated_rows = range(0)
+
+    def find_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
+        """Return the row of each identity, or NO_ROW."""
+        rows = _probe_slots(self._slots.data, self._records.data, hashes, tags)
+        if self._previous_slots is not None:
+            missing = np.flatnonzero(rows == NO_ROW)
+            rows[missing] = _probe_slots(self._previous_slots.data, self._records.data, hashes[missing], tags[missing])
+        return rows
+
+    def reserve_slots(self, added_count: int, existing_row_count: int) -> None:
+        """Prepare for insert_rows. This is the only step that can fail, on a full disk."""
+        if self._used_slot_count + added_count > _MAX_LOAD_FACTOR * len(self._slots.data):
+            self._start_rehash(existing_row_count + added_count)
+        else:
+            self._used_slot_count += added_count
+
+    def insert_rows(self, rows: Rows, hashes: Hashes) -> None:
+        _fill_slots(self._slots.data, rows, hashes)
+        self.continue_rehash(max(REHASH_STEP_ROW_COUNT, 2 * len(rows)))
+
+    def continue_rehash(self, row_count: int = REHASH_STEP_ROW_COUNT) -> bool:
+        """Migrate up to row_count rows to the new slot array, and return whether a rehash was in progress."""
+        if self._previous_slots is None:
+            return False
+        step, self._unmigrated_rows = self._unmigrated_rows[:row_count], self._unmigrated_rows[row_count:]
+        rows = step.start + np.flatnonzero(self._records.data["status"][step.start : step.stop] != FREE)
+        _fill_slots(self._slots.data, rows, self._records.data["hash"][rows])
+        if not self._unmigrated_rows:
+            self._previous_slots.delete_file()
+            self._previous_slots = None
+        return True
+
+    def _start_rehash(self, row_count: int) -> None:
+        self.continue_rehash(len(self._unmigrated_rows))
+        self._rehash_count += 1
+        slot_count = 1 << int(1.5 * row_count / _MAX_LOAD_FACTOR).bit_length()
+        slots = SpillingArray(np.uint32, slot_count, self._directory / f"index-{self._rehash_count}")
+        self._previous_slots, self._slots = self._slots, slots
+        self._used_slot_count = row_count
+        self._unmigrated_rows = range(len(self._records.data))
+
+
+def _probe_slots(slots: NDArray[np.uint32], records: Records, hashes: Hashes, tags: Hashes) -> Rows:
+    stored_hashes, stored_tags, mask = records["hash"], records["tag"], len(slots) - 1
+    positions = hashes.view(np.int64) & mask
+    rows = slots.take(positions).astype(np.int64)
+    candidates, pending, step = rows, np.arange(len(rows)), 0
+    while True:
+        is_other = (stored_hashes[candidates] != hashes) | (stored_tags[candidates] != tags)
+        (collisions,) = (is_other & (candidates != NO_ROW)).nonzero()
+        if not len(collisions):
+            return rows
+        # Triangular probing visits every slot of a power-of-two array and has shorter tails than linear probing.
+        step += 1
+        pending, hashes, tags = pending[collisions], hashes[collisions], tags[collisions]
+        positions = (positions[collisions] + step) & mask
+        rows[pending] = candidates = slots.take(positions).astype(np.int64)
+
+
+def _fill_slots(slots: NDArray[np.uint32], rows: Rows, hashes: Hashes) -> None:
+    mask = len(slots) - 1
+    positions, step = hashes.view(np.int64) & mask, 0
+    while len(rows):
+        (empty,) = (slots.take(positions) == NO_ROW).nonzero()
+        slots[positions[empty]] = rows[empty]
+        # Of several rows written to one slot only one remains; the others probe again.
+        (collisions,) = (slots.take(positions) != rows).nonzero()
+        step += 1
+        rows, positions = rows[collisions], (positions[collisions] + step) & mask

@@ -1,0 +1,45 @@
+"""The row format, which is the same in the local table and in segments."""
+
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from streamscale.errors import InvalidInputError
+
+Rows = NDArray[np.int64]
+Records = NDArray[np.void]
+
+# Row statuses. A tombstone remains until a committed base segment makes the deletion permanent.
+FREE, LIVE, TOMBSTONE = 0, 1, 2
+
+# A "bytes" column holds this reference. Its own epoch keeps an unchanged value out of a changed row's delta.
+VALUE_REFERENCE = np.dtype([("location", "<i8"), ("checksum", "<u8"), ("length", "<u4"), ("epoch", "<u4")])
+_ROW_HEADER = [("hash", "<u8"), ("tag", "<u8"), ("epoch", "<u4"), ("key_group", "<u2"), ("status", "<u2")]
+
+
+def get_field_name(column: str) -> str:
+    return f"column:{column}"
+
+
+class RowLayout:
+    def __init__(self, schema: dict[str, str], key_group_count: int) -> None:
+        fields: dict[str, np.dtype[Any]] = {}
+        for column, type_name in sorted(schema.items()):
+            dtype = VALUE_REFERENCE if type_name == "bytes" else np.dtype(type_name).newbyteorder("<")
+            if dtype.hasobject or dtype.itemsize == 0:
+                raise InvalidInputError(f"state column {column!r} has type {type_name!r}, which has no fixed size")
+            fields[get_field_name(column)] = dtype
+        self.key_group_count = key_group_count
+        self.dtype = np.dtype([*_ROW_HEADER, *sorted(fields.items(), key=lambda field: field[1].itemsize % 8 != 0)])
+        self.value_fields = [name for name, dtype in fields.items() if dtype is VALUE_REFERENCE]
+        description = ";".join(f"{name}={dtype.base.str}{dtype.shape}" for name, dtype in fields.items())
+        self.fingerprint = xxhash.xxh3_64_intdigest(f"{key_group_count};{description}".encode())
+
+    def compute_sizes(self, records: Records) -> NDArray[np.int64]:
+        """Return the bytes of each row together with its values."""
+        sizes = np.full(len(records), self.dtype.itemsize)
+        for name in self.value_fields:
+            sizes += records[name]["length"]
+        return sizes

@@ -1,0 +1,96 @@
+"""Applies segments to the table and drops key groups from it, in steps of a few milliseconds."""
+
+from collections import deque
+from collections.abc import Generator, Iterator, Sequence
+from concurrent.futures import Future
+from functools import partial
+
+import numpy as np
+
+from streamscale.checkpoint.references import SegmentRef
+from streamscale.engine.state.background import BackgroundIo
+from streamscale.engine.state.index import NO_ROW
+from streamscale.engine.state.layout import Records
+from streamscale.engine.state.segments import UNCHANGED, SegmentRows, read_rows
+from streamscale.engine.state.sources import ByteSource
+from streamscale.engine.state.table import RowTable
+from streamscale.graph.assignment import KeyGroupMask
+from streamscale.storage.base import CorruptObjectError
+
+# Yields True after a step of work, and False when it must wait for a background thread.
+Task = Iterator[bool]
+
+STEP_ROW_COUNT = 16384
+_READ_AHEAD_BYTES = 8 << 20
+
+
+class SegmentLoader:
+    def __init__(self, table: RowTable, background: BackgroundIo) -> None:
+        self._table = table
+        self._background = background
+
+    def drop_key_groups(self, key_groups: KeyGroupMask) -> Task:
+        if key_groups.any():
+            rows = self._table.select_rows(key_groups)
+            for start in range(0, len(rows), STEP_ROW_COUNT):
+                yield True
+                self._table.free_rows(rows[start : start + STEP_ROW_COUNT])
+
+    def load_segments(self, segments: Sequence[tuple[SegmentRef, KeyGroupMask]]) -> Generator[bool, None, int]:
+        """Apply the rows of each segment's key groups, oldest first, and return their bytes. Values stay remote."""
+        row_bytes = 0
+        layout = self._table.layout
+        unread = deque(segments)
+        reads: deque[tuple[Future[SegmentRows], float]] = deque()
+        buffered_bytes = 0.0
+        while unread or reads:
+            while unread and (buffered_bytes < _READ_AHEAD_BYTES or len(reads) < 2):
+                segment, key_groups = unread.popleft()
+                source = ByteSource(
+                    f"state segment {segment.location.path} (offset {segment.location.offset})",
+                    partial(self._background.read_ranges, segment.location),
+                )
+                future = self._background.submit_read(partial(read_rows, source, segment.info, key_groups, layout))
+                size_bytes = segment.info.row_count * layout.dtype.itemsize * get_share(segment, key_groups)
+                reads.append((future, size_bytes))
+                buffered_bytes += size_bytes
+            future, size_bytes = reads.popleft()
+            while not future.done():
+                yield False
+            yield from self.apply_rows(future.result())
+            buffered_bytes -= size_bytes
+            row_bytes += future.result().records.nbytes
+        return row_bytes
+
+    def apply_rows(self, segment: SegmentRows) -> Task:
+        for start in range(0, len(segment.records), STEP_ROW_COUNT):
+            self._apply_records(segment, segment.records[start : start + STEP_ROW_COUNT])
+            yield True
+
+    def download_values(self) -> Task:
+        for value_log in self._table.value_logs.values():
+            while value_log.count_remote_bytes():
+                yield value_log.run_step()
+
+    def _apply_records(self, segment: SegmentRows, records: Records) -> None:
+        hashes = records["hash"].copy()
+        rows = self._table.index.find_rows(hashes, records["tag"])
+        for name, value_log in self._table.value_logs.items():
+            references, previous = records[name], self._table.get_records(rows)[name]
+            has_value = references["length"] > 0
+            is_unchanged = has_value & (references["location"] == UNCHANGED)
+            if (is_unchanged & (previous["checksum"] != references["checksum"])).any():
+                raise CorruptObjectError(f"{segment.source.description} needs a value that no earlier segment holds")
+            locations = previous["location"] * is_unchanged
+            if (is_included := has_value & ~is_unchanged).any():
+                first_location = value_log.add_segment(segment.source) + segment.values_offset
+                locations += (first_location + references["location"]) * is_included
+            references["location"] = locations
+        if len(missing := np.flatnonzero(rows == NO_ROW)):
+            rows[missing] = self._table.allocate_rows(hashes[missing])
+        self._table.replace_records(rows, records)
+
+
+def get_share(segment: SegmentRef, key_groups: KeyGroupMask) -> float:
+    """Return key_groups as a fraction of the key groups that segment lists."""
+    return int(np.count_nonzero(key_groups)) / (len(segment.info.key_groups) // 2)

@@ -1,0 +1,46 @@
+"""Verified range reads from a stored segment, a handover chunk or a local file."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from streamscale.buffers import Buffer
+from streamscale.storage.base import CorruptObjectError
+
+_MAX_GAP_BYTES = 8192
+
+
+class ByteSource(NamedTuple):
+    description: str
+    # Returns the bytes of each (offset, length).
+    read_ranges: Callable[[Sequence[tuple[int, int]]], list[bytes]]
+
+    def read_coalesced(self, offsets: NDArray[np.int64], lengths: NDArray[Any]) -> list[memoryview]:
+        """Read ascending, disjoint ranges, with one request for each run of nearly adjacent ones."""
+        if not len(offsets):
+            return []
+        ends = offsets + lengths
+        has_gap = offsets[1:] - ends[:-1] > _MAX_GAP_BYTES
+        is_first = np.append(True, has_gap)
+        run_offsets, run_indexes = offsets[is_first], np.cumsum(is_first) - 1
+        run_lengths = ends[np.append(has_gap, True)] - run_offsets
+        ranges = list(zip(run_offsets.tolist(), run_lengths.tolist(), strict=True))
+        runs = [memoryview(run) for run in self.read_ranges(ranges)]
+        starts = offsets - run_offsets[run_indexes]
+        slices = zip(run_indexes.tolist(), starts.tolist(), (starts + lengths).tolist(), strict=True)
+        return [runs[run_index][start:end] for run_index, start, end in slices]
+
+    def verify_checksums(self, buffers: Sequence[Buffer], expected: NDArray[np.uint64]) -> None:
+        if not np.array_equal(compute_checksums(buffers), expected):
+            raise CorruptObjectError(f"{self.description} is corrupt: its content does not match its checksum")
+
+
+def compute_checksums(buffers: Sequence[Buffer]) -> NDArray[np.uint64]:
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, buffers), np.uint64, len(buffers))
+
+
+def create_memory_source(description: str, content: bytes) -> ByteSource:
+    return ByteSource(description, lambda ranges: [content[offset : offset + length] for offset, length in ranges])

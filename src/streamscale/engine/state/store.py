@@ -1,0 +1,345 @@
+"""The keyed state of one operator on one worker. docs/state.md describes the design."""
+
+import secrets
+import shutil
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from streamscale.checkpoint.catalog import SegmentCatalog
+from streamscale.checkpoint.references import ObjectRange, SegmentInfo, SegmentRef
+from streamscale.engine.state.background import BackgroundIo
+from streamscale.engine.state.compaction import Compaction, CompactionPlanner
+from streamscale.engine.state.index import NO_ROW
+from streamscale.engine.state.layout import LIVE, TOMBSTONE, RowLayout, Rows, get_field_name
+from streamscale.engine.state.loading import SegmentLoader, Task
+from streamscale.engine.state.segments import Export, decode_info, encode_segments, read_rows
+from streamscale.engine.state.sources import create_memory_source
+from streamscale.engine.state.table import RowTable
+from streamscale.engine.state.undo import UndoLog
+from streamscale.graph.assignment import KeyGroupMask
+from streamscale.graph.key_groups import Hashes, get_key_groups
+from streamscale.storage.base import ObjectStore
+
+_POLL_DURATION_S = 0.008
+_NEVER = np.iinfo(np.int64).max
+
+
+class StateStore:
+    """Only the compute thread may call it. Background threads call wake() when poll() has work.
+
+    schema maps each column to a NumPy dtype string, or to "bytes" for variable-length values.
+    The identities and rows of one call must be distinct. Rows are valid until the epoch ends.
+    """
+
+    def __init__(
+        self,
+        operator: str,
+        schema: dict[str, str],
+        key_group_count: int,
+        directory: Path,
+        object_store: ObjectStore,
+        wake: Callable[[], None],
+    ) -> None:
+        self.prefetched_epoch: int | None = None
+        self.prefetched_bytes = 0
+        self._operator = operator
+        self._layout = RowLayout(schema, key_group_count)
+        # Files of an earlier process are never read: local state is only a cache of the checkpoint store.
+        self._directory = directory / f"{operator}-{secrets.token_hex(4)}"
+        self._background = BackgroundIo(object_store, wake)
+        self._table = RowTable(self._layout, self._directory, self._background)
+        self._loader = SegmentLoader(self._table, self._background)
+        self._planner = CompactionPlanner(operator, self._table)
+        self._undo_log = UndoLog(self._table)
+        self._tasks: deque[Task] = deque()
+        self._wake = wake
+        self._epoch = 0
+        self._committed_epoch = 0
+        self._uncommitted_segments: list[SegmentRef] = []
+        self._owned = np.zeros(key_group_count, bool)
+        # The table and the undo log follow a key group from its acquired epoch to its released epoch.
+        self._acquired_epochs = np.full(key_group_count, _NEVER)
+        self._released_epochs = np.full(key_group_count, _NEVER)
+
+    @property
+    def stall_reason(self) -> str:
+        return self._background.stall_reason
+
+    def begin_epoch(self, epoch: int) -> None:
+        self._epoch = epoch
+
+    def find_rows(self, hashes: Hashes, tags: Hashes) -> tuple[Rows, NDArray[np.bool_]]:
+        """Return (rows, is_new). A missing key gets a row of zeros and empty values."""
+        rows = self._table.index.find_rows(hashes, tags)
+        is_new = self._table.get_field("status")[rows] != LIVE
+        if is_new.any():
+            is_missing = rows == NO_ROW
+            self._undo_log.stamp_rows(rows[is_new & ~is_missing], self._epoch)
+            rows[is_missing] = created_rows = self._table.allocate_rows(hashes[is_missing])
+            self._undo_log.record_created(created_rows)
+            self._reset_rows(rows[is_new], hashes[is_new], tags[is_new], LIVE)
+        return rows, is_new
+
+    def read(self, column: str, rows: Rows) -> NDArray[Any]:
+        return self._table.get_field(get_field_name(column))[rows]
+
+    def write(self, column: str, rows: Rows, values: ArrayLike) -> None:
+        self._undo_log.stamp_rows(rows, self._epoch)
+        self._table.write_field(get_field_name(column), rows, values)
+
+    def read_bytes(self, column: str, rows: Rows) -> list[bytes]:
+        return self._table.value_logs[get_field_name(column)].read_values(self.read(column, rows))
+
+    def write_bytes(self, column: str, rows: Rows, values: Sequence[bytes]) -> None:
+        name = get_field_name(column)
+        if len(values) != len(rows):
+            raise ValueError(f"state column {column!r} was given {len(values)} values for {len(rows)} keys")
+        references = self._table.value_logs[name].append_values(values)
+        references["epoch"] = self._epoch
+        self._undo_log.stamp_rows(rows, self._epoch)
+        records = self._table.get_records(rows)
+        records[name] = references
+        self._table.replace_records(rows, records)
+
+    def delete(self, rows: Rows) -> None:
+        self._undo_log.stamp_rows(rows, self._epoch)
+        self._reset_rows(rows, self._table.get_field("hash")[rows], self._table.get_field("tag")[rows], TOMBSTONE)
+
+    def find_due_rows(self, column: str, limit: int) -> Rows:
+        """Return the owned live rows whose int64 column is at most limit."""
+        rows = self._table.find_due_rows(get_field_name(column), limit)
+        return rows.compress(self._owned[self._table.get_field("key_group")[rows]])
+
+    def get_key_group_bytes(self) -> NDArray[np.int64]:
+        """Return the live bytes of each key group, or 0 if it is not owned."""
+        return self._table.key_group_bytes * self._owned
+
+    def checkpoint(self, allow_compaction: bool) -> Iterator[tuple[SegmentInfo, bytes]]:
+        """Return the segments of the current epoch, encoded lazily. Consume all of them before any other call."""
+        since_epoch = self._undo_log.checkpoint_epoch
+        rows = self._undo_log.close_interval(self._epoch)
+        if allow_compaction and self._planner.advance_purged_epochs(self._committed_epoch):
+            self._table.purge_tombstones(self._planner.purged_epochs)
+        if rows is None:
+            return iter(())
+        row_key_groups = self._table.get_field("key_group")[rows]
+        changed = np.bincount(row_key_groups, minlength=len(self._owned)) > 0
+        exports = []
+        if allow_compaction:
+            delta_bytes = int(self._table.compute_export_sizes(rows, since_epoch).sum())
+            if compaction := self._planner.plan_compaction(self._owned, delta_bytes):
+                exports.append(self._build_compaction_export(compaction))
+                changed &= ~compaction.key_groups
+                rows = rows.compress(changed[row_key_groups])
+        if changed.any():
+            exports.append(Export(since_epoch, self._epoch, changed, rows, np.full(len(changed), since_epoch)))
+        return self._encode_checkpoint(exports)
+
+    def commit(self, epoch: int) -> None:
+        self._committed_epoch = max(self._committed_epoch, epoch)
+        self._uncommitted_segments = [segment for segment in self._uncommitted_segments if segment.info.epoch > epoch]
+        self._undo_log.discard_committed(epoch)
+        self._delete_unused_files()
+
+    def restore(self, epoch: int, owned: KeyGroupMask, segments: list[SegmentRef], lazy: bool) -> None:
+        """Return to the committed checkpoint at epoch, loading only the key groups without a valid local copy.
+
+        If lazy, return once the rows are loaded. Values are read on demand until poll() has downloaded them.
+        """
+        self._tasks.clear()
+        self._undo_log.roll_back(epoch)
+        live_segments = SegmentCatalog(segments).select_live_masks(self._operator, owned)
+        kept = owned & self._find_valid_key_groups(epoch, live_segments)
+        self._epoch = self._committed_epoch = epoch
+        self._uncommitted_segments = []
+        self.prefetched_epoch, self.prefetched_bytes = None, 0
+        self._owned[:], self._acquired_epochs[:] = False, _NEVER
+        self._acquire_key_groups(kept, epoch)
+        self._planner = CompactionPlanner(self._operator, self._table)
+        self._planner.record_loaded(live_segments)
+
+        self._run_task(self._loader.drop_key_groups(~kept))
+        self._delete_unused_files()
+        missing = [(segment, mask) for segment, live in live_segments if (mask := live & ~kept).any()]
+        self._run_task(self._loader.load_segments(missing))
+        if not lazy:
+            self._run_task(self._loader.download_values())
+        self._acquire_key_groups(owned, epoch)
+        self._wake()
+
+    def prefetch(self, added: KeyGroupMask, epoch: int, segments: list[SegmentRef]) -> None:
+        """Start loading added up to epoch. segments omits those of earlier calls for the same rescale."""
+        self._tasks.append(self._prefetch_segments(added & ~self._owned, epoch, segments))
+        self._wake()
+
+    def poll(self) -> bool:
+        """Apply a few milliseconds of background work, and return whether more is ready."""
+        deadline_s = time.monotonic() + _POLL_DURATION_S
+        if not self._run_step():
+            return False
+        while (has_more := self._run_step()) and time.monotonic() < deadline_s:
+            pass
+        self._delete_unused_files()
+        return has_more
+
+    def cancel_prefetch(self) -> None:
+        self._tasks.clear()
+        self.prefetched_epoch, self.prefetched_bytes = None, 0
+        self._tasks.append(self._drop_key_groups(~self._owned))
+        self._wake()
+
+    def export_handover(self, moved: KeyGroupMask, since_epoch: int) -> list[bytes]:
+        """Release moved directly after a checkpoint, and return its changes after since_epoch.
+
+        The rows remain until drop_unowned, so that a rollback of the rescale loads nothing.
+        """
+        epoch, purged_epochs = self._undo_log.checkpoint_epoch, self._planner.purged_epochs
+        self._owned &= ~moved
+        self._released_epochs[moved] = epoch
+        # A key group without all tombstones after since_epoch is sent whole. Its chunk carries the epoch of
+        # the stored base, from which the receiver's compaction continues.
+        is_whole = moved & ((purged_epochs > since_epoch) | (since_epoch == 0))
+        parts = [(since_epoch, epoch, moved & ~is_whole)]
+        parts += [(0, base, is_whole & (purged_epochs == base)) for base in set(purged_epochs[is_whole].tolist())]
+        exports = [
+            Export(since, until, mask, self._table.select_rows(mask, since), np.full(len(mask), since))
+            for since, until, mask in parts
+            if mask.any()
+        ]
+        return [chunk for export in exports for _, chunk in encode_segments(self._operator, self._table, export)]
+
+    def accept_handover(self, added: KeyGroupMask, epoch: int, chunks: list[bytes]) -> None:
+        """End the prefetch and own added, as of the checkpoint at epoch. chunks are those of all senders."""
+        while self._tasks:
+            self._run_task(self._tasks.popleft())
+        segments, contents = [], []
+        for chunk in chunks:
+            source = create_memory_source("a handover chunk", chunk)
+            info = decode_info(self._operator, chunk, self._layout, source.description)
+            key_groups = added & (np.bincount(np.frombuffer(info.key_groups, "<u2"), minlength=len(added)) > 0)
+            segments.append((_create_local_reference(info, chunk), key_groups))
+            contents.append(read_rows(source, info, key_groups, self._layout))
+        self._run_task(self._prepare_load(added, segments))
+        for content in contents:
+            self._run_task(self._loader.apply_rows(content))
+        self._undo_log.checkpoint_epoch = epoch
+        self._acquire_key_groups(added, epoch)
+        self.prefetched_epoch, self.prefetched_bytes = None, 0
+        self._wake()
+
+    def drop_unowned(self) -> None:
+        """Free the key groups that were handed over. The work continues in poll()."""
+        self._tasks.append(self._drop_key_groups(~self._owned & (self._acquired_epochs != _NEVER)))
+        self._wake()
+
+    def close(self) -> None:
+        self._background.close()
+        for value_log in self._table.value_logs.values():
+            value_log.close()
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _reset_rows(self, rows: Rows, hashes: Hashes, tags: Hashes, status: int) -> None:
+        records = np.zeros(len(rows), self._layout.dtype)
+        records["hash"], records["tag"], records["epoch"], records["status"] = hashes, tags, self._epoch, status
+        records["key_group"] = get_key_groups(hashes, self._layout.key_group_count)
+        self._table.replace_records(rows, records)
+
+    def _build_compaction_export(self, compaction: Compaction) -> Export:
+        since_epoch, key_groups = compaction
+        rows = self._table.select_rows(key_groups, since_epoch)
+        if since_epoch == 0:
+            known_epochs = np.zeros(len(key_groups), np.int64)
+            is_exported = self._table.get_field("status")[rows] == LIVE
+        else:
+            known_epochs = np.maximum(self._planner.base_epochs, since_epoch)
+            is_exported = self._table.get_field("epoch")[rows] > known_epochs[self._table.get_field("key_group")[rows]]
+        return Export(since_epoch, self._epoch, key_groups, rows.compress(is_exported), known_epochs)
+
+    def _encode_checkpoint(self, exports: list[Export]) -> Iterator[tuple[SegmentInfo, bytes]]:
+        segments = []
+        for export in exports:
+            for info, content in encode_segments(self._operator, self._table, export):
+                segments.append(_create_local_reference(info, content))
+                yield info, content
+        self._planner.record_written(segments)
+        self._uncommitted_segments += segments
+
+    def _find_valid_key_groups(self, epoch: int, committed: list[tuple[SegmentRef, KeyGroupMask]]) -> KeyGroupMask:
+        """Return the key groups whose rolled-back local copy equals the checkpoint at epoch.
+
+        A copy is valid if it was at the last commit seen here, and the committed segments since then are the
+        ones written here. Epochs alone cannot tell: an attempt without this worker may have reused them.
+        """
+        written = SegmentCatalog(segment for segment in self._uncommitted_segments if segment.info.epoch <= epoch)
+        was_valid = (self._acquired_epochs <= self._committed_epoch) & (self._committed_epoch <= self._released_epochs)
+        differences = np.zeros(len(was_valid), np.uint64)
+        for segment, key_groups in [*committed, *written.select_live_masks(self._operator, was_valid)]:
+            if segment.info.epoch > self._committed_epoch:
+                differences[key_groups] ^= np.uint64(segment.info.checksum)
+        is_intact = not any(value_log.is_corrupt for value_log in self._table.value_logs.values())
+        valid: KeyGroupMask = was_valid & (differences == 0) & (is_intact and self._committed_epoch <= epoch)
+        return valid
+
+    def _acquire_key_groups(self, key_groups: KeyGroupMask, epoch: int) -> None:
+        self._owned |= key_groups
+        self._acquired_epochs[key_groups], self._released_epochs[key_groups] = epoch, _NEVER
+
+    def _drop_key_groups(self, key_groups: KeyGroupMask) -> Task:
+        self._acquired_epochs[key_groups] = _NEVER
+        self._planner.retain_key_groups(~key_groups)
+        return self._loader.drop_key_groups(key_groups)
+
+    def _prepare_load(self, added: KeyGroupMask, segments: list[tuple[SegmentRef, KeyGroupMask]]) -> Task:
+        """Drop what segments replace: any earlier copy of added, and then the key groups that have a new base."""
+        replaced = added & (self.prefetched_epoch is None)
+        for segment, key_groups in segments:
+            if segment.info.since_epoch == 0:
+                replaced |= key_groups
+        yield from self._drop_key_groups(replaced)
+        self._planner.record_loaded(segments)
+
+    def _prefetch_segments(self, added: KeyGroupMask, epoch: int, segments: list[SegmentRef]) -> Task:
+        live_segments = SegmentCatalog(segments).select_live_masks(self._operator, added)
+        yield from self._prepare_load(added, live_segments)
+        row_bytes = yield from self._loader.load_segments(live_segments)
+        loaded_bytes = row_bytes + self._table.count_remote_bytes()
+        yield from self._loader.download_values()
+        self.prefetched_epoch, self.prefetched_bytes = epoch, self.prefetched_bytes + loaded_bytes
+
+    def _run_step(self) -> bool:
+        if not self._tasks:
+            value_logs = self._table.value_logs.values()
+            return self._table.index.continue_rehash() or any(value_log.run_step() for value_log in value_logs)
+        try:
+            return next(self._tasks[0])
+        except StopIteration:
+            self._tasks.popleft()
+            return True
+        except Exception:
+            # A later prefetch round must not complete on top of a failed one.
+            self.cancel_prefetch()
+            raise
+
+    def _run_task(self, task: Task) -> None:
+        self._background.is_throttled = False
+        try:
+            for has_progressed in task:
+                if not has_progressed:
+                    self._background.wait_for_completion()
+        finally:
+            self._background.is_throttled = True
+
+    def _delete_unused_files(self) -> None:
+        for value_log in self._table.value_logs.values():
+            value_log.delete_unused_files(self._undo_log.get_since_epochs())
+
+
+def _create_local_reference(info: SegmentInfo, content: bytes) -> SegmentRef:
+    """Describe a segment whose path is not known here. Only its info and length are used."""
+    return SegmentRef(info, ObjectRange("", 0, len(content)))

@@ -1,0 +1,142 @@
+"""The rows of one operator on one worker, with their index, values and size accounting."""
+
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.engine.state.arrays import SpillingArray
+from streamscale.engine.state.background import BackgroundIo
+from streamscale.engine.state.index import HashIndex
+from streamscale.engine.state.layout import FREE, LIVE, TOMBSTONE, Records, RowLayout, Rows
+from streamscale.engine.state.values import ValueLog
+from streamscale.graph.assignment import KeyGroupMask
+from streamscale.graph.key_groups import Hashes
+
+_BLOCK_ROW_COUNT = 32
+_INT64 = np.iinfo(np.int64)
+
+
+class RowTable:
+    """Rows are stored whole, so a key costs one cache miss and a snapshot of some rows is one gather."""
+
+    def __init__(self, layout: RowLayout, directory: Path, background: BackgroundIo) -> None:
+        self.layout = layout
+        self.key_group_bytes = np.zeros(layout.key_group_count, np.int64)
+        self.row_count = 0  # live rows and tombstones
+        self.live_row_count = 0
+        self._records = SpillingArray(layout.dtype, _BLOCK_ROW_COUNT, directory / "rows")
+        self.index = HashIndex(self._records, directory)
+        self.value_logs = {
+            name: ValueLog(partial(self.get_field, name), directory / f"values-{index}", background)
+            for index, name in enumerate(layout.value_fields)
+        }
+        # The identity of a free row matches no key. Zeros would: an integer key can hash to (0, 0).
+        self._free_record = np.zeros(1, layout.dtype)
+        self._free_record["tag"] = 1
+        self._records.data[:1] = self._free_record
+        self._end_row = 1
+        self._free_rows: list[Rows] = []
+        # Field -> a lower bound of its values in each block of rows, for the fields that find_due_rows has searched.
+        self._block_minima: dict[str, NDArray[np.int64]] = {}
+
+    def get_field(self, name: str) -> NDArray[Any]:
+        """Return a view of one field of all rows. It is valid until rows are next allocated."""
+        return self._records.data[name][: self._end_row]
+
+    def get_records(self, rows: Rows) -> Records:
+        return self._records.data.take(rows)
+
+    def allocate_rows(self, hashes: Hashes) -> Rows:
+        """Return an indexed row for each hash. The caller must fill them with replace_records."""
+        appended_count = max(0, len(hashes) - (self._end_row - 1 - self.row_count))
+        end_row = self._end_row + appended_count
+        if end_row > len(self._records.data):
+            self._grow_records(end_row)
+        parts: list[Rows] = [np.arange(self._end_row, end_row)]
+        reused_count = len(hashes) - appended_count
+        self.index.reserve_slots(len(hashes), self.row_count)
+        while reused_count:
+            free_rows = self._free_rows.pop()
+            parts.append(free_rows[:reused_count])
+            if len(free_rows) > reused_count:
+                self._free_rows.append(free_rows[reused_count:])
+            reused_count -= len(parts[-1])
+        rows = np.concatenate(parts)
+        self._end_row = end_row
+        self.row_count += len(rows)
+        self.index.insert_rows(rows, hashes)
+        return rows
+
+    def free_rows(self, rows: Rows) -> None:
+        if len(rows):
+            self.replace_records(rows, self._free_record.repeat(len(rows)))
+            self._free_rows.append(rows.copy())
+            self.row_count -= len(rows)
+
+    def replace_records(self, rows: Rows, records: Records) -> None:
+        previous = self.get_records(rows)
+        self._add_sizes(previous, -1)
+        self._add_sizes(records, 1)
+        for name, value_log in self.value_logs.items():
+            value_log.update_references(rows, previous[name], records[name])
+        self._records.data.put(rows, records)
+        for minima in self._block_minima.values():
+            minima[rows // _BLOCK_ROW_COUNT] = _INT64.min
+
+    def write_field(self, name: str, rows: Rows, values: Any) -> None:
+        self.get_field(name)[rows] = values
+        if name in self._block_minima:
+            np.minimum.at(self._block_minima[name], rows // _BLOCK_ROW_COUNT, self.get_field(name)[rows])
+
+    def select_rows(self, key_groups: KeyGroupMask, after_epoch: int = 0) -> Rows:
+        """Return the live rows and tombstones of key_groups that changed after after_epoch."""
+        if after_epoch == 0:
+            rows = np.flatnonzero(key_groups[self.get_field("key_group")])
+            return rows.compress(self.get_field("status")[rows] != FREE)
+        rows = np.flatnonzero(self.get_field("epoch") > after_epoch)
+        return rows.compress(key_groups[self.get_field("key_group")[rows]])
+
+    def compute_export_sizes(self, rows: Rows, known_epochs: int | NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the bytes of each row together with the values written after its known epoch."""
+        sizes = np.full(len(rows), self.layout.dtype.itemsize)
+        for name in self.layout.value_fields:
+            sizes += self.get_field(name)["length"][rows] * (self.get_field(name)["epoch"][rows] > known_epochs)
+        return sizes
+
+    def count_remote_bytes(self) -> int:
+        return sum(value_log.count_remote_bytes() for value_log in self.value_logs.values())
+
+    def purge_tombstones(self, epochs: NDArray[np.int64]) -> None:
+        """Free each key group's tombstones up to its element of epochs."""
+        if self.row_count > self.live_row_count:
+            rows = np.flatnonzero(self.get_field("status") == TOMBSTONE)
+            self.free_rows(rows[self.get_field("epoch")[rows] <= epochs[self.get_field("key_group")[rows]]])
+
+    def find_due_rows(self, name: str, limit: int) -> Rows:
+        """Return the live rows whose int64 field is at most limit. Only blocks that may have one are read."""
+        if name not in self._block_minima:
+            self._block_minima[name] = np.full(len(self._records.data) // _BLOCK_ROW_COUNT, _INT64.min)
+        (blocks,) = (self._block_minima[name] <= limit).nonzero()
+        if not len(blocks):
+            return blocks
+        records = self._records.data.reshape(-1, _BLOCK_ROW_COUNT)
+        values, is_live = records[name][blocks], records["status"][blocks] == LIVE
+        self._block_minima[name][blocks] = np.where(is_live, values, _INT64.max).min(axis=1)
+        block_indexes, row_offsets = (is_live & (values <= limit)).nonzero()
+        rows: Rows = blocks[block_indexes] * _BLOCK_ROW_COUNT + row_offsets
+        return rows
+
+    def _grow_records(self, row_count: int) -> None:
+        block_count = int(1.125 * row_count) // _BLOCK_ROW_COUNT + 1
+        self._records.grow(block_count * _BLOCK_ROW_COUNT)
+        for name, minima in self._block_minima.items():
+            self._block_minima[name] = np.append(minima, np.full(block_count - len(minima), _INT64.max))
+
+    def _add_sizes(self, records: Records, sign: int) -> None:
+        is_live = records["status"] == LIVE
+        if live_count := int(np.count_nonzero(is_live)):
+            self.live_row_count += sign * live_count
+            np.add.at(self.key_group_bytes, records["key_group"], sign * is_live * self.layout.compute_sizes(records))

@@ -1,0 +1,152 @@
+"""Drives several stores as a coordinator and its workers would, beside a dictionary of the expected state."""
+
+import time
+
+import numpy as np
+
+from streamscale.checkpoint.catalog import SegmentCatalog
+from streamscale.checkpoint.references import ObjectRange, SegmentRef
+from streamscale.engine.state.store import StateStore
+from streamscale.graph.key_groups import get_key_groups, hash_keys
+from streamscale.storage.directory import DirectoryStore
+
+SCHEMA = {"key": "int64", "due": "int64", "payload": "bytes", "name": "bytes"}
+KEY_GROUP_COUNT = 16
+WORKER_COUNT = 3
+
+
+class StoreCluster:
+    def __init__(self, directory, seed=0):
+        self.directory = directory
+        self.random = np.random.default_rng(seed)
+        self.object_store = DirectoryStore(directory / "objects")
+        self.catalog = SegmentCatalog()
+        self.owners = np.arange(KEY_GROUP_COUNT) % WORKER_COUNT
+        self.epoch = self.object_count = 0
+        self.expected = {}  # key -> (due, payload, name)
+        self.committed = (0, {}, self.owners)
+        self.uncommitted = []
+        self.stores = [self.create_store(worker) for worker in range(WORKER_COUNT)]
+        self.restore(self.owners)
+
+    def create_store(self, worker, schema=SCHEMA):
+        directory = self.directory / f"worker-{worker}"
+        return StateStore("count", schema, KEY_GROUP_COUNT, directory, self.object_store, lambda: None)
+
+    def replace_store(self, worker):
+        self.stores[worker].close()
+        self.stores[worker] = self.create_store(worker)
+
+    def route_keys(self, keys):
+        keys = np.array(keys, np.int64)
+        key_owners = self.owners[get_key_groups(hash_keys(keys)[0], KEY_GROUP_COUNT)]
+        return [(store, keys[key_owners == worker]) for worker, store in enumerate(self.stores)]
+
+    def run_epoch(self, keys, payload_bytes=None, rewrite_fraction=0.0, delete_fraction=0.0):
+        self.epoch += 1
+        for store, store_keys in self.route_keys(keys):
+            store.begin_epoch(self.epoch)
+            rows, is_new = store.find_rows(*hash_keys(store_keys))
+            assert is_new.tolist() == [key not in self.expected for key in store_keys.tolist()]
+            states = [self.expected.get(key, (0, b"", b"")) for key in store_keys.tolist()]
+            assert read_states(store, rows) == states
+            columns = [self.random.integers(1000, size=len(rows)).tolist()]
+            store.write("key", rows, store_keys)
+            store.write("due", rows, columns[0])
+            for column_index, column in enumerate(["payload", "name"], start=1):
+                values = [state[column_index] for state in states]
+                rewritten = np.flatnonzero(is_new | (self.random.random(len(rows)) < rewrite_fraction))
+                for index in rewritten:
+                    values[index] = self.random.bytes(payload_bytes or int(self.random.integers(4)) * 40)
+                store.write_bytes(column, rows[rewritten], [values[index] for index in rewritten])
+                columns.append(values)
+            self.expected.update(zip(store_keys.tolist(), zip(*columns, strict=True), strict=True))
+            is_deleted = self.random.random(len(rows)) < delete_fraction
+            store.delete(rows[is_deleted])
+            for key in store_keys[is_deleted].tolist():
+                del self.expected[key]
+
+    def checkpoint(self, allow_compaction=True):
+        segments = []
+        for store in self.stores:
+            for info, content in store.checkpoint(allow_compaction):
+                self.object_count += 1
+                path = f"{self.object_count}.segment"
+                (self.directory / "objects" / path).write_bytes(b"prefix" + content)
+                segments.append(SegmentRef(info, ObjectRange(path, len(b"prefix"), len(content))))
+        self.uncommitted.append((self.epoch, dict(self.expected), self.owners, segments))
+        return segments
+
+    def commit(self, checkpoint_count=None, notify=True):
+        for _ in range(len(self.uncommitted[:checkpoint_count])):
+            *self.committed, segments = self.uncommitted.pop(0)
+            self.catalog.add_segments(segments)
+            for store in self.stores if notify else []:
+                store.commit(self.committed[0])
+
+    def run_checkpoint(self, keys, **options):
+        self.run_epoch(keys, **options)
+        segments = self.checkpoint()
+        self.commit()
+        return segments
+
+    def collect_garbage(self):
+        live_paths = self.catalog.get_paths()
+        for path in (self.directory / "objects").glob("*.segment"):
+            if path.name not in live_paths:
+                path.unlink()
+
+    def restore(self, owners, lazy=True):
+        self.epoch, expected, _ = self.committed
+        self.committed = (self.epoch, expected, owners)
+        self.expected, self.owners, self.uncommitted = dict(expected), owners, []
+        for worker, store in enumerate(self.stores):
+            store.restore(self.epoch, owners == worker, self.catalog.select_segments("count", owners == worker), lazy)
+
+    def prefetch(self, owners, after_epoch=0):
+        epoch = self.committed[0]
+        for worker, store in enumerate(self.stores):
+            added = (owners == worker) & (self.owners != worker)
+            store.prefetch(added, epoch, self.catalog.select_segments("count", added, after_epoch))
+        return epoch
+
+    def wait_for_prefetch(self, epoch):
+        self.poll_until(lambda: all(store.prefetched_epoch == epoch for store in self.stores))
+
+    def poll_until(self, condition):
+        deadline_s = time.monotonic() + 60
+        while not condition():
+            assert time.monotonic() < deadline_s
+            if not sum(store.poll() for store in self.stores):
+                time.sleep(0.001)
+
+    def switch_owners(self, owners, since_epoch):
+        chunks = [[] for _ in self.stores]
+        for sender, store in enumerate(self.stores):
+            for receiver in set(range(WORKER_COUNT)) - {sender}:
+                chunks[receiver] += store.export_handover((self.owners == sender) & (owners == receiver), since_epoch)
+        for receiver, store in enumerate(self.stores):
+            store.accept_handover((owners == receiver) & (self.owners != receiver), self.epoch, chunks[receiver])
+        self.owners = owners
+        return sum(len(chunk) for received in chunks for chunk in received)
+
+    def verify_state(self, due_limit=1000):
+        for store, keys in self.route_keys(list(self.expected)):
+            rows = store.find_due_rows("due", due_limit)
+            actual = dict(zip(store.read("key", rows).tolist(), read_states(store, rows), strict=True))
+            expected = {key: self.expected[key] for key in keys.tolist()}
+            assert len(actual) == len(rows)
+            assert actual == {key: state for key, state in expected.items() if state[0] <= due_limit}
+            expected_bytes = sum(88 + len(payload) + len(name) for _, payload, name in expected.values())
+            assert store.get_key_group_bytes().sum() == expected_bytes
+
+    def get_live_bytes(self):
+        return sum(store.get_key_group_bytes().sum() for store in self.stores)
+
+    def get_disk_bytes(self, pattern="worker-*"):
+        return sum(path.stat().st_size for path in self.directory.glob(f"{pattern}/**/*") if path.is_file())
+
+
+def read_states(store, rows):
+    columns = store.read("due", rows).tolist(), store.read_bytes("payload", rows), store.read_bytes("name", rows)
+    return list(zip(*columns, strict=True))

@@ -1,0 +1,24 @@
+import pytest
+
+from streamscale.engine.state import arrays, compaction, index, loading, segments, values
+from tests.engine.state.cluster import StoreCluster
+
+
+@pytest.fixture
+def cluster(request, tmp_path, monkeypatch):
+    """Three stores with limits so low that a few hundred keys reach every size-dependent path."""
+    monkeypatch.setattr(arrays, "MAX_IN_MEMORY_BYTES", 8192)
+    monkeypatch.setattr(compaction, "MIN_BUDGET_BYTES", 20_000)
+    monkeypatch.setattr(compaction, "SLACK_BYTES", 1000)
+    monkeypatch.setattr(compaction, "SLACK_ROW_COUNT", 10)
+    monkeypatch.setattr(index, "REHASH_STEP_ROW_COUNT", 8)
+    monkeypatch.setattr(loading, "STEP_ROW_COUNT", 40)
+    monkeypatch.setattr(segments, "SEGMENT_BYTES", 10_000)
+    monkeypatch.setattr(values, "MIN_FILE_BYTES", 2000)
+    monkeypatch.setattr(values, "COPY_BYTES", 2000)
+    # Only paces the copies; thousands of tiny ones would make the tests wait for the disk.
+    monkeypatch.setattr(values.os, "fdatasync", lambda descriptor: None)
+    cluster = StoreCluster(tmp_path, getattr(request, "param", 0))
+    yield cluster
+    for store in cluster.stores:
+        store.close()

@@ -1,0 +1,75 @@
+"""Seeded random histories of checkpoints, failures and rescales, compared with a dictionary."""
+
+import numpy as np
+import pytest
+
+from tests.engine.state.cluster import KEY_GROUP_COUNT, WORKER_COUNT
+
+
+def draw_owners(cluster):
+    is_moved = cluster.random.random(KEY_GROUP_COUNT) < 0.4
+    return np.where(is_moved, cluster.random.integers(WORKER_COUNT, size=KEY_GROUP_COUNT), cluster.owners)
+
+
+def run_checkpoints(cluster, workload, checkpoint_count, allow_compaction=True, may_commit=True):
+    random = cluster.random
+    max_key_count, options = workload
+    for _ in range(checkpoint_count):
+        for _ in range(random.integers(1, 3)):
+            cluster.run_epoch(random.choice(300, random.integers(max_key_count), replace=False), **options)
+            cluster.stores[random.integers(WORKER_COUNT)].poll()
+        cluster.checkpoint(allow_compaction)
+        cluster.commit(random.integers(3) * may_commit)
+
+
+def fail_attempt(cluster):
+    random = cluster.random
+    cluster.run_epoch(random.choice(300, 20, replace=False), rewrite_fraction=0.5, delete_fraction=0.2)
+    cluster.commit(random.integers(3), notify=False)
+    if random.random() < 0.6:
+        cluster.replace_store(random.integers(WORKER_COUNT))
+    cluster.restore(draw_owners(cluster) if random.random() < 0.5 else cluster.committed[2], random.random() < 0.8)
+
+
+def rescale(cluster, workload):
+    random, owners, since_epoch = cluster.random, draw_owners(cluster), 0
+    for round_index in range(random.integers(1, 3)):
+        since_epoch = cluster.prefetch(owners, since_epoch)
+        # Epochs that started before the rescale still compact.
+        run_checkpoints(cluster, workload, random.integers(4), allow_compaction=round_index == 0)
+        if random.random() < 0.1:
+            return fail_attempt(cluster)
+        if random.random() < 0.1:
+            for store in cluster.stores:
+                store.cancel_prefetch()
+            return
+        cluster.wait_for_prefetch(since_epoch)
+    if random.random() < 0.3:
+        cluster.prefetch(owners, since_epoch)
+    cluster.switch_owners(owners, since_epoch)
+    run_checkpoints(cluster, workload, 1, allow_compaction=False, may_commit=False)
+    if random.random() < 0.25:
+        return fail_attempt(cluster)
+    cluster.commit()
+    for store in cluster.stores:
+        store.drop_unowned()
+
+
+@pytest.mark.parametrize("cluster", range(12), indirect=True)
+def test_random_history_matches_a_dictionary(cluster):
+    random = cluster.random
+    options = {"rewrite_fraction": random.choice([0, 0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
+    workload = random.choice([6, 30, 200]), options
+    cluster.run_checkpoint(range(random.choice([0, 300])))
+    for _ in range(10):
+        run_checkpoints(cluster, workload, random.integers(8))
+        if random.random() < 0.3:
+            fail_attempt(cluster)
+        else:
+            rescale(cluster, workload)
+        cluster.collect_garbage()
+        cluster.verify_state(random.choice([100, 1000]))
+    for worker in range(WORKER_COUNT):
+        cluster.replace_store(worker)
+    cluster.restore(draw_owners(cluster))
+    cluster.verify_state()

@@ -1,0 +1,201 @@
+import errno
+import os
+import threading
+
+import numpy as np
+import pytest
+
+from streamscale.errors import InvalidInputError
+from streamscale.storage.base import CorruptObjectError, StoreUnavailableError
+from tests.engine.state.cluster import KEY_GROUP_COUNT, WORKER_COUNT
+
+ALL_ON_FIRST_WORKER = np.zeros(KEY_GROUP_COUNT, np.int64)
+
+
+def record_reads(cluster, monkeypatch):
+    lengths, get_ranges = [], cluster.object_store.get_ranges
+
+    def get_and_record_ranges(path, ranges):
+        lengths.extend(length for _, length in ranges)
+        return get_ranges(path, ranges)
+
+    monkeypatch.setattr(cluster.object_store, "get_ranges", get_and_record_ranges)
+    return lengths
+
+
+def flip_byte(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def test_untouched_store_writes_no_segment_and_no_file(cluster):
+    assert cluster.run_checkpoint([]) == []
+    assert not list(cluster.directory.glob("worker-*"))
+
+
+def test_identities_that_differ_in_one_half_are_distinct_keys(cluster):
+    store = cluster.stores[0]
+    store.begin_epoch(1)
+    hashes, tags = np.array([0, 0, 0, 1 << 40], np.uint64), np.array([0, 7, 8, 7], np.uint64)
+    rows, is_new = store.find_rows(hashes, tags)
+    assert is_new.all() and len(set(rows.tolist())) == 4
+    assert store.find_rows(hashes[::-1], tags[::-1])[0].tolist() == rows[::-1].tolist()
+
+
+def test_counter_update_does_not_upload_the_payload(cluster):
+    cluster.run_checkpoint(range(100), payload_bytes=2000)
+    assert sum(segment.location.length for segment in cluster.run_checkpoint(range(100))) < 100 * 100
+
+
+def test_rollback_of_a_rescale_reads_nothing(cluster, monkeypatch):
+    cluster.run_checkpoint(range(200))
+    previous_owners = cluster.owners
+    cluster.wait_for_prefetch(cluster.prefetch(ALL_ON_FIRST_WORKER))
+    cluster.run_epoch(range(100, 300), rewrite_fraction=1, delete_fraction=0.2)
+    cluster.checkpoint()
+    cluster.switch_owners(ALL_ON_FIRST_WORKER, 1)
+    cluster.run_epoch(range(400), rewrite_fraction=1)
+    cluster.commit(notify=False)
+    lengths = record_reads(cluster, monkeypatch)
+    cluster.restore(previous_owners)
+    cluster.verify_state()
+    assert lengths == []
+
+
+def test_worker_that_missed_an_attempt_discards_its_copy_of_a_reused_epoch(cluster):
+    cluster.run_checkpoint(range(200))
+    cluster.run_epoch(range(200))
+    cluster.checkpoint()
+    partitioned_store, cluster.stores[0] = cluster.stores[0], cluster.create_store(0)
+    cluster.restore(cluster.owners)
+    cluster.run_checkpoint(range(5))
+    cluster.stores[0].close()
+    cluster.stores[0] = partitioned_store
+    cluster.restore(cluster.owners)
+    cluster.verify_state()
+
+
+def test_lazy_restore_reads_only_rows_and_then_downloads_the_values(cluster, monkeypatch):
+    cluster.run_checkpoint(range(100), payload_bytes=2000)
+    for worker in range(WORKER_COUNT):
+        cluster.replace_store(worker)
+    lengths = record_reads(cluster, monkeypatch)
+    cluster.restore(cluster.owners)
+    assert sum(lengths) < 0.05 * cluster.get_live_bytes()
+    cluster.verify_state()
+    cluster.wait_for_prefetch(cluster.prefetch(cluster.owners))
+    lengths.clear()
+    cluster.verify_state()
+    assert lengths == []
+
+
+def test_handover_carries_only_the_changes_after_the_prefetch(cluster):
+    cluster.run_checkpoint(range(300), payload_bytes=500)
+    moved_bytes = sum(store.get_key_group_bytes().sum() for store in cluster.stores[1:])
+    cluster.wait_for_prefetch(cluster.prefetch(ALL_ON_FIRST_WORKER))
+    assert cluster.stores[0].prefetched_bytes == moved_bytes
+    cluster.run_checkpoint(range(20))
+    assert cluster.switch_owners(ALL_ON_FIRST_WORKER, 1) < 0.02 * moved_bytes
+    cluster.run_checkpoint(range(20))
+    cluster.stores[1].drop_unowned()
+    cluster.poll_until(lambda: cluster.get_disk_bytes("worker-1") < 0.1 * moved_bytes)
+    cluster.verify_state()
+
+
+@pytest.mark.parametrize(("key_count", "rewrite_fraction"), [(3, 0), (60, 0), (3, 1), (60, 1)])
+def test_stored_and_local_bytes_stay_proportional_to_live_state(cluster, key_count, rewrite_fraction):
+    cluster.run_checkpoint(range(300), payload_bytes=300)
+    for _ in range(120):
+        keys = cluster.random.choice(300, key_count, replace=False)
+        cluster.run_checkpoint(keys, payload_bytes=300, rewrite_fraction=rewrite_fraction)
+        segments = cluster.catalog.list_segments()
+        assert len(segments) < 120
+        assert sum(segment.location.length for segment in segments) < 4 * cluster.get_live_bytes()
+        assert sum(segment.info.row_count for segment in segments) < 5 * 300
+    cluster.poll_until(lambda: cluster.get_disk_bytes() < 1.4 * cluster.get_live_bytes())
+    cluster.verify_state()
+
+
+def test_rows_of_deleted_keys_are_reused(cluster):
+    for start in range(0, 6000, 100):
+        cluster.run_checkpoint(range(start, start + 100), delete_fraction=1)
+    cluster.run_checkpoint(range(100))
+    assert max(store.find_due_rows("due", 1000).max() for store in cluster.stores) < 300
+    assert sum(segment.info.row_count for segment in cluster.catalog.list_segments()) < 500
+
+
+def test_every_corrupt_byte_of_a_segment_is_detected(cluster):
+    (segment,) = cluster.run_checkpoint([1], payload_bytes=5)
+    path = cluster.directory / "objects" / segment.location.path
+    for worker in range(WORKER_COUNT):
+        cluster.replace_store(worker)
+    for offset in range(segment.location.offset, path.stat().st_size):
+        flip_byte(path, offset)
+        with pytest.raises(CorruptObjectError, match=segment.location.path):
+            cluster.restore(cluster.owners, lazy=False)
+        flip_byte(path, offset)
+    cluster.restore(cluster.owners, lazy=False)
+    cluster.verify_state()
+
+
+def test_corrupt_segment_fails_the_prefetch(cluster):
+    segments = cluster.run_checkpoint(range(50), payload_bytes=5)
+    flip_byte(cluster.directory / "objects" / segments[-1].location.path, -1)
+    with pytest.raises(CorruptObjectError):
+        cluster.wait_for_prefetch(cluster.prefetch(ALL_ON_FIRST_WORKER))
+    assert cluster.stores[0].prefetched_epoch is None
+
+
+def test_corrupt_local_file_is_detected_and_restored_again(cluster):
+    cluster.run_checkpoint(range(50), payload_bytes=5)
+    flip_byte(next(cluster.directory.glob("worker-0/*/values-0/*")), 0)
+    with pytest.raises(CorruptObjectError, match="local state file"):
+        cluster.verify_state()
+    cluster.restore(cluster.owners)
+    cluster.verify_state()
+
+
+def test_full_disk_raises_and_a_restore_recovers(cluster, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    cluster.run_checkpoint(range(100), payload_bytes=50)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwrite", fail_write)
+        with pytest.raises(OSError, match="No space left"):
+            cluster.run_epoch(range(200), rewrite_fraction=1)
+        with pytest.raises(OSError, match="No space left"):
+            cluster.restore(ALL_ON_FIRST_WORKER, lazy=False)
+    cluster.restore(ALL_ON_FIRST_WORKER, lazy=False)
+    cluster.verify_state()
+
+
+def test_unavailable_store_stalls_the_prefetch_with_a_reason(cluster, monkeypatch):
+    cluster.run_checkpoint(range(100))
+    available, get_ranges = threading.Event(), cluster.object_store.get_ranges
+
+    def get_ranges_if_available(path, ranges):
+        if not available.is_set():
+            raise StoreUnavailableError("connection refused")
+        return get_ranges(path, ranges)
+
+    monkeypatch.setattr(cluster.object_store, "get_ranges", get_ranges_if_available)
+    epoch = cluster.prefetch(ALL_ON_FIRST_WORKER)
+    cluster.poll_until(lambda: "connection refused" in cluster.stores[0].stall_reason)
+    available.set()
+    cluster.wait_for_prefetch(epoch)
+    assert cluster.stores[0].stall_reason == ""
+
+
+def test_segments_of_another_schema_are_refused(cluster):
+    cluster.run_checkpoint(range(100))
+    cluster.stores[0].close()
+    cluster.stores[0] = cluster.create_store(0, {"total": "float64"})
+    with pytest.raises(CorruptObjectError, match="another state schema"):
+        cluster.restore(cluster.owners)
+
+
+def test_column_without_a_fixed_size_is_refused(cluster):
+    with pytest.raises(InvalidInputError, match="'items' has type 'object'"):
+        cluster.create_store(0, {"items": "object"})
