@@ -1,0 +1,23 @@
+"""`streamscale certificates`: creates the credential of a cluster on several hosts."""
+
+import argparse
+from pathlib import Path
+
+
+def add_parser(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:
+    parser = subparsers.add_parser("certificates", help="create a cluster's token and TLS certificates")
+    parser.add_argument("directory", type=Path, help="the credentials directory to create")
+    parser.add_argument(
+        "--host",
+        action="append",
+        default=[],
+        help="a name or address of a controller or etcd member, for browsers and etcd clients to verify; repeatable",
+    )
+    parser.set_defaults(run=run)
+
+
+def run(arguments: argparse.Namespace) -> None:
+    from streamscale.transport.certificates import create_certificates
+
+    create_certificates(arguments.directory, arguments.host)
+    print(f"Created {arguments.directory}. Copy it to every host, and keep it private: it allows running code there.")

@@ -1,0 +1,137 @@
+"""Sends gRPC requests to an etcd cluster, with deadlines, endpoint rotation, TLS and authentication.
+
+aetcd supplies the generated stubs. Its own client has one endpoint and no TLS.
+"""
+
+import asyncio
+import os
+import random
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import grpc
+from aetcd import rpc
+
+from streamscale.cluster.metadata.base import REQUEST_TIMEOUT_S, LeaseExpiredError, MetadataUnavailableError
+from streamscale.errors import InvalidInputError
+from streamscale.partition_gate import wait_while_partitioned
+from streamscale.transport.credentials import TlsFiles
+
+Result = TypeVar("Result")
+
+# A paused member accepts connections and never replies, so the first attempt has a short deadline.
+_FIRST_ATTEMPT_TIMEOUT_S = 0.6
+_ATTEMPT_TIMEOUT_GROWTH = 1.3
+_RETRY_DELAY_S = 0.05
+_CHANNEL_OPTIONS = [
+    # etcd disconnects a client that pings more often than --grpc-keepalive-min-time, 5 s by default.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 3_000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1_000),
+    ("grpc.max_receive_message_length", 1 << 30),
+    ("grpc.enable_http_proxy", 0),
+]
+_PERMANENT_CODES = (
+    grpc.StatusCode.INVALID_ARGUMENT,
+    grpc.StatusCode.PERMISSION_DENIED,
+    grpc.StatusCode.OUT_OF_RANGE,
+    grpc.StatusCode.FAILED_PRECONDITION,
+)
+
+
+class Endpoint:
+    """One member's stubs."""
+
+    def __init__(self, address: str, channel_credentials: Any) -> None:
+        self.address = address
+        self.channel = (
+            grpc.aio.secure_channel(address, channel_credentials, _CHANNEL_OPTIONS)
+            if channel_credentials
+            else grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
+        )
+        self.keys = rpc.KVStub(self.channel)
+        self.leases = rpc.LeaseStub(self.channel)
+        self.watches = rpc.WatchStub(self.channel)
+        self.token = ""
+
+    @property
+    def metadata(self) -> list[tuple[str, str]]:
+        # With hasleader, a member that is partitioned from the majority fails requests and ends watches.
+        return [("hasleader", "true"), *([("token", self.token)] if self.token else [])]
+
+
+class EtcdClient:
+    def __init__(self, addresses: list[str], uses_tls: bool, tls: TlsFiles | None) -> None:
+        channel_credentials = _load_channel_credentials(tls) if uses_tls else None
+        self._endpoints = [Endpoint(address, channel_credentials) for address in addresses]
+        self._index = random.randrange(len(addresses))
+        self._user = os.environ.get("STREAMSCALE_ETCD_USER", "")
+        self._password = os.environ.get("STREAMSCALE_ETCD_PASSWORD", "")
+
+    def get_endpoint(self) -> Endpoint:
+        return self._endpoints[self._index]
+
+    def report_failure(self, endpoint: Endpoint) -> None:
+        """Rotate to the next member, unless a concurrent request has already done so."""
+        if endpoint is self.get_endpoint():
+            self._index = (self._index + 1) % len(self._endpoints)
+
+    async def call(self, send_request: Callable[[Endpoint], Awaitable[Result]]) -> Result:
+        """Run send_request on one member after another, until it succeeds or REQUEST_TIMEOUT_S has passed."""
+        loop = asyncio.get_running_loop()
+        deadline_s = loop.time() + REQUEST_TIMEOUT_S
+        timeout_s = _FIRST_ATTEMPT_TIMEOUT_S
+        while True:
+            endpoint = self.get_endpoint()
+            try:
+                return await self.call_endpoint(endpoint, send_request, min(timeout_s, deadline_s - loop.time()))
+            except TimeoutError:
+                cause, is_permanent = "the request timed out", False
+                timeout_s *= _ATTEMPT_TIMEOUT_GROWTH
+            except grpc.aio.AioRpcError as error:
+                if error.code() == grpc.StatusCode.NOT_FOUND:
+                    raise LeaseExpiredError(error.details()) from error
+                cause, is_permanent = error.details(), error.code() in _PERMANENT_CODES
+            self.report_failure(endpoint)
+            if is_permanent or loop.time() + 2 * _RETRY_DELAY_S >= deadline_s:
+                raise MetadataUnavailableError(f"etcd at {endpoint.address} is unavailable: {cause}")
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def call_endpoint(
+        self, endpoint: Endpoint, send_request: Callable[[Endpoint], Awaitable[Result]], timeout_s: float
+    ) -> Result:
+        """Run send_request once. Raise TimeoutError or AioRpcError."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                await wait_while_partitioned()
+                if self._user and not endpoint.token:
+                    request = rpc.AuthenticateRequest(name=self._user, password=self._password)
+                    endpoint.token = (await rpc.AuthStub(endpoint.channel).Authenticate(request)).token
+                result = await send_request(endpoint)
+                await wait_while_partitioned()
+                return result
+        except grpc.aio.AioRpcError:
+            endpoint.token = ""  # It may have expired, or the member may have restarted.
+            raise
+
+    async def close(self) -> None:
+        for endpoint in self._endpoints:
+            await endpoint.channel.close()
+
+
+def _load_channel_credentials(tls: TlsFiles | None) -> Any:
+    def read_file(variable: str, default_path: str | None) -> bytes | None:
+        path = os.environ.get(variable, default_path)
+        try:
+            return Path(path).read_bytes() if path else None
+        except OSError as error:
+            raise InvalidInputError(f"cannot read the etcd TLS file {path} ({variable}): {error}") from error
+
+    return grpc.ssl_channel_credentials(
+        read_file("STREAMSCALE_ETCD_CA_FILE", tls.ca_file if tls else None),
+        read_file("STREAMSCALE_ETCD_KEY_FILE", tls.key_file if tls else None),
+        read_file("STREAMSCALE_ETCD_CERTIFICATE_FILE", tls.certificate_file if tls else None),
+    )

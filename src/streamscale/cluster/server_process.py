@@ -1,0 +1,76 @@
+"""Runs a third-party server, such as etcd, as a child process that cannot outlive its parent."""
+
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from streamscale.errors import InvalidInputError
+from streamscale.transport.endpoints import LOOPBACK_HOST
+
+# The subshell reads end-of-file when the parent exits, even by SIGKILL, and then kills the process group.
+_WATCHDOG_SCRIPT = 'exec 3<&0; (read -r _ <&3; kill -KILL 0) & exec "$@" </dev/null 3<&-'
+# Below the ephemeral range, so that no outgoing connection takes the port while the server is down.
+_PORT_RANGE = range(12_000, 32_000)
+_allocated_ports: set[int] = set()
+
+
+def allocate_port() -> int:
+    """Return a free loopback port that this process has not allocated before."""
+    while True:
+        port = random.SystemRandom().choice(_PORT_RANGE)
+        with socket.socket() as probe, suppress(OSError):
+            probe.bind((LOOPBACK_HOST, port))
+            if port not in _allocated_ports:
+                _allocated_ports.add(port)
+                return port
+
+
+class ServerProcess:
+    def __init__(
+        self,
+        command: Sequence[str],
+        log_path: Path,
+        environment: Mapping[str, str] | None = None,
+        user: str | None = None,
+    ) -> None:
+        if shutil.which(command[0]) is None:
+            raise InvalidInputError(f"{command[0]} is not on PATH")
+        self._name = command[0]
+        self._log_path = log_path
+        with log_path.open("ab") as log_file:
+            self._process = subprocess.Popen(
+                ["sh", "-c", _WATCHDOG_SCRIPT, "sh", *command],
+                stdin=subprocess.PIPE,
+                stdout=log_file,
+                stderr=log_file,
+                cwd=log_path.parent,
+                env={**os.environ, **(environment or {})},
+                user=user,
+                start_new_session=True,
+            )
+        self.pid = self._process.pid
+
+    def is_running(self) -> bool:
+        return self._process.poll() is None
+
+    def verify_running(self) -> None:
+        if not self.is_running():
+            raise RuntimeError(f"{self._name} exited:\n{self._log_path.read_text(errors='replace')[-2000:]}")
+
+    def pause(self) -> None:
+        self._process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._process.send_signal(signal.SIGCONT)
+
+    def stop(self, signal_number: int = signal.SIGKILL) -> None:
+        self._process.send_signal(signal_number)
+        self._process.wait()
+        assert self._process.stdin is not None
+        self._process.stdin.close()

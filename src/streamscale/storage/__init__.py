@@ -1,0 +1,1 @@
+"""The checkpoint store: immutable objects in a directory or on S3."""

@@ -1,0 +1,152 @@
+"""The object store interface. Open one with `streamscale.storage.factory.open_store`."""
+
+import threading
+import uuid
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+
+import msgspec
+
+from streamscale.buffers import Buffer, count_bytes
+from streamscale.errors import InvalidInputError
+from streamscale.partition_gate import block_while_partitioned
+from streamscale.storage.write_log import record_write
+
+_PARTITION_TIMEOUT_S = 5.0
+
+
+class StoreError(Exception):
+    """The message names the store, the object and the cause."""
+
+
+class ObjectNotFoundError(StoreError):
+    pass
+
+
+class CorruptObjectError(StoreError):
+    """An object is shorter than a requested range, or its content is invalid."""
+
+
+class StoreUnavailableError(StoreError):
+    """The request failed and may be retried. A failed write may have applied, or may still apply later."""
+
+
+class ObjectInfo(msgspec.Struct, frozen=True):
+    path: str
+    size_bytes: int
+
+
+class ObjectStore(ABC):
+    """Immutable objects under '/'-separated paths. Every method blocks and is thread-safe.
+
+    A write is atomic, and durable once it returns. Reads and listings see every completed write.
+    """
+
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self.put_count = 0
+        self.bytes_written = 0
+        self._counter_lock = threading.Lock()
+
+    def put(self, path: str, data: Buffer | Sequence[Buffer]) -> None:
+        """Write the concatenation of data. Every write to one path must have the same content."""
+        with self._guard_request(path):
+            self._put(path, _to_buffers(data))
+
+    def create(self, path: str, data: Buffer | Sequence[Buffer]) -> bool:
+        """Write only if path does not exist, and return whether this call created it.
+
+        After a StoreUnavailableError a retry can find the caller's own write: read it to tell.
+        """
+        with self._guard_request(path):
+            return self._create(path, _to_buffers(data))
+
+    def get(self, path: str) -> bytes:
+        with self._guard_request(path):
+            return self._get(path, None)
+
+    def get_prefix(self, path: str, max_length: int) -> bytes:
+        """Return the first max_length bytes, or the whole object if it is shorter."""
+        with self._guard_request(path):
+            return self._get(path, max_length)
+
+    def get_range(self, path: str, offset: int, length: int) -> bytes:
+        return self.get_ranges(path, [(offset, length)])[0]
+
+    def get_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+        """Return exactly the bytes of each (offset, length), or raise CorruptObjectError."""
+        with self._guard_request(path):
+            fetched = iter(self._get_ranges(path, [(offset, length) for offset, length in ranges if length]))
+        chunks = [next(fetched) if length else b"" for _, length in ranges]
+        for (offset, length), chunk in zip(ranges, chunks, strict=True):
+            if len(chunk) != length:
+                raise CorruptObjectError(f"object {path} in {self.url} ends before byte {offset + length}")
+        return chunks
+
+    def list_objects(self, prefix: str, start_after: str = "", limit: int | None = None) -> list[ObjectInfo]:
+        """Return, sorted by path, the objects at any depth under the directory prefix with path > start_after."""
+        with self._guard_request(prefix):
+            return self._list_objects(prefix.rstrip("/"), start_after, limit)
+
+    def delete(self, paths: str | Sequence[str]) -> None:
+        """Delete one or several objects, in no particular order. A missing object is not an error."""
+        path_list = [paths] if isinstance(paths, str) else list(paths)
+        if path_list:
+            with self._guard_request(path_list[0]):
+                self._delete(path_list)
+
+    def verify_preconditions(self) -> None:
+        """Raise InvalidInputError if the store ignores conditional writes, on which every commit depends."""
+        path = f"probes/{uuid.uuid4().hex}"
+        is_conditional = self.create(path, b"first") and not self.create(path, b"second") and self.get(path) == b"first"
+        self.delete(path)
+        if not is_conditional:
+            raise InvalidInputError(
+                f"checkpoint store {self.url} ignores conditional writes (If-None-Match), so commits would be unsafe"
+            )
+
+    @contextmanager
+    def _guard_request(self, path: str) -> Iterator[None]:
+        try:
+            block_while_partitioned(_PARTITION_TIMEOUT_S)
+            with self._translate_errors():
+                yield
+            block_while_partitioned(_PARTITION_TIMEOUT_S)
+        except FileNotFoundError as error:
+            raise ObjectNotFoundError(f"object {path} does not exist in {self.url}") from error
+        except OSError as error:
+            raise StoreUnavailableError(f"checkpoint store {self.url} is unavailable for {path}: {error}") from error
+
+    def _count_write(self, buffers: Sequence[Buffer]) -> None:
+        size_bytes = count_bytes(buffers)
+        with self._counter_lock:
+            self.put_count += 1
+            self.bytes_written += size_bytes
+        record_write(size_bytes)
+
+    @abstractmethod
+    def _translate_errors(self) -> AbstractContextManager[None]:
+        """Convert the backend's errors to OSError, with FileNotFoundError for a missing object."""
+
+    @abstractmethod
+    def _put(self, path: str, buffers: Sequence[Buffer]) -> None: ...
+
+    @abstractmethod
+    def _create(self, path: str, buffers: Sequence[Buffer]) -> bool: ...
+
+    @abstractmethod
+    def _get(self, path: str, max_length: int | None) -> bytes: ...
+
+    @abstractmethod
+    def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]: ...
+
+    @abstractmethod
+    def _list_objects(self, prefix: str, start_after: str, limit: int | None) -> list[ObjectInfo]: ...
+
+    @abstractmethod
+    def _delete(self, paths: list[str]) -> None: ...
+
+
+def _to_buffers(data: Buffer | Sequence[Buffer]) -> Sequence[Buffer]:
+    return [data] if isinstance(data, bytes | bytearray | memoryview) else data

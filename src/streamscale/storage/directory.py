@@ -1,0 +1,112 @@
+"""An object store in a directory of a local file system."""
+
+import os
+import time
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from pathlib import Path
+
+from streamscale.buffers import Buffer
+from streamscale.storage.base import ObjectInfo, ObjectStore
+from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
+
+_STAGING_DIRECTORY = ".staging"
+# A staged file this old belongs to a killed process. If its writer is only paused, that write fails and is retried.
+_STAGING_MAX_AGE_S = 600.0
+
+
+class DirectoryStore(ObjectStore):
+    def __init__(self, root: Path) -> None:
+        super().__init__(str(root.absolute()))
+        self._root = root.absolute()
+        self._synced_directories: set[Path] = set()
+        create_directory(self._root / _STAGING_DIRECTORY)
+
+    def _translate_errors(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    def _put(self, path: str, buffers: Sequence[Buffer]) -> None:
+        target = self._resolve_path(path)
+        with self._stage_file(target, buffers) as staged:
+            os.replace(staged, target)
+
+    def _create(self, path: str, buffers: Sequence[Buffer]) -> bool:
+        target = self._resolve_path(path)
+        with self._stage_file(target, buffers) as staged:
+            try:
+                os.link(staged, target)
+            except FileExistsError:
+                return False
+            return True
+
+    @contextmanager
+    def _stage_file(self, target: Path, buffers: Sequence[Buffer]) -> Iterator[Path]:
+        """Yield a synced file for the caller to link as target, then sync that link."""
+        staged = self._root / _STAGING_DIRECTORY / uuid.uuid4().hex
+        try:
+            self._prepare_directory(target.parent)
+            write_new_file(staged, buffers)
+            self._count_write(buffers)
+            yield staged
+            sync_directory(target.parent)
+        except FileNotFoundError as error:
+            self._synced_directories.clear()
+            raise OSError(f"{error.filename} was removed during the write") from error
+        finally:
+            staged.unlink(missing_ok=True)
+
+    def _prepare_directory(self, directory: Path) -> None:
+        # An existing directory is synced too: the process that created it may have been killed before its sync.
+        if directory != self._root and directory not in self._synced_directories:
+            self._prepare_directory(directory.parent)
+            directory.mkdir(exist_ok=True)
+            sync_directory(directory.parent)
+            self._synced_directories.add(directory)
+
+    def _get(self, path: str, max_length: int | None) -> bytes:
+        target = self._resolve_path(path)
+        with open(target, "rb") as file:
+            # While the staged link exists, create() may not have synced the directory. A reader must not act
+            # on a manifest that a power loss could still remove.
+            if os.fstat(file.fileno()).st_nlink > 1:
+                sync_directory(target.parent)
+            return file.read(max_length)
+
+    def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]:
+        with open(self._resolve_path(path), "rb", buffering=0) as file:
+            return [os.pread(file.fileno(), length, offset) for offset, length in ranges]
+
+    def _list_objects(self, prefix: str, start_after: str, limit: int | None) -> list[ObjectInfo]:
+        paths = self._walk_paths(self._resolve_path(prefix), f"{prefix}/" if prefix else "")
+        objects: list[ObjectInfo] = []
+        for path in sorted(path for path in paths if path > start_after):
+            if len(objects) == limit:
+                break
+            with suppress(FileNotFoundError):
+                objects.append(ObjectInfo(path, os.stat(f"{self._root}/{path}").st_size))
+        return objects
+
+    def _walk_paths(self, directory: Path, prefix: str) -> Iterator[str]:
+        with suppress(FileNotFoundError), os.scandir(directory) as entries:
+            for entry in entries:
+                if not entry.is_dir():
+                    yield prefix + entry.name
+                elif entry.name != _STAGING_DIRECTORY:
+                    yield from self._walk_paths(directory / entry.name, f"{prefix}{entry.name}/")
+
+    def _delete(self, paths: list[str]) -> None:
+        for path in paths:
+            self._resolve_path(path).unlink(missing_ok=True)
+        for staged in (self._root / _STAGING_DIRECTORY).iterdir():
+            with suppress(FileNotFoundError):
+                if time.time() - staged.stat().st_mtime > _STAGING_MAX_AGE_S:
+                    staged.unlink()
+
+    def _resolve_path(self, path: str) -> Path:
+        if path.startswith("/") or ".." in path.split("/"):
+            raise ValueError(f"object path {path!r} is outside the store")
+        # An unmounted store must not look like an empty one.
+        if not os.path.isdir(f"{self._root}/{_STAGING_DIRECTORY}"):
+            raise OSError("the directory was removed or unmounted")
+        return self._root / path

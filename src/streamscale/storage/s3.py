@@ -1,0 +1,129 @@
+"""An object store on S3. Credentials, region and endpoint come from the standard AWS_* variables."""
+
+import os
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import obstore.store
+from obstore.exceptions import AlreadyExistsError, BaseError
+
+from streamscale.buffers import Buffer
+from streamscale.errors import InvalidInputError
+from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore
+from streamscale.storage.hedging import UploadHedger
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig, RetryConfig
+
+_CONNECT_TIMEOUT = timedelta(seconds=2)
+_TRANSFER_TIMEOUT = timedelta(seconds=60)
+_CREATE_TIMEOUT = timedelta(seconds=10)
+_RETRY_TIMEOUT = timedelta(seconds=5)
+_MAX_MERGED_GAP_BYTES = 256 << 10
+
+
+class S3Store(ObjectStore):
+    def __init__(self, url: str) -> None:
+        super().__init__(url)
+        self._client = _create_client(url, _TRANSFER_TIMEOUT, max_retries=4)
+        # An automatic retry of a conditional write would report the caller's own object as another writer's.
+        self._conditional_client = _create_client(url, _CREATE_TIMEOUT, max_retries=0)
+        self._hedger = UploadHedger()
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError as error:
+            if "NoSuchBucket" in str(error):
+                raise OSError("the bucket does not exist") from error
+            raise
+        except BaseError as error:
+            raise OSError(_summarize_error(error)) from error
+
+    def _put(self, path: str, buffers: Sequence[Buffer]) -> None:
+        content = b"".join(buffers)
+
+        def upload() -> None:
+            self._count_write([content])
+            self._client.put(path, content, use_multipart=False)
+
+        self._hedger.run_upload(upload, len(content))
+
+    def _create(self, path: str, buffers: Sequence[Buffer]) -> bool:
+        self._count_write(buffers)
+        try:
+            self._conditional_client.put(path, b"".join(buffers), mode="create", use_multipart=False)
+        except AlreadyExistsError as error:
+            # obstore also raises this for status 409, which S3 sends while a competing write is unfinished.
+            if "ConditionalRequestConflict" in str(error):
+                raise
+            return False
+        return True
+
+    def _get(self, path: str, max_length: int | None) -> bytes:
+        if max_length is None:
+            return self._client.get(path).bytes().to_bytes()
+        return self._client.get_range(path, start=0, length=max_length).to_bytes()
+
+    def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]:
+        starts, ends = _merge_ranges(ranges)
+        try:
+            spans = self._client.get_ranges(path, starts=starts, ends=ends, coalesce=0)
+        except BaseError as error:
+            if "InvalidRange" in str(error):
+                raise CorruptObjectError(f"object {path} in {self.url} ends before byte {ends[-1]}") from error
+            raise
+        chunks = []
+        for offset, length in ranges:
+            index = bisect_right(starts, offset) - 1
+            chunks.append(bytes(memoryview(spans[index])[offset - starts[index] :][:length]))
+        return chunks
+
+    def _list_objects(self, prefix: str, start_after: str, limit: int | None) -> list[ObjectInfo]:
+        objects: list[ObjectInfo] = []
+        for page in self._client.list(prefix or None, offset=start_after or None, chunk_size=1000):
+            objects += [ObjectInfo(item["path"], item["size"]) for item in page]
+            if limit is not None and len(objects) >= limit:
+                break
+        return objects[:limit]
+
+    def _delete(self, paths: list[str]) -> None:
+        self._client.delete(paths)
+
+
+def _merge_ranges(ranges: list[tuple[int, int]]) -> tuple[list[int], list[int]]:
+    """Return the starts and ends of the spans to request. obstore's own merging panics on a truncated object."""
+    starts: list[int] = []
+    ends: list[int] = []
+    for offset, length in sorted(ranges):
+        if ends and offset - ends[-1] <= _MAX_MERGED_GAP_BYTES:
+            ends[-1] = max(ends[-1], offset + length)
+        else:
+            starts.append(offset)
+            ends.append(offset + length)
+    return starts, ends
+
+
+def _create_client(url: str, timeout: timedelta, max_retries: int) -> obstore.store.S3Store:
+    # Plain HTTP is used only if the configured endpoint starts with http://.
+    options: ClientConfig = {"allow_http": True, "connect_timeout": _CONNECT_TIMEOUT, "timeout": timeout}
+    if ca_file := os.environ.get("AWS_CA_BUNDLE"):
+        options["root_certificate"] = Path(ca_file).read_bytes()
+    retry_config: RetryConfig = {
+        "max_retries": max_retries,
+        "retry_timeout": _RETRY_TIMEOUT,
+        "backoff": {"init_backoff": timedelta(milliseconds=50), "max_backoff": timedelta(seconds=1), "base": 2},
+    }
+    try:
+        return obstore.store.S3Store.from_url(url, client_options=options, retry_config=retry_config)
+    except (BaseError, ValueError) as error:
+        raise InvalidInputError(f"checkpoint store {url} is invalid: {_summarize_error(error)}") from error
+
+
+def _summarize_error(error: Exception) -> str:
+    return " ".join(str(error).partition("Debug source:")[0].split())

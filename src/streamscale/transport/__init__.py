@@ -1,0 +1,1 @@
+"""Authenticated connections that carry length-prefixed frames."""

@@ -1,0 +1,118 @@
+"""Fixtures for real servers, `async def` tests on uvloop, and the rule that a skipped test fails."""
+
+import inspect
+import os
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from streamscale import partition_gate
+from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from streamscale.storage.factory import open_store
+from tests.support.services import MinioServer, PostgresServer
+from tests.support.waiting import wait_until
+
+# scripts/test installs missing programs in .tools. Debian keeps PostgreSQL's server programs off PATH.
+TOOL_DIRECTORIES = [
+    *sorted(Path("/usr/lib/postgresql").glob("*/bin"))[-1:],
+    *sorted(Path(__file__).parent.parent.glob(".tools/conda/*/bin")),
+]
+
+
+def pytest_configure():
+    os.environ["PATH"] = os.pathsep.join([os.environ["PATH"], *map(str, TOOL_DIRECTORIES)])
+    # No test may reach the developer's own S3 account.
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    if not inspect.iscoroutinefunction(pyfuncitem.obj):
+        return None
+    arguments = {name: pyfuncitem.funcargs[name] for name in inspect.signature(pyfuncitem.obj).parameters}
+    uvloop.run(pyfuncitem.obj(**arguments))
+    return True
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    return fail_if_skipped((yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    return fail_if_skipped((yield))
+
+
+def fail_if_skipped(report):
+    if report.skipped:
+        report.outcome = "failed"
+        report.longrepr = f"a skipped test fails the run: {report.longrepr}"
+        vars(report).pop("wasxfail", None)
+    return report
+
+
+@pytest.fixture(scope="session")
+def etcd_cluster(tmp_path_factory):
+    """Shared by all tests. A test that injects faults starts a LocalEtcdCluster of its own."""
+    cluster = LocalEtcdCluster(tmp_path_factory.mktemp("etcd"))
+    cluster.start()
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def etcd_url(etcd_cluster, tmp_path):
+    """An empty namespace."""
+    return f"{etcd_cluster.direct_url}/{tmp_path.name}"
+
+
+@pytest.fixture(scope="session")
+def minio_server(tmp_path_factory):
+    server = MinioServer(tmp_path_factory.mktemp("minio"))
+    server.start()
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def s3_url(minio_server, monkeypatch):
+    """An empty store. The AWS_* variables point at MinIO during the test."""
+    for name, value in minio_server.environment.items():
+        monkeypatch.setenv(name, value)
+    return minio_server.create_url()
+
+
+@pytest.fixture
+def object_store(tmp_path):
+    return open_store(str(tmp_path / "store"))
+
+
+@pytest.fixture(scope="session")
+def postgres_server():
+    server = PostgresServer()
+    server.start()
+    yield server
+    server.remove()
+
+
+@pytest.fixture
+def postgres_dsn(postgres_server):
+    """An empty database."""
+    return postgres_server.create_database()
+
+
+@pytest.fixture
+def set_partitioned(tmp_path, monkeypatch):
+    """A function that partitions or heals the test process."""
+    path = tmp_path / "partitioned"
+    monkeypatch.setenv(partition_gate.PARTITION_FILE_VARIABLE, str(path))
+
+    def set_state(is_partitioned):
+        path.touch() if is_partitioned else path.unlink(missing_ok=True)
+        wait_until(lambda: partition_gate.is_partitioned() == is_partitioned)
+
+    yield set_state
+    set_state(False)

@@ -1,0 +1,161 @@
+import errno
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from streamscale.errors import InvalidInputError
+from streamscale.storage import base
+from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, StoreUnavailableError
+from streamscale.storage.directory import DirectoryStore
+from streamscale.storage.factory import open_store
+from streamscale.storage.write_log import WRITE_LOG_VARIABLE, read_write_totals
+from streamscale.transport.proxy import TcpProxy
+
+
+@pytest.fixture(params=["directory", "s3"])
+def store(request, tmp_path):
+    return open_store(request.getfixturevalue("s3_url") if request.param == "s3" else f"file://{tmp_path}/store")
+
+
+def test_reads_return_the_concatenated_buffers(store):
+    store.put("state/a", [b"abc", bytearray(b"de"), memoryview(np.array([0x6766], "<u2"))])
+    assert store.get("state/a") == b"abcdefg"
+    assert store.get_range("state/a", 2, 3) == b"cde"
+    assert store.get_range("state/a", 2, 0) == b""
+    assert store.get_ranges("state/a", [(5, 2), (1, 0), (0, 1)]) == [b"fg", b"", b"a"]
+    assert [store.get_prefix("state/a", length) for length in (2, 100)] == [b"ab", b"abcdefg"]
+
+
+@pytest.mark.parametrize("ranges", [[(1, 3)], [(5, 1)], [(0, 1), (5, 1)]])
+def test_range_past_the_end_is_corruption(store, ranges):
+    store.put("a", b"abc")
+    with pytest.raises(CorruptObjectError, match="ends before byte"):
+        store.get_ranges("a", ranges)
+
+
+def test_missing_object_is_named(store):
+    with pytest.raises(ObjectNotFoundError, match="state/missing"):
+        store.get("state/missing")
+    with pytest.raises(ObjectNotFoundError):
+        store.get_range("state/missing", 0, 1)
+
+
+def test_exactly_one_concurrent_create_succeeds(store):
+    with ThreadPoolExecutor(8) as executor:
+        for path in map("manifests/{}".format, range(10)):
+            results = list(executor.map(store.create, [path] * 8, [bytes([index]) for index in range(8)]))
+            assert results.count(True) == 1
+            assert store.get(path) == bytes([results.index(True)])
+
+
+def test_listing_is_sorted_recursive_and_by_directory(store):
+    for path in ["log/b", "log/a/2", "log/a-1", "log-other/c"]:
+        store.put(path, b"xy")
+    assert [item.path for item in store.list_objects("log")] == ["log/a-1", "log/a/2", "log/b"]
+    assert store.list_objects("log/", start_after="log/a-1", limit=1) == [ObjectInfo("log/a/2", 2)]
+    assert store.list_objects("absent/") == []
+    store.delete(["log/b", "log/absent"])
+    store.delete("log/a-1")
+    assert [item.path for item in store.list_objects("")] == ["log-other/c", "log/a/2"]
+
+
+def test_s3_listing_and_deletion_span_pages(s3_url):
+    store = open_store(s3_url)
+    paths = [f"many/{index:04d}" for index in range(1010)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda path: store.put(path, b"x"), paths))
+    assert [item.path for item in store.list_objects("many")] == paths
+    store.delete(paths)
+    assert store.list_objects("many") == []
+
+
+def test_probe_accepts_a_conditional_store_and_leaves_nothing(store):
+    store.verify_preconditions()
+    assert store.list_objects("") == []
+
+
+def test_probe_refuses_a_store_that_ignores_preconditions(tmp_path):
+    class UnconditionalStore(DirectoryStore):
+        def _create(self, path, buffers):
+            self._put(path, buffers)
+            return True
+
+    with pytest.raises(InvalidInputError, match="ignores conditional writes"):
+        UnconditionalStore(tmp_path).verify_preconditions()
+
+
+def test_missing_bucket_is_not_a_missing_object(s3_url):
+    with pytest.raises(StoreUnavailableError, match="bucket"):
+        open_store("s3://absent-bucket/prefix").get("a")
+
+
+def test_removed_directory_is_not_an_empty_store(object_store):
+    shutil.rmtree(object_store.url)
+    with pytest.raises(StoreUnavailableError, match="removed"):
+        object_store.list_objects("manifests")
+
+
+def test_stalled_upload_is_hedged(s3_url, minio_server, monkeypatch):
+    first_connection = threading.Lock()
+
+    def create_predicate():
+        is_first = first_connection.acquire(blocking=False)
+        return lambda chunk: is_first
+
+    proxy = TcpProxy(minio_server.port, create_predicate)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.port}")
+    store = open_store(s3_url)
+    store.put("a", b"content")
+    assert (store.get("a"), store.put_count) == (b"content", 2)
+    proxy.close()
+
+
+@pytest.mark.parametrize("method", ["put", "create"])
+def test_content_is_synced_before_the_link_and_the_directory_after(object_store, monkeypatch, method):
+    object_store.put("log/0", b"")
+    syncs = []
+    monkeypatch.setattr(
+        os,
+        "fsync",
+        lambda descriptor: syncs.append((os.fstat(descriptor).st_ino, len(object_store.list_objects("log")))),
+    )
+    getattr(object_store, method)("log/1", b"x")
+    assert syncs == [(os.stat(f"{object_store.url}/log/1").st_ino, 1), (os.stat(f"{object_store.url}/log").st_ino, 2)]
+
+
+def test_full_disk_leaves_no_partial_object(object_store, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(os, "fsync", fail_sync)
+    with pytest.raises(StoreUnavailableError, match="No space left"):
+        object_store.put("a", b"x")
+    assert [name for _, _, names in os.walk(object_store.url) for name in names] == []
+
+
+def test_writes_are_counted_across_stores(tmp_path, monkeypatch):
+    monkeypatch.setenv(WRITE_LOG_VARIABLE, str(tmp_path / "writes"))
+    first, second = open_store(str(tmp_path / "store")), open_store(str(tmp_path / "store"))
+    first.put("a", [b"ab", b"c"])
+    second.create("b", b"de")
+    assert (first.put_count, first.bytes_written) == (1, 3)
+    assert read_write_totals(tmp_path / "writes") == (2, 5)
+
+
+def test_partitioned_process_cannot_write(object_store, set_partitioned, monkeypatch):
+    monkeypatch.setattr(base, "_PARTITION_TIMEOUT_S", 0.05)
+    set_partitioned(True)
+    with pytest.raises(StoreUnavailableError):
+        object_store.put("a", b"x")
+    set_partitioned(False)
+    assert object_store.list_objects("") == []
+
+
+@pytest.mark.parametrize("url", ["", "gs://bucket"])
+def test_unsupported_url_is_refused(url):
+    with pytest.raises(InvalidInputError, match="s3://BUCKET"):
+        open_store(url)
