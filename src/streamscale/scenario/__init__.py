@@ -1,0 +1,1 @@
+"""Scenario files, their synthetic jobs, the benchmark and simulator that run them, and their reports."""

@@ -1,0 +1,162 @@
+"""A sequential run of a synthetic job: one process, no key groups, no checkpoints and no stored payloads.
+
+Given each epoch's cuts and watermark, the order of every key's records is fixed, so the output is too.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.graph.key_groups import Hashes
+from streamscale.scenario.keys import Integers
+from streamscale.scenario.model import ScenarioJob
+from streamscale.scenario.synthetic.records import OperatorLogic, compute_digest_terms, generate_events
+from streamscale.scenario.traffic import AppendLog
+
+# A rank has the epoch's index in its upper bits. The lower bits hold the index of the source event or,
+# above all of those, a window result's time.
+EPOCH_SHIFT = 42
+WINDOW_RANK = 1 << (EPOCH_SHIFT - 1)
+
+
+class Epoch(NamedTuple):
+    watermark_ms: int
+    # Source name -> (partition, start offset, event count), in the order of the job's partition indexes.
+    ranges: dict[str, list[tuple[int, int, int]]]
+
+
+class Records(NamedTuple):
+    ranks: Integers  # records of equal rank derive from the same event, or from windows that end together
+    keys: Integers
+    times_ms: Integers
+    ids: Hashes
+    values: Hashes
+    origin_ids: Hashes  # the ID at the source or window, which the padding repeats
+
+    def take(self, selection: NDArray[Any]) -> "Records":
+        return Records._make(column[selection] for column in self)
+
+
+NO_RECORDS = Records._make([np.zeros(0, np.int64)] * 3 + [np.zeros(0, np.uint64)] * 3)
+
+
+def concatenate_records(parts: Sequence[Records]) -> Records:
+    return parts[0] if len(parts) == 1 else Records._make(map(np.concatenate, zip(NO_RECORDS, *parts, strict=True)))
+
+
+def order_by_key(keys: Integers) -> Integers:
+    """Return the stable argsort of keys. Sorting them packed with their indexes is several times faster."""
+    index_bits = len(keys).bit_length()
+    if not len(keys) or keys.min() < 0 or keys.max() >> (63 - index_bits):
+        return np.argsort(keys, kind="stable")
+    return np.sort((keys << index_bits) | np.arange(len(keys))) & ((1 << index_bits) - 1)
+
+
+class _KeyStates:
+    """The counters of the keys seen so far, sorted by key."""
+
+    def __init__(self) -> None:
+        self.keys = np.zeros(0, np.int64)
+        self.counts = np.zeros(0, np.int64)
+        self.digests = np.zeros(0, np.uint64)
+        self.totals = np.zeros(0, np.uint64)
+
+    def apply_records(self, logic: OperatorLogic, records: Records) -> Hashes:
+        """Update the keys of records, which must not be empty, and return each record's output value."""
+        order = order_by_key(records.keys)
+        keys = records.keys[order]
+        is_first = np.append(True, keys[1:] != keys[:-1])
+        firsts, key_numbers = np.flatnonzero(is_first), np.cumsum(is_first) - 1
+        lasts = np.append(firsts[1:], len(keys)) - 1
+        rows = self._find_rows(keys[firsts])
+        positions = np.arange(len(keys)) + (self.counts[rows] - firsts)[key_numbers]
+        sums = np.append(np.uint64(0), np.cumsum(compute_digest_terms(records.values[order], positions)))
+        values = sums[1:] + (self.digests[rows] - sums[firsts])[key_numbers]
+        self.counts[rows], self.digests[rows] = positions[lasts] + 1, values[lasts]
+        if logic.table.state_bytes_per_key:
+            read_positions = logic.get_read_positions(records.ids[order])
+            is_preloaded = logic.table.preload_state and logic.table.kind == "keyed"
+            initial_bytes = logic.compute_payload_bytes(keys, read_positions, is_preloaded)
+            values += initial_bytes ^ logic.get_rewrite_masks(read_positions, values)
+        self.totals[rows] += np.add.reduceat(values, firsts)
+        unsorted_values = np.empty(len(keys), np.uint64)
+        unsorted_values[order] = values
+        return unsorted_values
+
+    def _find_rows(self, keys: Integers) -> Integers:
+        rows = np.searchsorted(self.keys, keys)
+        is_new = np.append(self.keys, -1)[rows] != keys
+        self.keys = np.insert(self.keys, rows[is_new], keys[is_new])
+        self.counts = np.insert(self.counts, rows[is_new], 0)
+        self.digests = np.insert(self.digests, rows[is_new], 0)
+        self.totals = np.insert(self.totals, rows[is_new], 0)
+        return np.asarray(rows + np.cumsum(is_new) - is_new)
+
+
+class SequentialRun:
+    def __init__(self, job: ScenarioJob, logs: dict[str, AppendLog]) -> None:
+        self._job = job
+        self._logs = logs
+        self._logics = {name: OperatorLogic(job, name) for name in job.operators}
+        self._states: dict[str, _KeyStates] = defaultdict(_KeyStates)
+        self._windows: dict[str, dict[int, _KeyStates]] = defaultdict(dict)
+        self._watermark_ms = 0
+        # Records that reached a window after the watermark had closed it.
+        self.late_record_count = 0
+
+    def run_epochs(self, epochs: Sequence[Epoch]) -> dict[str, Records]:
+        """Continue the run, and return what each sink receives."""
+        # watermarks_ms[i] is the watermark before epoch i.
+        watermarks_ms = np.maximum.accumulate([self._watermark_ms, *(epoch.watermark_ms for epoch in epochs)])
+        self._watermark_ms = int(watermarks_ms[-1])
+        outputs = self._read_sources(epochs)
+        for name, table in self._job.operators.items():
+            logic = self._logics[name]
+            records = concatenate_records([outputs[edge.upstream] for edge in table.inputs])
+            if len(table.inputs) > 1:
+                records = records.take(np.argsort(records.ranks, kind="stable"))
+            records = records._replace(keys=logic.get_keys(records.keys, records.ids))
+            if table.kind == "keyed" and len(records.keys):
+                records = records._replace(values=self._states[name].apply_records(logic, records))
+            if table.kind == "window":
+                records = self._run_window(logic, records, watermarks_ms)
+            elif table.kind != "sink":
+                indexes, ids = logic.select_outputs(records.ids, records.times_ms)
+                records = (records if indexes is None else records.take(indexes))._replace(ids=ids)
+            outputs[name] = records
+        return {name: outputs[name] for name, table in self._job.operators.items() if table.kind == "sink"}
+
+    def _read_sources(self, epochs: Sequence[Epoch]) -> dict[str, Records]:
+        outputs = {}
+        event_count = 0
+        for name, traffic in self._job.sources.items():
+            rows = [(index, *range_) for index, epoch in enumerate(epochs) for range_ in epoch.ranges.get(name, ())]
+            epoch_indexes, partitions, starts, counts = np.array(rows, np.int64).reshape(-1, 4).T
+            _, keys, times_ms, ids = generate_events(traffic, self._logs[name], partitions, starts, counts)
+            ranks = np.repeat(epoch_indexes << EPOCH_SHIFT, counts) + np.arange(event_count, event_count + len(ids))
+            event_count += len(ids)
+            outputs[name] = Records(ranks, keys, times_ms, ids, ids, ids)
+        return outputs
+
+    def _run_window(self, logic: OperatorLogic, records: Records, watermarks_ms: Integers) -> Records:
+        size_ms = round(logic.table.window_s * 1000)
+        windows = self._windows[logic.table.name]
+        ends_ms = records.times_ms - records.times_ms % size_ms + size_ms
+        on_time = np.flatnonzero(ends_ms > watermarks_ms[records.ranks >> EPOCH_SHIFT])
+        self.late_record_count += len(ends_ms) - len(on_time)
+        if len(on_time):
+            order = on_time[order_by_key(ends_ms[on_time])]
+            for indexes in np.split(order, np.flatnonzero(np.diff(ends_ms[order])) + 1):
+                windows.setdefault(int(ends_ms[indexes[0]]), _KeyStates()).apply_records(logic, records.take(indexes))
+        results = []
+        for end_ms in sorted(end_ms for end_ms in windows if end_ms <= watermarks_ms[-1]):
+            states = windows.pop(end_ms)
+            epoch_index = int(np.searchsorted(watermarks_ms, end_ms)) - 1
+            times_ms = np.full(len(states.keys), end_ms - 1)
+            ids = logic.get_window_result_ids(states.keys, times_ms + 1)
+            ranks = (epoch_index << EPOCH_SHIFT) + WINDOW_RANK + times_ms
+            results.append(Records(ranks, states.keys, times_ms, ids, states.totals, ids))
+        return concatenate_records(results)

@@ -1,0 +1,33 @@
+"""The few lines that a command prints about a finished run."""
+
+from streamscale.scenario.report import Report, count_violations
+
+
+def format_summary(report: Report) -> str:
+    freshness, rescales = report["freshness"], report["rescales"]
+    mean_node_count = report["node_seconds"] / (report["duration_s"] - report["warmup_s"])
+    rows = {
+        "Machine saving": f"{report['machine_saving']:.1%} (ideal {report['ideal_saving']:.1%})",
+        "Nodes": f"{mean_node_count:.1f} on average, {report['static_node_count']} if sized for the peak; "
+        f"utilization {report['utilization']['mean']:.0%}",
+        "Freshness": f"within {freshness['target_s']:g} s for {freshness['within_target']:.2%} of the time; "
+        f"p99 {freshness['p99_s']:.2f} s, maximum {freshness['max_s']:.2f} s",
+        "Rescales": f"{rescales['count']}, and {rescales['migrations']} migrations; "
+        f"longest pause {rescales['max_pause_s']:.2f} s",
+    }
+    if report["faults"]:
+        gaps_s = [fault["output_gap_s"] or 0 for fault in report["faults"] if fault["fired_at_s"] is not None]
+        rows["Faults"] = (
+            f"{len(gaps_s)} of {len(report['faults'])} fired; longest output gap {max(gaps_s, default=0):.1f} s"
+        )
+    if count_violations(report):
+        rows["Check"] = "FAILED: " + ", ".join(
+            f"{name} {count}" for name, count in report["violations"].items() if count
+        )
+    elif report["mode"] == "bench":
+        rows["Check"] = f"passed; the output of all {report['events_appended']:,} events equals a sequential run's"
+    else:
+        rows["Check"] = "passed; a simulation has no output to compare"
+    label = "measured" if report["mode"] == "bench" else "simulated"
+    title = f"Scenario {report['scenario']}, policy {report['policy']} ({label})"
+    return "\n".join([title, *(f"  {name + ':':16}{text}" for name, text in rows.items())])

@@ -1,0 +1,53 @@
+"""A replayable source: a record is a function of the seed, its partition and its offset."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from streamscale.engine.batch import Array, Batch
+from streamscale.engine.connectors.base import OffsetRange, Source, SourceBatch
+from streamscale.graph.key_groups import Hashes
+from streamscale.scenario.synthetic.clock import RunClock
+from streamscale.scenario.synthetic.records import generate_events
+from streamscale.scenario.traffic import AppendLog, SourceTraffic
+
+
+def build_columns(ids: Hashes, values: Hashes, padding_word_count: int) -> dict[str, Array]:
+    """Return the columns of new records. Each padding word repeats the ID that the record is created with."""
+    padding = np.broadcast_to(ids[:, None], (len(ids), padding_word_count))
+    return {"id": ids, "value": values} | ({"padding": padding.copy()} if padding_word_count else {})
+
+
+class SyntheticSource(Source):
+    """The end offsets follow the wall clock, whether or not the job reads them."""
+
+    # Event times are append times, so each partition is in order.
+    max_delay_s = 0.25
+    idle_timeout_s = 2.0
+
+    def __init__(self, traffic: SourceTraffic, clock: RunClock, padding_word_count: int) -> None:
+        self._traffic = traffic
+        self._clock = clock
+        self._padding_word_count = padding_word_count
+        self._build_log()
+
+    def list_partitions(self) -> Sequence[str]:
+        return [str(index) for index in range(self._traffic.table.partitions)]
+
+    def get_end_offsets(self, partitions: Sequence[str]) -> Sequence[int]:
+        time_s = self._clock.get_time_s()
+        if self._pending_event_count != len(self._clock.pending_events):
+            self._build_log()
+        end_offsets = self._log.get_end_offsets(time_s).tolist()
+        return [end_offsets[int(partition)] for partition in partitions]
+
+    def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
+        rows = [(int(partition), start, max(0, end - start)) for partition, start, end in ranges]
+        partitions, starts, counts = np.array(rows, np.int64).reshape(-1, 3).T
+        offsets, keys, times_ms, ids = generate_events(self._traffic, self._log, partitions, starts, counts)
+        batch = Batch(keys, times_ms, build_columns(ids, ids, self._padding_word_count))
+        return SourceBatch(batch, offsets, counts, (starts + counts).tolist())
+
+    def _build_log(self) -> None:
+        self._pending_event_count = len(self._clock.pending_events)
+        self._log = AppendLog(self._traffic, self._clock.parameters.duration_s)
