@@ -27,7 +27,7 @@ class KeyDistribution:
         head_keys = partitions[:, None] + partition_count * np.arange(HEAD_LENGTH)
         head_sums = np.cumsum(np.where(head_keys < key_count, (head_keys + 1.0) ** -exponent, 0), axis=1)
         tail_ends = np.maximum(self._lengths, HEAD_LENGTH)
-        tail_start = self._integrate_density(partitions + 1 + partition_count * (HEAD_LENGTH - 0.5))
+        tail_start = self._integrate_density(np.add(partitions, 1 + partition_count * (HEAD_LENGTH - 0.5)))
         tail_end = self._integrate_density(partitions + 1 + partition_count * (tail_ends - 0.5))
         self._weights = head_sums[:, -1] + (tail_end - tail_start)
         self._tail_origins = tail_start - head_sums[:, -1]

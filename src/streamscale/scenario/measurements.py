@@ -28,6 +28,7 @@ class RescaleMeasurement:
     # The longest gap between commits that advance the source position, minus the checkpoint interval.
     pause_s: float = 0.0
     started_s: float | None = None  # when it went in flight, if that was after decided_s
+    reason: str = ""
 
     def get_start_s(self) -> float:
         return self.decided_s if self.started_s is None else self.started_s
@@ -44,6 +45,7 @@ class FaultMeasurement:
     output_gap_s: float | None = None
     jobs: list[str] | None = None  # the jobs that it can affect; None means all
     rescale_phase: str | None = None  # of the rescale that was in flight when it fired
+    process_names: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -75,12 +77,13 @@ class RunMeasurements:
     deferred: dict[str, int]  # reason -> count, after warmup_s
     refused: dict[str, int]
     faults: list[FaultMeasurement] = field(default_factory=list)
-    over_capacity_count: int
+    over_capacity_count: int | None  # None if the nodes are on other hosts
     events_appended: int
     final_backlog: int
 
     # None in simulate.
     output_violations: OutputViolations | None = None
     control_plane_cpu_s: float | None = None
+    node_figures: dict[str, float] | None = None  # CPU time, and the largest used fraction of each resource
     store_put_count: int | None = None
     store_bytes_written: int | None = None

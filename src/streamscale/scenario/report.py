@@ -66,7 +66,7 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
         "violations": {
             **(output_violations if run.output_violations else dict.fromkeys(output_violations)),
             **count_control_violations(scenario, run),
-            "over_capacity": int(run.over_capacity_count),
+            "over_capacity": run.over_capacity_count and int(run.over_capacity_count),
         },
         "faults": [
             {
@@ -76,13 +76,18 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
                 "output_gap_s": fault.output_gap_s,
                 "recovered_s": recovery_s if math.isfinite(recovery_s) else None,
                 "rescale_phase": fault.rescale_phase,
+                "processes": fault.process_names,
             }
             for fault, recovery_s in zip(run.faults, recovery_times_s, strict=True)
         ],
         "control_plane": {"cpu_s": run.control_plane_cpu_s},
+        "nodes": run.node_figures,
         "store": {"put_count": run.store_put_count, "bytes_written": run.store_bytes_written},
         "events_appended": int(run.events_appended),
         "final_backlog": int(run.final_backlog),
+        "rescale_history": [
+            dataclasses.asdict(rescale) for rescale in group_rescales_by_job(run)[scenario.jobs[0].name]
+        ],
         "timeline": _build_timeline(scenario, run, starts_s, ends_s),
     }
 
@@ -93,7 +98,9 @@ def count_violations(report: Report) -> int:
 
 def write_report(report: Report, output_directory: Path) -> None:
     output_directory.mkdir(parents=True, exist_ok=True)
-    (output_directory / "report.json").write_text(json.dumps(report, indent=1, allow_nan=False) + "\n")
+    (output_directory / "report.json").write_text(
+        json.dumps(report, indent=1, allow_nan=False, default=np.generic.item) + "\n"
+    )
 
 
 def _get_billed_intervals(scenario: Scenario, run: RunMeasurements) -> tuple[Floats, Floats]:

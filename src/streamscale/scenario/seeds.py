@@ -17,7 +17,7 @@ def derive_seed(seed: int, *labels: str | int) -> int:
 
 def convert_to_uniform(hashes: Hashes) -> Floats:
     """Map 64-bit hashes to [0, 1)."""
-    return (hashes >> np.uint64(11)).view(np.int64) * 2.0**-53
+    return np.asarray((hashes >> np.uint64(11)).view(np.int64) * 2.0**-53)
 
 
 def draw_uniform(seed: int, indexes: NDArray[Any]) -> Floats:

@@ -22,8 +22,7 @@ class SyntheticSource(Source):
     """The end offsets follow the wall clock, whether or not the job reads them."""
 
     # Event times are append times, so each partition is in order.
-    max_delay_s = 0.25
-    idle_timeout_s = 2.0
+    max_delay_s = 0.0
 
     def __init__(self, traffic: SourceTraffic, clock: RunClock, padding_word_count: int) -> None:
         self._traffic = traffic
@@ -33,6 +32,9 @@ class SyntheticSource(Source):
 
     def list_partitions(self) -> Sequence[str]:
         return [str(index) for index in range(self._traffic.table.partitions)]
+
+    def get_append_watermark_ms(self) -> int:
+        return int(self._clock.get_time_s() * 1000) - 1
 
     def get_end_offsets(self, partitions: Sequence[str]) -> Sequence[int]:
         time_s = self._clock.get_time_s()

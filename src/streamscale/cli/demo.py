@@ -1,0 +1,31 @@
+"""`streamscale demo`: one day of traffic in two minutes, on real processes."""
+
+import argparse
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from streamscale.cli.scenario_arguments import create_output_directory, publish_report
+
+DEMO_SCENARIO_PATH = Path(__file__).parent.parent / "scenario" / "demo" / "demo.toml"
+INTRODUCTION = """\
+A stateful job follows one day of video traffic, played in two minutes. It starts sized for the evening
+peak. Each node is a set of processes on this machine, which the autoscaler requests and releases.
+"""
+
+
+def add_parser(subparsers: Any) -> None:
+    parser = subparsers.add_parser("demo", help="autoscale a job through a day of traffic, in two minutes")
+    parser.add_argument("--output", type=Path, metavar="DIR", help="gets the report (default: a temporary directory)")
+    parser.set_defaults(run=run_demo)
+
+
+def run_demo(arguments: argparse.Namespace) -> int:
+    from streamscale.scenario.bench.benchmark import BenchOptions, bench_local_cluster
+    from streamscale.scenario.reader import read_scenario
+
+    output_directory = arguments.output or Path(tempfile.mkdtemp(prefix="streamscale-demo-"))
+    create_output_directory(output_directory)
+    print(INTRODUCTION, flush=True)
+    report = bench_local_cluster(read_scenario(DEMO_SCENARIO_PATH), output_directory, BenchOptions())
+    return publish_report(report, output_directory)

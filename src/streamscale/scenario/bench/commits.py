@@ -1,0 +1,58 @@
+"""Follows the manifest logs during a run, as any reader of committed output would."""
+
+import threading
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+
+from streamscale.checkpoint.manifest import JobCommit
+from streamscale.checkpoint.reader import CommitReader
+from streamscale.checkpoint.references import ObjectRange
+from streamscale.scenario.bench.trace import JobTrace
+from streamscale.storage.base import CorruptObjectError, ObjectNotFoundError, ObjectStore, StoreUnavailableError
+
+POLL_INTERVAL_S = 0.01
+# Each poll of a remote store is two requests.
+REMOTE_POLL_INTERVAL_S = 0.04
+
+
+class CommitFollower:
+    def __init__(
+        self, store: ObjectStore, shards: Iterable[str], traces: Mapping[str, JobTrace], get_time_s: Callable[[], float]
+    ) -> None:
+        self._store = store
+        self._readers = [CommitReader(store, shard) for shard in set(shards)]
+        self._traces = traces
+        self._get_time_s = get_time_s
+        self._stopped = threading.Event()
+        # Records in output parts that were not readable when their manifest appeared.
+        self.unreadable_record_count = 0
+
+    def follow_commits(self) -> None:
+        """Add commits to the traces until stop is called."""
+        interval_s = REMOTE_POLL_INTERVAL_S if self._store.url.startswith("s3://") else POLL_INTERVAL_S
+        commits: list[JobCommit] = []
+        while not self._stopped.wait(interval_s):
+            with suppress(StoreUnavailableError):
+                for reader in self._readers:
+                    commits.extend(commit for commit in reader.read_commits() if commit.job in self._traces)
+                    self.unreadable_record_count += self._count_unreadable_records(commits)
+                    time_s = self._get_time_s()
+                    for commit in commits:
+                        self._traces[commit.job].add_commit(commit, time_s)
+                    commits.clear()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    def _count_unreadable_records(self, commits: list[JobCommit]) -> int:
+        """Read one byte of each output object. Writes are atomic, and the checker verifies the content later."""
+        record_counts: dict[str, int] = {}
+        for commit in commits:
+            for part in commit.checkpoint.outputs if commit.checkpoint else ():
+                if isinstance(part.content, ObjectRange):
+                    record_counts[part.content.path] = record_counts.get(part.content.path, 0) + part.info.record_count
+        for path in list(record_counts):
+            with suppress(ObjectNotFoundError, CorruptObjectError):
+                self._store.get_range(path, 0, 1)
+                del record_counts[path]
+        return sum(record_counts.values())

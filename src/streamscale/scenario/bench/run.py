@@ -1,0 +1,171 @@
+"""Runs a scenario's jobs on a cluster, from their submission to the end of the final drain."""
+
+import asyncio
+import math
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, suppress
+from pathlib import Path
+
+from streamscale.autoscaler.settings import PolicyName
+from streamscale.checkpoint.manifest import RescaleMode
+from streamscale.cluster.api import ClusterStatus, NodeLedgerEntry
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.errors import ClusterUnavailableError
+from streamscale.scenario.bench.cluster import BenchCluster
+from streamscale.scenario.bench.commits import CommitFollower
+from streamscale.scenario.bench.faults import EventDriver
+from streamscale.scenario.bench.observer import ClusterObserver
+from streamscale.scenario.bench.progress import ProgressDisplay, ProgressSample
+from streamscale.scenario.bench.resources import ResourceMonitor
+from streamscale.scenario.bench.submission import REQUEST_TIMEOUT_S, JobSubmitter
+from streamscale.scenario.bench.timer import RunTimer
+from streamscale.scenario.bench.trace import JobTrace
+from streamscale.scenario.measurements import FaultMeasurement
+from streamscale.scenario.model import Scenario
+from streamscale.scenario.sizing import get_node_capacity
+from streamscale.storage.factory import open_store
+from streamscale.transport.credentials import load_credentials
+
+# Not a divisor of a second, so that samples see every phase of a checkpoint interval.
+PROGRESS_INTERVAL_S = 0.37
+RESOURCE_INTERVAL_S = 1.0
+# A sampling loop sleeps at least this many times as long as a sample takes.
+MIN_IDLE_RATIO = 10
+# The time for the start time to reach the workers.
+START_DELAY_S = 0.5
+START_DELAY_PER_JOB_S = 0.01
+# The drain ends after this long without a commit. The checker counts the remaining events as lost.
+DRAIN_STALL_TIMEOUT_S = 90.0
+THREAD_COUNT = 16
+
+
+class BenchRun:
+    """After execute, the public attributes hold what was observed."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        cluster: BenchCluster,
+        policy: PolicyName,
+        rescale_mode: RescaleMode,
+        display: ProgressDisplay,
+    ) -> None:
+        self.scenario = scenario
+        self.cluster = cluster
+        self.policy = policy
+        self.rescale_mode = rescale_mode
+        self.store = open_store(cluster.access.store_url)
+        self.timer = RunTimer()
+        self.traces = {job.name: JobTrace(job, scenario.table.duration_s) for job in scenario.jobs}
+        self.shards: dict[str, str] = {}
+        self.samples: list[ProgressSample] = []
+        self.faults: list[FaultMeasurement] = []
+        self.nodes: list[NodeLedgerEntry] = []
+        self.deferred = Counter[str]()
+        self.refused = Counter[str]()
+        self.busy_slot_s = 0.0
+        self.unreadable_record_count = 0
+        self.resources = cluster.local and ResourceMonitor(cluster.local, cluster.etcd, get_node_capacity(scenario))
+        self._submitter = JobSubmitter(scenario, cluster, policy, rescale_mode)
+        self._display = display
+
+    async def execute(self) -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
+        credentials = load_credentials(Path(self.cluster.access.credentials_directory))
+        metadata = open_metadata_store(self.cluster.access.metadata_url, credentials)
+        observer = ClusterObserver(self.scenario, metadata, self.timer.get_time_s)
+        try:
+            async with AsyncExitStack() as stack:
+                stack.push_async_callback(metadata.close)
+                if self.cluster.local is None:
+                    stack.push_async_callback(self._submitter.cancel_jobs)
+                tasks = await stack.enter_async_context(asyncio.TaskGroup())
+                stack.callback(tasks.create_task(observer.follow_cluster(credentials)).cancel)
+                self._display.show_phase("Starting nodes and loading the initial state")
+                await self._submitter.submit_jobs()
+                self.shards = await self._submitter.wait_until_running(observer)
+                follower = CommitFollower(self.store, self.shards.values(), self.traces, self.timer.get_time_s)
+                stack.callback(follower.stop)
+                tasks.create_task(asyncio.to_thread(follower.follow_commits))
+                await self._run_traffic(observer)
+                await self._drain_sources()
+                self.nodes = await asyncio.to_thread(self.cluster.create_client(REQUEST_TIMEOUT_S).get_node_ledger)
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from None
+        self.busy_slot_s = observer.estimate_busy_slot_s()
+        self.unreadable_record_count = follower.unreadable_record_count
+
+    async def _run_traffic(self, observer: ClusterObserver) -> None:
+        self.timer.start_time_s = time.time() + START_DELAY_S + START_DELAY_PER_JOB_S * len(self.traces)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._count_decisions())
+            await self._submitter.start_traffic(self.timer.start_time_s)
+            await self.timer.sleep_until(0)
+            await self._submitter.start_autoscaling(self.timer.start_time_s)
+            tasks.create_task(self._sample_progress(observer))
+            if self.resources:
+                tasks.create_task(self._sample_resources(self.resources))
+            if local := self.cluster.local:
+                driver = EventDriver(self.scenario, local, self.cluster.etcd, observer, self.traces, self.timer)
+                self.faults = await driver.run_events()
+
+    async def _count_decisions(self) -> None:
+        """Count the decisions that were deferred or refused from warmup_s to duration_s."""
+        first = await self._get_status_at(self.scenario.table.warmup_s)
+        last = await self._get_status_at(self.scenario.table.duration_s)
+        self.deferred = Counter(last.deferred) - Counter(first.deferred)
+        self.refused = Counter(last.refused) - Counter(first.refused)
+
+    async def _get_status_at(self, time_s: float) -> ClusterStatus:
+        """Return the first status from time_s on. While no controller runs, its counts do not change."""
+        await self.timer.sleep_until(time_s)
+        client = self.cluster.create_client(2.0)
+        while self.timer.get_time_s() < self.scenario.table.duration_s + REQUEST_TIMEOUT_S:
+            with suppress(ClusterUnavailableError):
+                return await asyncio.to_thread(client.get_cluster_status)
+        return await asyncio.to_thread(client.get_cluster_status)
+
+    async def _sample_resources(self, resources: ResourceMonitor) -> None:
+        time_s = -math.inf
+        while time_s < self.scenario.table.duration_s:
+            await asyncio.to_thread(resources.sample_processes, time_s := self.timer.get_time_s())
+            await self._sleep_after_sample(time_s, RESOURCE_INTERVAL_S)
+
+    async def _sample_progress(self, observer: ClusterObserver) -> None:
+        time_s, first_job, traces = -math.inf, self.scenario.jobs[0], self.traces.values()
+        while time_s < self.scenario.table.duration_s:
+            time_s = min(self.timer.get_time_s(), self.scenario.table.duration_s)
+            sample = ProgressSample(
+                time_s,
+                sum(trace.count_appended(max(time_s, 1)) - trace.count_appended(time_s - 1) for trace in traces),
+                observer.get_backlog(),
+                max(trace.get_current_freshness_s(time_s) for trace in traces),
+                observer.count_used_nodes(),
+                {
+                    "+".join(first_job.graph.groups[name].operators): len(slots)
+                    for name, slots in observer.summaries[first_job.name].placement.items()
+                },
+            )
+            self.samples.append(sample)
+            self._display.show_sample(sample)
+            await self._sleep_after_sample(time_s, PROGRESS_INTERVAL_S)
+
+    async def _sleep_after_sample(self, started_s: float, interval_s: float) -> None:
+        interval_s = max(interval_s, (self.timer.get_time_s() - started_s) * MIN_IDLE_RATIO)
+        await self.timer.sleep_until(min(started_s + interval_s, self.scenario.table.duration_s))
+
+    async def _drain_sources(self) -> None:
+        table, traces = self.scenario.table, self.traces.values()
+        self._display.show_phase("Draining the sources")
+        appended_count = sum(trace.count_appended(table.duration_s) for trace in traces)
+        previous_count, deadline_s = -1, math.inf
+        while (count := sum(trace.count_covered() for trace in traces)) < appended_count:
+            if count != previous_count:
+                previous_count = count
+                deadline_s = time.monotonic() + DRAIN_STALL_TIMEOUT_S + table.checkpoint_interval_s
+            if time.monotonic() > deadline_s:
+                self._display.show_phase(f"The drain stalled with {appended_count - count:,} events unprocessed")
+                return
+            await asyncio.sleep(0.1)

@@ -1,0 +1,65 @@
+"""Whole runs on real processes."""
+
+import json
+
+import psutil
+import pytest
+
+from streamscale.cli.main import main
+from tests.support.scenarios import build_event, build_operator, write_scenario
+
+
+def run_bench(scenario_path, *options):
+    output_directory = scenario_path.parent / "output"
+    exit_status = main(["bench", str(scenario_path), "--output", str(output_directory), *options])
+    report = json.loads((output_directory / "report.json").read_text())
+    assert {name: count for name, count in report["violations"].items() if count} == {}
+    assert exit_status == 0
+    return report
+
+
+def test_complex_graph_equals_the_sequential_run(tmp_path):
+    sources = [
+        {"name": "views", "peak_rate": 2000, "partitions": 5, "key_count": 300, "initial_parallelism": 2},
+        {"name": "clicks", "peak_rate": 500, "partitions": 3, "key_count": 2, "event_bytes": 10},
+    ]
+    operators = [
+        build_operator("split", "map", "views:rebalance", selectivity=2.5, initial_parallelism=3),
+        build_operator("left", "keyed", "split:hash clicks:hash", state_update_bytes=9, preload_state=True),
+        build_operator("right", "map", "split:hash", key_count=1000, selectivity=0.5, initial_parallelism=2),
+        build_operator("merge", "keyed", "right:hash left:rebalance", key_count=7, selectivity=1.3, cost_us=1),
+        build_operator("short", "window", "merge:hash", window_s=0.3, state_bytes_per_key=0, initial_parallelism=2),
+        build_operator("long", "window", "short:hash left:hash", window_s=1, key_count=3, state_update_bytes=64),
+        build_operator("final", "keyed", "long:hash short:hash merge:hash merge:hash", initial_parallelism=2),
+        build_operator("store", "sink", "final:forward"),
+        build_operator("archive", "sink", "long:rebalance", key_count=1, max_rate=1000),
+    ]
+    events = [
+        build_event(1, "set_hot_key", "views", 0.5, duration_s=1),
+        build_event(1.5, "set_selectivity", "right", 1.7, ramp_s=1),
+        build_event(2, "add_backlog", "clicks", 3000),
+        build_event(3, "scale_traffic", "clicks", 0),
+    ]
+    children = set(psutil.Process().children(recursive=True))
+    job = {"sources": sources, "operators": operators, "count": 2}
+    report = run_bench(write_scenario(tmp_path, duration_s=4, job=job, events=events))
+    assert report["events_appended"] == pytest.approx(2 * (8000 + 1500 + 3000), abs=16)
+    assert report["store"]["put_count"] > 0
+    assert {path.name for path in (tmp_path / "output").iterdir()} == {"report.json", "report.html", "logs"}
+    assert {child for child in psutil.Process().children(recursive=True) if child.status() != "zombie"} <= children
+
+
+def test_fault_of_each_role_leaves_output_correct(tmp_path):
+    events = [
+        build_event(0, "start_controller"),
+        build_event(0, "fail_provisioning", duration_s=3),
+        build_event(1, "wipe", "node", duration_s=1),
+        build_event(3, "partition", "coordinator", duration_s=4),
+        build_event(4, "pause", "controller", duration_s=1),
+        build_event(7, "kill", "metadata"),
+        build_event(99, "kill", "node"),
+    ]
+    counter = {"cost_us": 2000, "cost_mode": "wait", "preload_state": True}
+    report = run_bench(write_scenario(tmp_path, duration_s=12, counter=counter, events=events))
+    assert [len(fault["processes"]) for fault in report["faults"]] == [1, 1, 1, 1, 0]
+    assert report["faults"][-1]["fired_at_s"] is None

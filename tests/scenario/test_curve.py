@@ -1,0 +1,52 @@
+import pytest
+
+from streamscale.errors import InvalidInputError
+from streamscale.scenario.curve import read_curve
+
+
+def create_curve(tmp_path, text, encoding="utf-8"):
+    (tmp_path / "curve.csv").write_bytes(text.encode(encoding))
+    return read_curve(tmp_path / "curve.csv")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time_s,value\n0,10\n60,40\n120,20\n",
+        "\ufefftime_s,value\r\n0,10\r\n\r\n60,40\r\n120,20\r\n,\r\n",
+        "Traffic export\n\nValue; Time_S\n10;0\n4e1;60\n20.0;120",
+        "time_s\tvalue\n120\t20\n60\t40\n0\t10\n",
+        'TimeStamp,Value,Label\n"2024-01-01T00:00:00Z",10,0\n2024-01-01 00:01,40,1\n2024-01-01T01:02:00+01:00,20,0\n',
+    ],
+)
+def test_curve_is_scaled_interpolated_and_repeated(tmp_path, text):
+    assert create_curve(tmp_path, text).get_values([0, 30, 60, 90, 150]).tolist() == [0.25, 0.625, 1, 0.75, 0.625]
+
+
+def test_single_row_is_constant(tmp_path):
+    assert create_curve(tmp_path, "time_s,value\n5,3\n").get_values([0, 1e6]).tolist() == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_text"),
+    [
+        ("", "expected the header"),
+        ("0,1\n1,2\n", "expected the header"),
+        ("time_s,value\n0,0\n", "no row has a positive value"),
+        ("time_s,value\n0,1\n1,-2\n", "line 3: value is '-2'"),
+        ("time_s,value\n0,nan\n", "line 2: value is 'nan'"),
+        ("time_s,value\n0\n", "line 2: value is ''"),
+        ("time_s,value\n0,1,234\n", "line 2: the row has 3 cells"),
+        ("time_s;value\n0;1,234\n", "line 2: value is '1,234'"),
+        ("time_s,value\n0,1\n0,2\n", "line 3: an earlier row has the same time"),
+        ("timestamp,value\n01/02/2024,1\n", "line 2: timestamp is '01/02/2024'"),
+    ],
+)
+def test_error_names_line_and_value(tmp_path, text, expected_text):
+    with pytest.raises(InvalidInputError, match=f"curve.csv: {expected_text}"):
+        create_curve(tmp_path, text)
+
+
+def test_other_encoding_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError, match="save the file as UTF-8"):
+        create_curve(tmp_path, "time_s,value\n0,1\n", "utf-16")
