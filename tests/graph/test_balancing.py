@@ -40,7 +40,9 @@ def test_rescale_balances_and_moves_near_the_minimum(key_group_count, before, af
     current = assign(range(after), stats, previous)
     assert get_moved_fraction(previous, current, stats) <= 1.3 * abs(after - before) / max(before, after)
     assert get_imbalance(current, stats.loads) <= 1.04
-    assert get_imbalance(current, stats.state_bytes) <= 1.25
+    # Key groups with over a quarter of a subtask's load hold few bytes, so the other subtasks must hold more.
+    hot_fraction = stats.loads[stats.loads > stats.loads.sum() / after / 4].sum() / stats.loads.sum()
+    assert get_imbalance(current, stats.state_bytes) <= 1.25 / (1 - hot_fraction)
 
 
 def test_subtasks_are_matched_by_slot():

@@ -92,6 +92,7 @@ class StoreCluster:
 
     def collect_garbage(self):
         live_paths = self.catalog.get_paths()
+        live_paths |= {segment.location.path for *_, segments in self.uncommitted for segment in segments}
         for path in (self.directory / "objects").glob("*.segment"):
             if path.name not in live_paths:
                 path.unlink()

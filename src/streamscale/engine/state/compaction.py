@@ -21,7 +21,7 @@ from streamscale.graph.assignment import KeyGroupMask
 MIN_BUDGET_BYTES = 4 << 20
 # Limits on what a restore reads, as multiples of the live state, with allowances for tiny state.
 MAX_BYTES_RATIO = 2.0
-MAX_ROWS_RATIO = 2.5
+MAX_ROWS_RATIO = 2.4
 SLACK_BYTES = 16 << 10
 SLACK_ROW_COUNT = 1024
 MIN_MERGE_COUNT = 8

@@ -18,17 +18,19 @@ class ByteSource(NamedTuple):
     # Returns the bytes of each (offset, length).
     read_ranges: Callable[[Sequence[tuple[int, int]]], list[bytes]]
 
-    def read_coalesced(self, offsets: NDArray[np.int64], lengths: NDArray[Any]) -> list[memoryview]:
+    def read_coalesced(self, offsets: NDArray[np.int64], lengths: NDArray[Any]) -> list[bytes]:
         """Read ascending, disjoint ranges, with one request for each run of nearly adjacent ones."""
         if not len(offsets):
             return []
+        if offsets[-1] - offsets[0] - int(lengths.sum()) > _MAX_GAP_BYTES * len(offsets):
+            return self.read_ranges(list(zip(offsets.tolist(), lengths.tolist(), strict=True)))
         ends = offsets + lengths
         has_gap = offsets[1:] - ends[:-1] > _MAX_GAP_BYTES
         is_first = np.append(True, has_gap)
         run_offsets, run_indexes = offsets[is_first], np.cumsum(is_first) - 1
         run_lengths = ends[np.append(has_gap, True)] - run_offsets
         ranges = list(zip(run_offsets.tolist(), run_lengths.tolist(), strict=True))
-        runs = [memoryview(run) for run in self.read_ranges(ranges)]
+        runs = self.read_ranges(ranges)
         starts = offsets - run_offsets[run_indexes]
         slices = zip(run_indexes.tolist(), starts.tolist(), (starts + lengths).tolist(), strict=True)
         return [runs[run_index][start:end] for run_index, start, end in slices]

@@ -191,7 +191,7 @@ class StateStore:
     def cancel_prefetch(self) -> None:
         self._tasks.clear()
         self.prefetched_epoch, self.prefetched_bytes = None, 0
-        self._tasks.append(self._drop_key_groups(~self._owned))
+        self._tasks.append(self._drop_key_groups(self._acquired_epochs == _NEVER))
         self._wake()
 
     def export_handover(self, moved: KeyGroupMask, since_epoch: int) -> list[bytes]:

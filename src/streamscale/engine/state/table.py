@@ -78,8 +78,12 @@ class RowTable:
 
     def replace_records(self, rows: Rows, records: Records) -> None:
         previous = self.get_records(rows)
-        self._add_sizes(previous, -1)
-        self._add_sizes(records, 1)
+        was_live, is_live = previous["status"] == LIVE, records["status"] == LIVE
+        self.live_row_count += int(np.count_nonzero(is_live)) - int(np.count_nonzero(was_live))
+        size_changes = is_live * self.layout.compute_sizes(records) - was_live * self.layout.compute_sizes(previous)
+        if size_changes.any():
+            key_groups = np.where(is_live, records["key_group"], previous["key_group"])
+            np.add.at(self.key_group_bytes, key_groups.astype(np.int64), size_changes)
         for name, value_log in self.value_logs.items():
             value_log.update_references(rows, previous[name], records[name])
         self._records.data.put(rows, records)
@@ -134,9 +138,3 @@ class RowTable:
         self._records.grow(block_count * _BLOCK_ROW_COUNT)
         for name, minima in self._block_minima.items():
             self._block_minima[name] = np.append(minima, np.full(block_count - len(minima), _INT64.max))
-
-    def _add_sizes(self, records: Records, sign: int) -> None:
-        is_live = records["status"] == LIVE
-        if live_count := int(np.count_nonzero(is_live)):
-            self.live_row_count += sign * live_count
-            np.add.at(self.key_group_bytes, records["key_group"], sign * is_live * self.layout.compute_sizes(records))

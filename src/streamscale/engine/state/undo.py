@@ -44,13 +44,13 @@ class UndoLog:
             epochs[unsaved] = epoch
 
     def close_interval(self, epoch: int) -> Rows | None:
-        """End the interval at the checkpoint of epoch, and return its changed rows, or None if there are none."""
+        """End the interval at the checkpoint of epoch, and return its changed rows in order, or None."""
         since_epoch, self.checkpoint_epoch = self.checkpoint_epoch, epoch
         if not self._changes:
             return None
         changes, self._changes = self._changes, []
         self._intervals.append(_Interval(since_epoch, epoch, changes))
-        return np.concatenate([rows for rows, _ in changes])
+        return np.sort(np.concatenate([rows for rows, _ in changes]))
 
     def discard_committed(self, epoch: int) -> None:
         while self._intervals and self._intervals[0].epoch <= epoch:

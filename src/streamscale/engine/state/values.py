@@ -108,8 +108,7 @@ class ValueLog:
         values = np.full(len(references), b"", object)
         offsets, lengths = references["location"] & _OFFSET_MASK, references["length"]
         for file, indexes in self._group_by_file(references["location"]):
-            ranges = list(zip(offsets[indexes].tolist(), lengths[indexes].tolist(), strict=True))
-            file_values = file.source.read_ranges(ranges)
+            file_values = file.source.read_coalesced(offsets[indexes], lengths[indexes])
             file.verify_values(file_values, references["checksum"][indexes])
             values[indexes] = np.fromiter(file_values, object, len(file_values))
         result: list[bytes] = values.tolist()
@@ -117,9 +116,12 @@ class ValueLog:
 
     def update_references(self, rows: Rows, previous: Records, current: Records) -> None:
         """Record that rows release the previous references and retain the current ones."""
-        np.subtract.at(self._live_bytes, previous["location"] >> _OFFSET_BITS, previous["length"].astype(np.int64))
-        np.add.at(self._live_bytes, current["location"] >> _OFFSET_BITS, current["length"].astype(np.int64))
         changed = np.flatnonzero(previous["location"] != current["location"])
+        if not len(changed):
+            return
+        for sign, references in ((-1, previous), (1, current)):
+            lengths = references["length"][changed].astype(np.int64)
+            np.add.at(self._live_bytes, references["location"][changed] >> _OFFSET_BITS, sign * lengths)
         for file, indexes in self._group_by_file(current["location"][changed]):
             file.rows.append(rows[changed[indexes]].astype(np.uint32))
             file.last_undo_epoch = None
