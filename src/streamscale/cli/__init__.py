@@ -1,0 +1,1 @@
+"""The `streamscale` command. Each subcommand has its own module."""

@@ -1,0 +1,81 @@
+"""How commands find a running cluster."""
+
+import argparse
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from streamscale.cli.arguments import Subparsers
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
+
+if TYPE_CHECKING:
+    from streamscale.cluster.client import ClusterClient
+
+
+def add_directory_argument(parser: argparse._ActionsContainer) -> None:
+    parser.add_argument(
+        "--directory",
+        type=Path,
+        default=os.environ.get("STREAMSCALE_DIRECTORY", ".streamscale"),
+        help="the directory of a local cluster (default: $STREAMSCALE_DIRECTORY or ./.streamscale)",
+    )
+
+
+def add_connection_arguments(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("cluster connection")
+    add_directory_argument(group)
+    group.add_argument(
+        "--controller",
+        metavar="URLS",
+        default=os.environ.get("STREAMSCALE_CONTROLLER"),
+        help="comma-separated controller URLs, instead of a local cluster (default: $STREAMSCALE_CONTROLLER)",
+    )
+    group.add_argument(
+        "--credentials",
+        metavar="DIRECTORY",
+        type=Path,
+        default=os.environ.get("STREAMSCALE_CREDENTIALS"),
+        help="the credentials for --controller (default: $STREAMSCALE_CREDENTIALS, or the local cluster's)",
+    )
+
+
+def add_client_parser(
+    subparsers: Subparsers, name: str, description: str, *, has_job: bool = True
+) -> argparse.ArgumentParser:
+    """Add a command that calls the API and can print its result as JSON."""
+    parser = subparsers.add_parser(name, help=description, description=description)
+    if has_job:
+        parser.add_argument("job", metavar="JOB", help="the job's name")
+    parser.add_argument("--json", action="store_true", help="print JSON")
+    add_connection_arguments(parser)
+    return parser
+
+
+def create_client(arguments: argparse.Namespace) -> "ClusterClient":
+    from streamscale.cluster.client import ClusterClient
+    from streamscale.cluster.processes import ClusterDirectory, is_locked
+    from streamscale.transport.credentials import load_credentials
+
+    directory = ClusterDirectory(arguments.directory)
+    if arguments.controller:
+        urls = [_validate_url(url.strip().rstrip("/")) for url in arguments.controller.split(",")]
+        return ClusterClient(lambda: urls, load_credentials(arguments.credentials or directory.credentials))
+    if not is_locked(directory.owner_lock):
+        raise ClusterUnavailableError(
+            f"no cluster is running in {directory.root.absolute()}; "
+            "start one with `streamscale up`, or pass --directory or --controller"
+        )
+    return ClusterClient(directory.read_controller_urls, load_credentials(directory.credentials))
+
+
+def _validate_url(url: str) -> str:
+    from urllib.parse import urlsplit
+
+    try:
+        parts = urlsplit(url)
+        is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and not parts.path
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise InvalidInputError(f"controller URL {url!r} must be http://HOST:PORT or https://HOST:PORT")
+    return url

@@ -1,0 +1,61 @@
+"""Parses the command line and runs one subcommand."""
+
+import argparse
+import importlib.util
+import os
+import signal
+import sys
+from collections.abc import Sequence
+
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
+
+# Each module has add_parser(subparsers), which sets the default `run`: (arguments) -> exit status or None.
+COMMAND_MODULES = (
+    "up",
+    "submit",
+    "status",
+    "read",
+    "cancel",
+    "explain",
+    "history",
+    "nodes",
+    "dashboard",
+    "configure",
+    "rescale",
+    "demo",
+    "bench",
+    "simulate",
+    "flink",
+    "controller",
+    "coordinator",
+    "agent",
+    "certificates",
+)
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="streamscale", description="Run stateful stream jobs, and size each operator for its traffic."
+    )
+    subparsers = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
+    for name in COMMAND_MODULES:
+        if importlib.util.find_spec(f"streamscale.cli.{name}"):
+            importlib.import_module(f"streamscale.cli.{name}").add_parser(subparsers)
+    return parser
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    arguments = build_parser().parse_args(argv)
+    try:
+        exit_status: int = arguments.run(arguments) or 0
+        sys.stdout.flush()
+        return exit_status
+    except (InvalidInputError, ClusterUnavailableError) as error:
+        print(f"streamscale: error: {error}", file=sys.stderr)
+        return 2 if isinstance(error, InvalidInputError) else 1
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    except BrokenPipeError:
+        # The interpreter flushes stdout again at exit, which would fail a second time.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 128 + signal.SIGPIPE

@@ -1,0 +1,34 @@
+"""`streamscale nodes`: lists the nodes that the cluster holds, and drains one."""
+
+import argparse
+
+from streamscale.cli.arguments import Subparsers
+from streamscale.cli.connection import add_client_parser, create_client
+
+
+def add_parser(subparsers: Subparsers) -> None:
+    parser = add_client_parser(subparsers, "nodes", "list the cluster's nodes, or drain one", has_job=False)
+    parser.add_argument("--drain", metavar="NODE", help="move every subtask off this node, then release it")
+    parser.set_defaults(run=run)
+
+
+def run(arguments: argparse.Namespace) -> None:
+    from streamscale.cli.tables import format_time, print_json, print_table
+
+    client = create_client(arguments)
+    nodes = client.list_nodes() if arguments.drain is None else client.drain_node(arguments.drain)
+    if arguments.json:
+        print_json(nodes)
+        return
+    rows = [
+        (
+            node.node_id,
+            node.state,
+            format_time(node.requested_at_s),
+            node.slot_count,
+            f"{node.reserved_slots:.2f}",
+            ", ".join(node.jobs),
+        )
+        for node in nodes
+    ]
+    print_table(("NODE", "STATE", "REQUESTED (UTC)", ">SLOTS", ">RESERVED", "JOBS"), rows)

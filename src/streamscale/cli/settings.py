@@ -1,0 +1,123 @@
+"""The command-line form of a job's autoscaling settings."""
+
+import argparse
+from datetime import UTC, date, datetime, time
+from typing import Any
+
+from streamscale.autoscaler.settings import DAY_S, POLICY_NAMES, JobSettings
+from streamscale.cli.arguments import parse_assignment, parse_number, parse_positive_count
+from streamscale.errors import InvalidInputError
+
+# Any past date serves as the first occurrence of a daily period.
+FIRST_DAILY_DATE = date(2000, 1, 1)
+RESETTABLE_SETTINGS = {
+    "policy": "policy",
+    "target-utilization": "target_utilization",
+    "freshness-target-s": "freshness_target_s",
+    "slot-quota": "slot_quota",
+    "bounds": "bounds",
+    "schedule": "schedules",
+    "no-scale-down": "no_scale_down_periods",
+}
+
+
+def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
+    defaults = JobSettings()
+    group = parser.add_argument_group(
+        "autoscaling settings",
+        "START and END are both times of day (18:00), which repeat daily, or both ISO 8601 date-times "
+        "(2030-05-01T18:00). They are in UTC unless they have an offset (18:00+02:00).",
+    )
+    group.add_argument("--policy", choices=POLICY_NAMES, help=f"initially {defaults.policy}")
+    group.add_argument(
+        "--target-utilization",
+        type=parse_number,
+        metavar="FRACTION",
+        help=f"the busy fraction to size subtasks for; initially {defaults.target_utilization:g}",
+    )
+    group.add_argument(
+        "--freshness-target-s",
+        type=parse_number,
+        metavar="SECONDS",
+        help=f"how far output may trail the source; initially {defaults.freshness_target_s:g}",
+    )
+    group.add_argument("--slot-quota", type=parse_number, metavar="SLOTS", help="the most slots that the job reserves")
+    group.add_argument(
+        "--bounds",
+        type=_parse_bounds,
+        action="append",
+        metavar="OPERATOR=MIN:MAX",
+        help="override an operator's parallelism bounds; an empty MIN or MAX uses the job file's; repeatable",
+    )
+    group.add_argument(
+        "--schedule",
+        nargs=4,
+        action="append",
+        metavar=("SOURCE", "RATE", "START", "END"),
+        help="have capacity for RATE records/s ready throughout a period; repeatable; replaces earlier schedules",
+    )
+    group.add_argument(
+        "--no-scale-down",
+        nargs=2,
+        action="append",
+        metavar=("START", "END"),
+        help="a period without scale-down; repeatable; replaces earlier periods",
+    )
+    group.add_argument("--advisory", action=argparse.BooleanOptionalAction, help="only recommend rescales")
+
+
+def build_settings_patch(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Return the given options as a JSON merge patch of JobSettings."""
+    names = ("policy", "target_utilization", "freshness_target_s", "slot_quota", "advisory")
+    patch = {name: value for name in names if (value := getattr(arguments, name)) is not None}
+    if arguments.bounds:
+        patch["bounds"] = dict(arguments.bounds)
+    if arguments.schedule:
+        patch["schedules"] = [_parse_schedule(*values) for values in arguments.schedule]
+    if arguments.no_scale_down:
+        patch["no_scale_down_periods"] = [_parse_period(*values) for values in arguments.no_scale_down]
+    return patch
+
+
+def build_settings(arguments: argparse.Namespace) -> JobSettings:
+    from streamscale.cluster.controller.job_changes import patch_settings
+
+    return patch_settings(JobSettings(), build_settings_patch(arguments))
+
+
+def _parse_bounds(text: str) -> tuple[str, dict[str, int | None] | None]:
+    operator, limits = parse_assignment(text)
+    if limits.count(":") != 1:
+        raise argparse.ArgumentTypeError(f"{text!r} is not OPERATOR=MIN:MAX")
+    lower, upper = (parse_positive_count(limit) if limit else None for limit in limits.split(":"))
+    return operator, {"min_parallelism": lower, "max_parallelism": upper} if lower or upper else None
+
+
+def _parse_schedule(source: str, rate: str, start: str, end: str) -> dict[str, object]:
+    try:
+        return {"source": source, "min_rate": parse_number(rate), **_parse_period(start, end)}
+    except argparse.ArgumentTypeError as error:
+        raise InvalidInputError(f"--schedule: RATE {error}") from error
+
+
+def _parse_period(start: str, end: str) -> dict[str, float]:
+    (start_s, is_daily), (end_s, is_end_daily) = _parse_time(start), _parse_time(end)
+    if is_daily != is_end_daily:
+        raise InvalidInputError(f"START {start!r} and END {end!r} must both be times of day, or both be date-times")
+    if is_daily:
+        return {"start_s": start_s, "end_s": start_s + ((end_s - start_s) % DAY_S or DAY_S), "repeat_s": DAY_S}
+    if end_s <= start_s:
+        raise InvalidInputError(f"END {end!r} is not after START {start!r}")
+    return {"start_s": start_s, "end_s": end_s}
+
+
+def _parse_time(text: str) -> tuple[float, bool]:
+    """Return the Unix time, and whether text is a time of day."""
+    is_daily = text[2:3] == ":"
+    try:
+        value = (
+            datetime.combine(FIRST_DAILY_DATE, time.fromisoformat(text)) if is_daily else datetime.fromisoformat(text)
+        )
+    except ValueError as error:
+        raise InvalidInputError(f"time {text!r} must be HH:MM or an ISO 8601 date-time") from error
+    return value.replace(tzinfo=value.tzinfo or UTC).timestamp(), is_daily

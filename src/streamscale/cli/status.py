@@ -1,0 +1,38 @@
+"""`streamscale status`: shows the state of all jobs, or of one."""
+
+import argparse
+
+from streamscale.cli.arguments import Subparsers
+from streamscale.cli.connection import add_client_parser, create_client
+
+
+def add_parser(subparsers: Subparsers) -> None:
+    parser = add_client_parser(subparsers, "status", "show each job's state, traffic and freshness", has_job=False)
+    parser.add_argument("job", metavar="JOB", nargs="?", help="show only this job")
+    parser.set_defaults(run=run)
+
+
+def run(arguments: argparse.Namespace) -> None:
+    from streamscale.cli.tables import print_jobs, print_json
+
+    client = create_client(arguments)
+    if arguments.job is not None:
+        detail = client.get_job(arguments.job)
+        if arguments.json:
+            print_json(detail)
+        else:
+            print_jobs([detail.status])
+        return
+    cluster, jobs = client.get_cluster_status(), client.list_jobs()
+    if arguments.json:
+        print_json({"cluster": cluster, "jobs": jobs})
+        return
+    print(
+        f"Nodes: {cluster.node_count} of at most {cluster.max_nodes}. "
+        f"Slots: {cluster.reserved_slots:.2f} of {cluster.slot_count} reserved. "
+        f"Saving against the last day's peak: {cluster.machine_saving:z.0%}.\n"
+    )
+    if jobs:
+        print_jobs(jobs)
+    else:
+        print("No jobs. Start one with `streamscale submit FILE`.")

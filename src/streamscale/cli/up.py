@@ -1,0 +1,60 @@
+"""`streamscale up`: runs a whole cluster on this machine until it is interrupted."""
+
+import argparse
+import os
+import signal
+import socket
+import sys
+import time
+from contextlib import suppress
+
+from streamscale.cli import role_arguments
+from streamscale.cli.arguments import Subparsers
+from streamscale.cli.connection import add_directory_argument
+from streamscale.cluster.config import DEFAULT_API_PORT, LOOPBACK_HOST, NodeSize
+
+SUPERVISION_INTERVAL_S = 1.0
+
+
+def add_parser(subparsers: Subparsers) -> None:
+    parser = subparsers.add_parser("up", help="run a whole cluster on this machine, and resume its jobs")
+    add_directory_argument(parser)
+    parser.add_argument(
+        "--port", type=role_arguments.parse_port, help=f"the API's port (default: {DEFAULT_API_PORT}, or a free one)"
+    )
+    role_arguments.add_node_count_arguments(parser, max(2, (os.cpu_count() or 1) // NodeSize().slot_count))
+    role_arguments.add_node_size_arguments(parser)
+    parser.set_defaults(run=run)
+
+
+def run(arguments: argparse.Namespace) -> None:
+    from streamscale.cluster.local import LocalCluster, LocalClusterOptions
+    from streamscale.cluster.viewer_token import format_dashboard_url
+
+    role_arguments.validate_node_counts(arguments)
+    options = LocalClusterOptions(
+        port=_choose_default_port() if arguments.port is None else arguments.port,
+        node_size=role_arguments.build_node_size(arguments),
+        max_nodes=arguments.max_nodes,
+        min_nodes=arguments.min_nodes,
+    )
+    # A shell starts a background process with SIGINT ignored, so that handler is set too.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
+    with suppress(KeyboardInterrupt), LocalCluster(arguments.directory, options) as cluster:
+        print(f"The cluster is running in {cluster.directory.root}, with up to {options.max_nodes} nodes.")
+        print(f"Dashboard: {format_dashboard_url(cluster.controller_urls[0], cluster.credentials)}")
+        print("Start a job with `streamscale submit FILE`. Ctrl-C stops the cluster.", flush=True)
+        while True:
+            time.sleep(SUPERVISION_INTERVAL_S)
+            for process in cluster.controllers + cluster.coordinators:
+                if not process.is_running():
+                    print(f"{process.name} exited and is being restarted; see {process.log_path}", file=sys.stderr)
+                    process.start()
+    print("Stopped. `streamscale up` resumes the cluster's jobs.")
+
+
+def _choose_default_port() -> int:
+    with suppress(OSError), socket.create_server((LOOPBACK_HOST, DEFAULT_API_PORT)):
+        return DEFAULT_API_PORT
+    return 0

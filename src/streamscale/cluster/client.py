@@ -1,0 +1,147 @@
+"""A blocking client of the controller's HTTP API."""
+
+import http.client
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from http import HTTPStatus
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.cluster import api
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.graph.spec import validate_name
+from streamscale.transport.credentials import Credentials
+from streamscale.transport.endpoints import format_address
+
+Response = TypeVar("Response")
+
+ATTEMPT_TIMEOUT_S = 5.0
+RETRY_INTERVAL_S = 0.1
+
+
+class ClusterClient:
+    """Tries each controller until the leader answers, for up to timeout_s. Every request is idempotent.
+
+    A refused request raises InvalidInputError, and a timeout raises ClusterUnavailableError.
+    """
+
+    def __init__(
+        self, get_urls: Callable[[], Sequence[str]], credentials: Credentials, timeout_s: float = 15.0
+    ) -> None:
+        self._get_urls = get_urls
+        self._headers = {"Authorization": f"Bearer {credentials.token}", "Content-Type": "application/json"}
+        self.credentials = credentials
+        self._timeout_s = timeout_s
+        self.leader_url = ""
+
+    def get_cluster_status(self) -> api.ClusterStatus:
+        return self._send_request("GET", "/cluster", api.ClusterStatus)
+
+    def list_jobs(self) -> list[api.JobStatus]:
+        return self._send_request("GET", "/jobs", list[api.JobStatus])
+
+    def list_nodes(self) -> list[api.NodeStatus]:
+        return self._send_request("GET", "/nodes", list[api.NodeStatus])
+
+    def get_node_ledger(self) -> list[api.NodeLedgerEntry]:
+        return self._send_request("GET", "/nodes/ledger", list[api.NodeLedgerEntry])
+
+    def get_job(self, name: str) -> api.JobDetail:
+        return self._send_request("GET", _get_job_path(name), api.JobDetail)
+
+    def get_history(self, name: str) -> list[api.HistoryEntry]:
+        return self._send_request("GET", f"{_get_job_path(name)}/history", list[api.HistoryEntry])
+
+    def get_output_location(self, name: str) -> api.OutputLocation:
+        return self._send_request("GET", f"{_get_job_path(name)}/output-location", api.OutputLocation)
+
+    def drain_node(self, node_id: str) -> list[api.NodeStatus]:
+        validate_name("node ID", node_id)
+        return self._send_request("POST", f"/nodes/{node_id}/drain", list[api.NodeStatus])
+
+    def submit_job(self, name: str, request: api.SubmitRequest) -> api.JobDetail:
+        return self._send_request("PUT", _get_job_path(name), api.JobDetail, request)
+
+    def cancel_job(self, name: str) -> api.JobDetail:
+        return self._send_request("POST", f"{_get_job_path(name)}/cancel", api.JobDetail)
+
+    def update_settings(self, name: str, patch: dict[str, Any]) -> JobSettings:
+        """Apply a JSON merge patch, such as {"paused": False}. None resets a setting to its default."""
+        return self._send_request("PATCH", f"{_get_job_path(name)}/settings", JobSettings, patch)
+
+    def set_variables(self, name: str, variables: dict[str, str]) -> dict[str, str]:
+        """Set some of the variables that running workers see, and return all of them."""
+        return self._send_request("PATCH", f"{_get_job_path(name)}/variables", dict[str, str], variables)
+
+    def rescale_job(self, name: str, parallelism: dict[str, int]) -> api.JobDetail:
+        request = api.RescaleRequest(parallelism)
+        return self._send_request("POST", f"{_get_job_path(name)}/rescale", api.JobDetail, request)
+
+    def report_external_job(self, report: api.ExternalJobReport) -> api.ExternalJobControls:
+        path = f"{_get_job_path(report.detail.status.name)}/external-report"
+        return self._send_request("PUT", path, api.ExternalJobControls, report)
+
+    def _send_request(self, method: str, path: str, response_type: type[Response], request: object = None) -> Response:
+        body = None if request is None else msgspec.json.encode(request)
+        if body is not None and len(body) > api.MAX_REQUEST_BYTES:
+            raise InvalidInputError(f"the request has {len(body)} bytes; the limit is {api.MAX_REQUEST_BYTES}")
+        deadline_s = time.monotonic() + self._timeout_s
+        while True:
+            failures = []
+            for url in sorted(self._get_urls(), key=lambda url: url != self.leader_url):
+                try:
+                    status, content = self._send_attempt(url, method, path, body)
+                except ssl.SSLCertVerificationError as error:
+                    raise InvalidInputError(f"the certificate of {url} is invalid: {error.verify_message}") from error
+                except (OSError, http.client.HTTPException) as error:
+                    failures.append(f"{url}: {error}")
+                    continue
+                if status == HTTPStatus.OK:
+                    self.leader_url = url
+                    return _decode_response(url, content, response_type)
+                if status < HTTPStatus.INTERNAL_SERVER_ERROR:
+                    raise InvalidInputError(_decode_response(url, content, api.ErrorResponse).error)
+                failures.append(f"{url}: HTTP {status} {content.decode(errors='replace')[:200]}")
+            if time.monotonic() >= deadline_s:
+                details = "; ".join(failures) or "no controller has started"
+                raise ClusterUnavailableError(f"no controller answered within {self._timeout_s:g} s ({details})")
+            time.sleep(RETRY_INTERVAL_S)
+
+    def _send_attempt(self, url: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+        parts = urlsplit(url)
+        timeout_s = min(ATTEMPT_TIMEOUT_S, self._timeout_s)
+        tls_context = self.credentials.get_client_context(parts.hostname or "")
+        if (parts.scheme == "https") != bool(tls_context):
+            expected = "https://, because the credentials have" if tls_context else "http://, or credentials with"
+            raise InvalidInputError(f"controller URL {url} needs {expected} TLS certificates")
+        connection = (
+            http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=tls_context)
+            if tls_context
+            else http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
+        )
+        try:
+            connection.request(method, api.API_PREFIX + path, body, self._headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+        finally:
+            connection.close()
+
+
+def format_api_url(host: str, port: int, credentials: Credentials) -> str:
+    return f"{'https' if credentials.tls else 'http'}://{format_address(host, port)}"
+
+
+def _get_job_path(name: str) -> str:
+    validate_name("job name", name)
+    return f"/jobs/{name}"
+
+
+def _decode_response(url: str, content: bytes, response_type: type[Response]) -> Response:
+    try:
+        return msgspec.json.decode(content, type=response_type)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{url} is not a streamscale controller of this version: {error}") from error

@@ -1,0 +1,122 @@
+"""What a leader passes on to its successor: learned policy state, decision history and timelines.
+
+It is kept in the checkpoint store, one object per job, so that it adds no load to the metadata store.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import structlog
+
+from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
+from streamscale.cluster.api import HistoryEntry
+from streamscale.cluster.controller.timeline import Timeline
+from streamscale.scheduler.demand import JobDemand
+from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
+
+ARCHIVE_PREFIX = "controller"
+ARCHIVE_FORMAT_VERSION = 1
+FLEET_NAME = "_fleet"  # not a valid job name
+MAX_HISTORY_LENGTH = 200
+IO_THREAD_COUNT = 16
+RETRY_INTERVAL_S = 1.0
+
+logger = structlog.get_logger()
+
+
+class ArchiveRecord(msgspec.Struct):
+    """The archived state of one job, or of the fleet."""
+
+    policy_state: bytes | None = None
+    demand: JobDemand | None = None
+    # Encoded entries by ID, oldest first. Decoded, the entries of a large fleet would take several times the memory.
+    history: dict[str, bytes] = {}
+    timeline: Timeline = msgspec.field(default_factory=Timeline)
+    deferred: dict[str, int] = {}
+    refused: dict[str, int] = {}
+
+
+class Archive:
+    def __init__(self, store: ObjectStore, term_revision: int) -> None:
+        self.records: defaultdict[str, ArchiveRecord] = defaultdict(ArchiveRecord)
+        self.unsaved_names: set[str] = set()  # the records whose history or counters have changed
+        self._store = store
+        self._term_revision = term_revision
+        self._write_count = 0
+        self._paths: defaultdict[str, list[str]] = defaultdict(list)
+        self._executor = ThreadPoolExecutor(IO_THREAD_COUNT, "archive")
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def add_entry(self, job: str, entry: HistoryEntry) -> None:
+        """Append entry to the job's history, or replace the one with its ID."""
+        history, encoded = self.records[job].history, msgspec.msgpack.encode(entry)
+        if history.get(entry.entry_id) != encoded:
+            history[entry.entry_id] = encoded
+            while len(history) > MAX_HISTORY_LENGTH:
+                del history[next(iter(history))]
+            self.unsaved_names.add(job)
+            logger.info("decision", job=job, **msgspec.to_builtins(entry))
+
+    def get_entry(self, job: str, entry_id: str) -> HistoryEntry | None:
+        encoded = self.records[job].history.get(entry_id)
+        return msgspec.msgpack.decode(encoded, type=HistoryEntry) if encoded else None
+
+    def get_history(self, job: str) -> list[HistoryEntry]:
+        return [msgspec.msgpack.decode(encoded, type=HistoryEntry) for encoded in self.records[job].history.values()]
+
+    async def load_records(self) -> None:
+        """Load the newest object of each record, waiting through an outage of the store."""
+        loop, started_s, loaded_names = asyncio.get_running_loop(), time.monotonic(), set[str]()
+
+        async def load_record(name: str, path: str) -> None:
+            try:
+                data = await loop.run_in_executor(self._executor, self._store.get, path)
+                record = decode_versioned(data, ArchiveRecord, ARCHIVE_FORMAT_VERSION)
+                record.history |= self.records[name].history
+                self.records[name] = record
+            except StoredFormatError as error:
+                logger.error("discarding an unreadable archive record", path=path, error=str(error))
+            except ObjectNotFoundError:
+                return  # the previous leader replaced it after the listing
+            except StoreError as error:
+                logger.warning("cannot load an archive record", error=str(error))
+                return
+            loaded_names.add(name)
+
+        while True:
+            try:
+                objects = await loop.run_in_executor(self._executor, self._store.list_objects, ARCHIVE_PREFIX)
+            except StoreError as error:
+                logger.warning("cannot list the archive", error=str(error))
+            else:
+                self._paths.clear()
+                for info in objects:
+                    self._paths[info.path.split("/")[1].partition("@")[0]].append(info.path)
+                names = self._paths.keys() - loaded_names
+                await asyncio.gather(*(load_record(name, self._paths[name][-1]) for name in names))
+                if names <= loaded_names:
+                    break
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        logger.info("archive loaded", record_count=len(loaded_names), duration_s=time.monotonic() - started_s)
+
+    async def save_record(self, name: str) -> None:
+        """Write a new object and delete the older ones. A deposed leader's objects sort before its successor's."""
+        loop = asyncio.get_running_loop()
+        self._write_count += 1
+        path = f"{ARCHIVE_PREFIX}/{name}@{self._term_revision:020d}-{self._write_count:012d}"
+        data = encode_versioned(self.records[name], ARCHIVE_FORMAT_VERSION)
+        self.unsaved_names.discard(name)
+        paths = self._paths[name]
+        paths.append(path)
+        try:
+            await loop.run_in_executor(self._executor, self._store.put, path, data)
+            await loop.run_in_executor(self._executor, self._store.delete, paths[:-1])
+            del paths[:-1]
+        except StoreError as error:
+            self.unsaved_names.add(name)
+            logger.warning("cannot save an archive record", error=str(error))

@@ -1,0 +1,181 @@
+"""Feeds the pure control loop with the cluster's state, and applies its plans."""
+
+import asyncio
+import time
+from collections import Counter
+
+import structlog
+from msgspec.structs import replace
+
+from streamscale.autoscaler.decision import Decision, OperatorExplanation
+from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.cluster.api import JobStatus, TimelinePoint
+from streamscale.cluster.controller.archive import FLEET_NAME, Archive
+from streamscale.cluster.controller.history import describe_decision, describe_outcome, describe_request
+from streamscale.cluster.controller.job_changes import satisfies_bounds
+from streamscale.cluster.controller.job_table import JobTable
+from streamscale.cluster.controller.nodes import NodeManager
+from streamscale.cluster.controller.tracked_job import TrackedJob, get_parallelism
+from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
+from streamscale.control.actions import PlacementAction
+from streamscale.control.cycle import isolate_errors
+from streamscale.control.loop import ControlLoop
+from streamscale.scheduler.demand import JobDemand, get_total_slots
+
+logger = structlog.get_logger()
+
+
+class AutoscalingDriver:
+    """Every method returns without waiting: writes run as tasks, so one job's request delays no other job."""
+
+    def __init__(self, table: JobTable, nodes: NodeManager, archive: Archive, tasks: asyncio.TaskGroup) -> None:
+        self.loop = ControlLoop(nodes.get_cluster_settings())
+        self.outcome_counts = Counter[str]()  # of the rescales that ended during this term
+        self.error_count = 0
+        self._table = table
+        self._nodes = nodes
+        self._archive = archive
+        self._tasks = tasks
+        self._errors: dict[str, str] = {}
+        self._job_node_ids: dict[str, set[str]] = {}
+
+    def get_status(self, job: TrackedJob, now_s: float) -> JobStatus:
+        managed, error = self.loop.jobs.get(job.name), self._nodes.provisioning_error
+        reserved_slots = get_total_slots(managed.demand) if managed and job.placement else 0.0
+        return job.build_status(reserved_slots, f"Waiting for nodes: {error}" if error else "Waiting for nodes.", now_s)
+
+    def get_decision(self, name: str) -> Decision | None:
+        return self.loop.jobs[name].decision if name in self.loop.jobs else None
+
+    def explain_job(self, name: str) -> list[OperatorExplanation]:
+        decision = self.get_decision(name)
+        return self.loop.jobs[name].autoscaler.explain_decision(decision) if decision else []
+
+    def export_learned_state(self, name: str) -> None:
+        """Copy what the control loop has learned about the job to its archive record."""
+        managed = self.loop.jobs.get(name)
+        if managed and managed.view.placement:
+            with isolate_errors(name, self._errors):
+                record = self._archive.records[name]
+                record.demand, record.policy_state = managed.demand, managed.autoscaler.export_state()
+
+    def evaluate_job(self, job: TrackedJob, now_s: float) -> None:
+        job.evaluated_at_s = now_s
+        with isolate_errors(job.name, self._errors):
+            self._update_view(job, now_s)
+            self.loop.evaluate_job(job.name, job.consume_metrics(), now_s)
+            status = job.build_status(0.0, "", now_s)
+            point = TimelinePoint.from_status(now_s, status, job.parallelism)
+            self._archive.records[job.name].timeline.add_point(point)
+
+    def run_cycle(self, now_s: float) -> None:
+        for name in list(self._table.changed_names):
+            with isolate_errors(name, self._errors):
+                self._update_view(self._table.jobs[name], now_s)
+        used_node_ids = set[str]().union(*self._job_node_ids.values())
+        self._nodes.reconcile_nodes(used_node_ids, now_s)
+        self.loop.settings = self._nodes.get_cluster_settings()
+        plan = self.loop.plan_cycle(self._nodes.get_views(), now_s)
+        for name, decision in plan.decisions:
+            with isolate_errors(name, self._errors):
+                self._record_decision(self._table.jobs[name], decision)
+        for action in (*plan.starts, *plan.rescales):
+            with isolate_errors(action.job, self._errors):
+                self._request_placement(self._table.jobs[action.job], action)
+        self._nodes.release_nodes(set(plan.released_node_ids) - used_node_ids)
+        self._nodes.request_nodes(plan.node_request_count, used_node_ids, now_s)
+        for name, traceback in (plan.errors | self._errors).items():
+            self.error_count += 1
+            logger.error("job evaluation failed", job=name, traceback=traceback)
+        self._errors.clear()
+
+    def _update_view(self, job: TrackedJob, now_s: float) -> None:
+        self._table.changed_names.discard(job.name)
+        if job.summary is None:
+            return
+        self._record_outcome(job, now_s)
+        self._job_node_ids[job.name] = job.get_node_ids() if job.is_active else set()
+        managed = self.loop.jobs.get(job.name)
+        # Without a placement, or with another graph, the loop starts again from the archived state.
+        if managed and (managed.view.graph != job.graph or job.summary.lost_nodes or not job.placement):
+            self.export_learned_state(job.name)
+        if not job.is_active or job.summary.state == "cancelled":
+            self.loop.remove_job(job.name)
+            return
+        view = job.build_view(job.summary, self._get_initial_demand(job), now_s)
+        if job.changed_bounds and view.placement and satisfies_bounds(job.graph, get_parallelism(view.placement)):
+            # New bounds take effect through a rescale, even one that changes no parallelism.
+            view = replace(view, manual_parallelism=view.manual_parallelism or job.parallelism)
+        self.loop.update_job(view, now_s, self._archive.records[job.name].policy_state)
+
+    def _get_initial_demand(self, job: TrackedJob) -> JobDemand | None:
+        """Return the last known or the submitted demand, if it is valid for the job's graph and bounds."""
+        for demand in (self._archive.records[job.name].demand, job.record.initial_demand):
+            if demand and satisfies_bounds(job.graph, {name: group.parallelism for name, group in demand.items()}):
+                sizes = job.summary.state_bytes if job.summary else {}
+                return {
+                    key: replace(item, state_bytes=sizes.get(key) or item.state_bytes) for key, item in demand.items()
+                }
+        return None
+
+    def _record_outcome(self, job: TrackedJob, now_s: float) -> None:
+        rescale = job.summary.last_rescale if job.summary else None
+        if rescale and rescale != job.recorded_rescale:
+            job.recorded_rescale = rescale
+            previous = self._archive.get_entry(job.name, rescale.rescale_id)
+            self._archive.add_entry(job.name, entry := describe_outcome(rescale, previous))
+            if rescale.old_parallelism and (previous is None or previous.duration_s is None):
+                self.outcome_counts[entry.outcome] += 1
+                if entry.outcome == "committed" and job.name in self.loop.jobs:
+                    self.loop.jobs[job.name].autoscaler.record_rescale(entry.duration_s or 0.0, rescale.pause_s)
+        if request := job.clear_ended_request(now_s):
+            unanswered = self._archive.get_entry(job.name, request.rescale_id)
+            if unanswered and unanswered.outcome == "requested":
+                reason = "The job's record changed before the request was applied."
+                self._archive.add_entry(job.name, replace(unanswered, outcome="aborted", outcome_reason=reason))
+
+    def _record_decision(self, job: TrackedJob, decision: Decision) -> None:
+        fleet = self._archive.records[FLEET_NAME]
+        for counts, reason in ((fleet.deferred, decision.deferral), (fleet.refused, decision.refusal)):
+            if reason:
+                counts[reason] = counts.get(reason, 0) + 1
+                self._archive.unsaved_names.add(FLEET_NAME)
+        if decision.action == "rescale":  # recorded with its request
+            return
+        entry = describe_decision(decision, job.parallelism, self.explain_job(job.name))
+        self._archive.add_entry(job.name, entry)
+
+    def _request_placement(self, job: TrackedJob, action: PlacementAction) -> None:
+        self._table.changed_names.add(job.name)
+        if job.request or job.record.desired_state != "running":
+            return
+        now_s, record, parallelism = time.time(), job.record, get_parallelism(action.placement)
+        is_bounds_change = action.cause == "manual" and record.manual_parallelism is None
+        reason = "New bounds take effect." if is_bounds_change else action.reason
+        if job.summary and job.summary.lost_nodes:
+            reason = f"Subtasks were lost with {', '.join(job.summary.lost_nodes)}."
+        entry = describe_request(now_s, reason, job.parallelism, parallelism, self.explain_job(job.name))
+        loads = {
+            name: SubtaskLoad(action.subtask_loads[name], group.subtask_bytes) for name, group in action.demand.items()
+        }
+        request = RescaleRequest(
+            rescale_id=entry.entry_id,
+            expected_generation=action.generation,
+            bounds=get_bounds(record.graph),
+            placement=action.placement,
+            loads=loads,
+            mode=record.rescale_mode,
+            reason=reason,
+            requested_at_s=now_s,
+            new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
+        )
+        manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
+        record = replace(record, rescale=request, manual_parallelism=manual_parallelism)
+        job.set_request(request)
+        job.is_writing_request = True
+        self._archive.add_entry(job.name, entry)
+        self._tasks.create_task(self._write_request(job, job.revision, record))
+
+    async def _write_request(self, job: TrackedJob, decided_revision: int, record: JobRecord) -> None:
+        await self._table.compare_and_swap(decided_revision, record)
+        job.is_writing_request = False

@@ -1,0 +1,94 @@
+"""Leader election, and the metadata writes that only the leader may make."""
+
+import asyncio
+from contextlib import suppress
+
+import msgspec
+
+from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataStore, MetadataUnavailableError
+from streamscale.cluster.metadata.lease import Lease
+from streamscale.cluster.records import decode_record, encode_record
+
+LEADER_KEY = "controller/leader"
+LEASE_TTL_S = 4.0
+POLL_INTERVAL_S = 0.25
+
+
+class LeaderRecord(msgspec.Struct, frozen=True):
+    controller_id: str
+    url: str
+    lease_id: int
+
+
+class LeadershipLostError(Exception):
+    pass
+
+
+class Term:
+    """One controller's leadership. Each write is conditional on the leader key, which fences a deposed leader."""
+
+    def __init__(self, metadata: MetadataStore, lease: Lease, revision: int) -> None:
+        self.metadata = metadata
+        self.lease = lease
+        self.revision = revision
+
+    async def read_entry(self, key: str) -> Entry | None:
+        while True:
+            with suppress(MetadataUnavailableError):
+                return await self.metadata.get(key)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> Entry | None:
+        """Return the key's entry once the outcome is definite, whether or not the write applied.
+
+        A write that timed out may still apply, so it is repeated until it succeeds or conflicts. After
+        either, no earlier copy can apply, and the entry that is read back shows whether one did.
+        """
+        while True:
+            try:
+                guards = {LEADER_KEY: self.revision}
+                revision = await self.metadata.compare_and_swap(key, expected_revision, value, guards=guards)
+            except MetadataUnavailableError:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
+            if revision is not None:
+                return Entry(key, value, revision)
+            leader = await self.read_entry(LEADER_KEY)
+            if leader is None or leader.revision != self.revision:
+                self.lease.lost.set()
+                raise LeadershipLostError("this controller is no longer the leader")
+            return await self.read_entry(key)
+
+    async def put_record(self, key: str, expected_revision: int, record: msgspec.Struct) -> int:
+        """Write a record that only leaders write, and return its revision. expected_revision may be out of date."""
+        value = encode_record(record)
+        while (entry := await self.compare_and_swap(key, expected_revision, value)) is None or entry.value != value:
+            expected_revision = entry.revision if entry else ABSENT_REVISION
+        return entry.revision
+
+
+class Election:
+    def __init__(self, metadata: MetadataStore, controller_id: str) -> None:
+        self.leader: LeaderRecord | None = None  # the last one seen
+        self._metadata = metadata
+        self.controller_id = controller_id
+
+    async def acquire_leadership(self, url: str) -> Term:
+        """Wait until this controller, whose API is at url, is the leader."""
+        while True:
+            with suppress(MetadataUnavailableError):
+                entry = await self._metadata.get(LEADER_KEY)
+                self.leader = decode_record(entry.value, LeaderRecord) if entry else None
+                if entry is None and (term := await self._create_leader_key(url)):
+                    return term
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _create_leader_key(self, url: str) -> Term | None:
+        lease, revision = await Lease.grant(self._metadata, LEASE_TTL_S), None
+        try:
+            value = encode_record(LeaderRecord(self.controller_id, url, lease.id))
+            revision = await self._metadata.compare_and_swap(LEADER_KEY, ABSENT_REVISION, value, lease_id=lease.id)
+        finally:
+            if revision is None:
+                await lease.revoke()
+        return None if revision is None else Term(self._metadata, lease, revision)

@@ -1,0 +1,271 @@
+"""The API's endpoints. Their annotations and docstrings also generate the OpenAPI description."""
+
+import asyncio
+import time
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from streamscale.autoscaler.settings import DAY_S, JobSettings
+from streamscale.cluster import api
+from streamscale.cluster.controller.archive import FLEET_NAME
+from streamscale.cluster.controller.history import create_entry
+from streamscale.cluster.controller.job_changes import (
+    apply_submission,
+    get_submitted_graph,
+    patch_settings,
+    resolve_manual_parallelism,
+)
+from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
+from streamscale.cluster.controller.saving import compute_saving
+from streamscale.cluster.records import JobRecord, choose_shard, encode_program
+from streamscale.errors import InvalidInputError, NotFoundError
+from streamscale.graph.spec import validate_name
+from streamscale.scheduler.demand import Footprint
+
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[object]])
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """handler takes the leader, the path's parameters and, if it has a parameter `body`, the decoded request."""
+
+    method: str
+    path: str
+    handler: Callable[..., Awaitable[object]]
+
+    @property
+    def request_type(self) -> Any:
+        return self.handler.__annotations__.get("body")
+
+    @property
+    def response_type(self) -> Any:
+        return self.handler.__annotations__["return"]
+
+
+ENDPOINTS: list[Endpoint] = []
+
+
+def register_endpoint(method: str, path: str) -> Callable[[Handler], Handler]:
+    def register_handler(handler: Handler) -> Handler:
+        ENDPOINTS.append(Endpoint(method, api.API_PREFIX + path, handler))
+        return handler
+
+    return register_handler
+
+
+@register_endpoint("GET", "/cluster")
+async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
+    """Get the fleet's totals."""
+    now_s, statuses, fleet = time.time(), leader.list_job_statuses(), leader.archive.records[FLEET_NAME]
+    peak_node_count, saving = compute_saving(leader.nodes.get_ledger(), now_s - DAY_S / leader.config.time_scale, now_s)
+    evaluated_at_s = min((job.evaluated_at_s for job in leader.table.jobs.values() if job.is_active), default=now_s)
+    return api.ClusterStatus(
+        time_s=now_s,
+        controller_id=leader.config.controller_id,
+        job_count=len(statuses),
+        node_count=len(leader.nodes.nodes),
+        max_nodes=leader.config.max_nodes,
+        slot_count=sum(leader.nodes.get_capacity(node_id).slot_count for node_id in leader.nodes.nodes),
+        reserved_slots=sum(status.reserved_slots for status in statuses if status.backend == "streamscale"),
+        worst_freshness_s=get_worst_freshness_s(statuses),
+        peak_node_count=peak_node_count,
+        machine_saving=saving,
+        max_evaluation_age_s=now_s - evaluated_at_s,
+        deferred=fleet.deferred,
+        refused=fleet.refused,
+    )
+
+
+@register_endpoint("GET", "/timeline")
+async def get_fleet_timeline(leader: Leader) -> list[api.TimelinePoint]:
+    """Get the fleet's traffic, nodes, backlog and worst freshness over the last day."""
+    return leader.archive.records[FLEET_NAME].timeline.points
+
+
+@register_endpoint("GET", "/nodes")
+async def list_nodes(leader: Leader) -> list[api.NodeStatus]:
+    """List the nodes that the cluster holds."""
+    footprints: defaultdict[str, dict[str, Footprint]] = defaultdict(dict)
+    for name, job in leader.driver.loop.jobs.items():
+        for node_id, footprint in job.get_footprints().items():
+            footprints[node_id][name] = footprint
+    return [
+        api.NodeStatus(
+            node_id=node_id,
+            state=node.state,
+            requested_at_s=node.allocation.requested_at_s,
+            slot_count=leader.nodes.get_capacity(node_id).slot_count,
+            reserved_slots=sum(footprint.reserved_slots for footprint in footprints[node_id].values()),
+            jobs=sorted(footprints[node_id]),
+        )
+        for node_id, node in leader.nodes.nodes.items()
+    ]
+
+
+@register_endpoint("GET", "/nodes/ledger")
+async def get_node_ledger(leader: Leader) -> list[api.NodeLedgerEntry]:
+    """List when each node of the last two days was requested and released."""
+    return leader.nodes.get_ledger()
+
+
+@register_endpoint("POST", "/nodes/{node_id}/drain")
+async def drain_node(leader: Leader, node_id: str) -> list[api.NodeStatus]:
+    """Move every subtask off a node, then release it."""
+    await leader.nodes.drain_node(node_id)
+    return await list_nodes(leader)
+
+
+@register_endpoint("GET", "/jobs")
+async def list_jobs(leader: Leader) -> list[api.JobStatus]:
+    """List all jobs, by name."""
+    return sorted(leader.list_job_statuses(), key=lambda status: status.name)
+
+
+@register_endpoint("GET", "/jobs/{name}")
+async def get_job(leader: Leader, name: str) -> api.JobDetail:
+    """Get a job's graph, settings and status, and why each operator has its parallelism."""
+    if name in leader.external.jobs:
+        return leader.external.jobs[name].get_detail(time.time())
+    if (job := leader.table.jobs.get(name)) is None:
+        raise NotFoundError(f"there is no job {name!r}")
+    decision = leader.driver.get_decision(name)
+    return api.JobDetail(
+        status=leader.driver.get_status(job, time.time()),
+        graph=job.record.graph,
+        settings=job.record.settings,
+        parallelism=job.parallelism,
+        operators=leader.driver.explain_job(name),
+        decision_action=decision.action if decision else "",
+        decision_reason=decision.reason if decision else "",
+        decision_time_s=decision.time_s if decision else None,
+    )
+
+
+@register_endpoint("GET", "/jobs/{name}/history")
+async def get_history(leader: Leader, name: str) -> list[api.HistoryEntry]:
+    """List a job's latest decisions, oldest first."""
+    await get_job(leader, name)
+    return leader.archive.get_history(name)
+
+
+@register_endpoint("GET", "/jobs/{name}/timeline")
+async def get_job_timeline(leader: Leader, name: str) -> list[api.TimelinePoint]:
+    """Get a job's traffic, parallelism, backlog and freshness over the last day."""
+    await get_job(leader, name)
+    return leader.archive.records[name].timeline.points
+
+
+@register_endpoint("GET", "/jobs/{name}/output-location")
+async def get_output_location(leader: Leader, name: str) -> api.OutputLocation:
+    """Get the checkpoint store and the shard that hold a job's committed output."""
+    job = leader.table.jobs.get(name)
+    record = _require_engine_job(leader, name, job.record if job else None)
+    return api.OutputLocation(leader.config.access.store_url, record.shard)
+
+
+@register_endpoint("PUT", "/jobs/{name}")
+async def submit_job(leader: Leader, name: str, body: api.SubmitRequest) -> api.JobDetail:
+    """Start a job, resume a cancelled one, or replace a job's code and keep its state."""
+    validate_name("job name", name)
+    if name in leader.external.jobs:
+        raise InvalidInputError(f"job name {name!r} is used by a job on another backend")
+    program, content = encode_program(body.program)
+    await asyncio.to_thread(leader.store.put, program.path, content)
+
+    def transform_record(record: JobRecord | None) -> JobRecord:
+        if record is None:
+            shard = choose_shard(name, body.graph, Counter(job.record.shard for job in leader.table.jobs.values()))
+            record = JobRecord(name, body.graph, program, shard, submitted_at_s=time.time())
+        return apply_submission(record, body, program)
+
+    if await leader.table.update_record(name, transform_record):
+        _record_user_action(leader, name, "submit", f"A user submitted {body.program.file_name}.")
+    return await get_job(leader, name)
+
+
+@register_endpoint("POST", "/jobs/{name}/cancel")
+async def cancel_job(leader: Leader, name: str) -> api.JobDetail:
+    """Stop a job. Its state and committed output are kept."""
+    if await _update_job(
+        leader, name, lambda record: replace(record, desired_state="cancelled", manual_parallelism=None)
+    ):
+        _record_user_action(leader, name, "cancel", "A user cancelled the job.")
+    return await get_job(leader, name)
+
+
+@register_endpoint("PATCH", "/jobs/{name}/settings")
+async def update_settings(leader: Leader, name: str, body: dict[str, Any]) -> JobSettings:
+    """Change a job's settings with a JSON merge patch. null resets a setting."""
+    if external := leader.external.jobs.get(name):
+        previous = external.settings or external.detail.settings
+        settings = patch_settings(previous, body, external.detail.graph)
+        if is_changed := settings != previous:
+            await leader.external.save_settings(name, settings)
+    else:
+
+        def transform_record(record: JobRecord) -> JobRecord:
+            return replace(record, settings=patch_settings(record.settings, body, get_submitted_graph(record)))
+
+        is_changed = await _update_job(leader, name, transform_record)
+        settings = leader.table.jobs[name].record.settings
+    if is_changed:
+        changes = ", ".join(f"{key} = {msgspec.json.encode(value).decode()}" for key, value in body.items())
+        _record_user_action(leader, name, "configure", f"A user set {changes}.")
+    return settings
+
+
+@register_endpoint("PATCH", "/jobs/{name}/variables")
+async def set_variables(leader: Leader, name: str, body: dict[str, str]) -> dict[str, str]:
+    """Set variables that the job's running code can read."""
+    await _update_job(leader, name, lambda record: replace(record, variables=record.variables | body))
+    return leader.table.jobs[name].record.variables
+
+
+@register_endpoint("POST", "/jobs/{name}/rescale")
+async def rescale_job(leader: Leader, name: str, body: api.RescaleRequest) -> api.JobDetail:
+    """Request a parallelism for some operators. The job's history shows the outcome."""
+
+    def transform_record(record: JobRecord) -> JobRecord:
+        if record.desired_state != "running":
+            raise InvalidInputError(f"job {name!r} is cancelled")
+        parallelism = resolve_manual_parallelism(get_submitted_graph(record), record.settings, body.parallelism)
+        return replace(record, manual_parallelism=(record.manual_parallelism or {}) | parallelism)
+
+    if external := leader.external.jobs.get(name):
+        detail = external.detail
+        external.manual_parallelism = resolve_manual_parallelism(detail.graph, detail.settings, body.parallelism)
+    else:
+        await _update_job(leader, name, transform_record)
+    return await get_job(leader, name)
+
+
+@register_endpoint("PUT", "/jobs/{name}/external-report")
+async def report_external_job(leader: Leader, name: str, body: api.ExternalJobReport) -> api.ExternalJobControls:
+    """Report a job on another backend, such as Flink, and get the controls that users have set for it."""
+    validate_name("job name", name)
+    if name != body.detail.status.name:
+        raise InvalidInputError(f"the report is for job {body.detail.status.name!r}; expected {name!r}")
+    if name in leader.table.jobs:
+        raise InvalidInputError(f"job name {name!r} is used by a streamscale job")
+    return await leader.external.accept_report(body)
+
+
+async def _update_job(leader: Leader, name: str, transform: Callable[[JobRecord], JobRecord]) -> bool:
+    return await leader.table.update_record(name, lambda record: transform(_require_engine_job(leader, name, record)))
+
+
+def _require_engine_job(leader: Leader, name: str, record: JobRecord | None) -> JobRecord:
+    if name in leader.external.jobs:
+        raise InvalidInputError(f"job {name!r} runs on another backend, which does not support this request")
+    if record is None:
+        raise NotFoundError(f"there is no job {name!r}")
+    return record
+
+
+def _record_user_action(leader: Leader, name: str, action: str, reason: str) -> None:
+    leader.archive.add_entry(name, create_entry(time.time(), action, reason))

@@ -1,0 +1,135 @@
+"""The controller's HTTP server: authentication, error responses and routing."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from http import HTTPStatus
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from streamscale.cluster import api
+from streamscale.cluster.controller.election import Election, LeadershipLostError
+from streamscale.cluster.controller.endpoints import ENDPOINTS, Endpoint
+from streamscale.cluster.controller.leader import Leader
+from streamscale.cluster.controller.openapi import build_openapi_description
+from streamscale.cluster.controller.prometheus import render_metrics
+from streamscale.cluster.viewer_token import derive_viewer_credentials
+from streamscale.errors import InvalidInputError, NotFoundError
+from streamscale.partition_gate import wait_while_partitioned
+from streamscale.storage.base import StoreError
+from streamscale.transport.credentials import Credentials
+from streamscale.web.pages import render_dashboard
+
+# Shorter than the client's timeout for one attempt, so that the client gets the reason.
+HANDLER_TIMEOUT_S = 4.0
+RESPONSE_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff", "X-Frame-Options": "DENY"}
+
+
+class ApiServer:
+    def __init__(self, election: Election, credentials: Credentials, get_leader: Callable[[], Leader | None]) -> None:
+        self._election = election
+        self._credentials = credentials
+        self._viewer_credentials = derive_viewer_credentials(credentials)
+        self._get_leader = get_leader
+        self._dashboard = render_dashboard()
+
+    def create_application(self) -> web.Application:
+        application = web.Application(middlewares=[self._guard_request], client_max_size=api.MAX_REQUEST_BYTES)
+        application.router.add_get("/", self._get_dashboard)
+        application.router.add_get("/healthz", self._get_health)
+        application.router.add_get("/readyz", self._get_readiness)
+        application.router.add_get("/metrics", self._get_metrics)
+        application.router.add_get("/openapi.json", self._get_openapi_description)
+        for endpoint in ENDPOINTS:
+            application.router.add_route(endpoint.method, endpoint.path, partial(self._call_endpoint, endpoint))
+        return application
+
+    @web.middleware
+    async def _guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        await wait_while_partitioned()
+        try:
+            self._authorize_request(request)
+            response = await handler(request)
+        except web.HTTPError as error:
+            response = _create_error_response(error.status, error.text or error.reason)
+        except NotFoundError as error:
+            response = _create_error_response(HTTPStatus.NOT_FOUND, str(error))
+        except InvalidInputError as error:
+            response = _create_error_response(HTTPStatus.BAD_REQUEST, str(error))
+        except (LeadershipLostError, StoreError) as error:
+            response = _create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
+        except TimeoutError:
+            message = f"a store did not answer within {HANDLER_TIMEOUT_S:g} s; the request may still take effect"
+            response = _create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message)
+        response.headers.update(RESPONSE_HEADERS)
+        if response.status == HTTPStatus.UNAUTHORIZED:
+            response.headers["WWW-Authenticate"] = "Bearer"
+        return response
+
+    def _authorize_request(self, request: web.Request) -> None:
+        bearer_token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        if self._credentials.matches_token(bearer_token):
+            return
+        tokens = (bearer_token, request.query.get("token", ""), request.cookies.get(_get_cookie_name(request), ""))
+        if not any(map(self._viewer_credentials.matches_token, tokens)):
+            raise web.HTTPUnauthorized(
+                text="the request has no valid token of this cluster; `streamscale dashboard` prints a link with one"
+            )
+        if request.method not in ("GET", "HEAD"):
+            raise web.HTTPForbidden(text=f"the viewer token is read-only; {request.method} needs the cluster's token")
+
+    def _require_leader(self) -> Leader:
+        if leader := self._get_leader():
+            return leader
+        elected = self._election.leader
+        raise web.HTTPServiceUnavailable(
+            text=f"this controller is a standby; the leader is {elected.url}" if elected else "no leader is ready"
+        )
+
+    async def _call_endpoint(self, endpoint: Endpoint, request: web.Request) -> web.Response:
+        parameters: dict[str, object] = dict(request.match_info)
+        if endpoint.request_type:
+            try:
+                parameters["body"] = msgspec.json.decode(await request.read(), type=endpoint.request_type)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise InvalidInputError(f"invalid request body: {error}") from error
+        async with asyncio.timeout(HANDLER_TIMEOUT_S):
+            return _create_json_response(await endpoint.handler(self._require_leader(), **parameters))
+
+    async def _get_dashboard(self, request: web.Request) -> web.Response:
+        if "token" not in request.query:
+            return web.Response(text=self._dashboard, content_type="text/html")
+        # The redirect removes the token from the address bar.
+        response = web.Response(status=HTTPStatus.SEE_OTHER, headers={"Location": "./"})
+        token = self._viewer_credentials.token
+        response.set_cookie(_get_cookie_name(request), token, httponly=True, samesite="Lax", secure=request.secure)
+        return response
+
+    async def _get_health(self, _: web.Request) -> web.Response:
+        return _create_json_response(api.Health(self._election.controller_id, self._get_leader() is not None))
+
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        self._require_leader()
+        return await self._get_health(request)
+
+    async def _get_metrics(self, _: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=await render_metrics(self._get_leader()), headers=headers)
+
+    async def _get_openapi_description(self, _: web.Request) -> web.Response:
+        return _create_json_response(build_openapi_description())
+
+
+def _get_cookie_name(request: web.Request) -> str:
+    """Cookies are not scoped by port, so each cluster on a host needs its own name."""
+    return f"streamscale_{request.url.port}"
+
+
+def _create_json_response(body: object, status: int = HTTPStatus.OK) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+def _create_error_response(status: int, message: str) -> web.Response:
+    return _create_json_response(api.ErrorResponse(message), status)

@@ -1,0 +1,136 @@
+"""Validates users' changes to a job, and applies them to its record. No I/O."""
+
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from streamscale.autoscaler.decision import Parallelism
+from streamscale.autoscaler.settings import JobSettings, get_group_bounds, validate_settings
+from streamscale.checkpoint.manifest import Bounds
+from streamscale.cluster.api import SubmitRequest
+from streamscale.cluster.records import JobRecord, ProgramRef, apply_bounds, get_bounds
+from streamscale.errors import InvalidInputError
+from streamscale.graph.spec import JobGraph
+
+CHECKPOINT_INTERVAL_RANGE_S = (0.01, 3600.0)
+
+
+def get_changed_bounds(record: JobRecord) -> Bounds:
+    """Return the bounds that the settings ask for, where they differ from those in effect."""
+    changed = {}
+    for name, effective in get_bounds(record.graph).items():
+        lower, upper = record.submitted_bounds.get(name, effective)
+        if override := record.settings.bounds.get(name):
+            lower, upper = override.min_parallelism or lower, override.max_parallelism or upper
+        if (lower, upper) != effective:
+            changed[name] = (lower, upper)
+    return changed
+
+
+def get_submitted_graph(record: JobRecord) -> JobGraph:
+    return apply_bounds(record.graph, record.submitted_bounds)
+
+
+def satisfies_bounds(graph: JobGraph, parallelism: Parallelism) -> bool:
+    return parallelism.keys() == graph.groups.keys() and all(
+        group.min_parallelism <= parallelism[name] <= group.max_parallelism for name, group in graph.groups.items()
+    )
+
+
+def apply_submission(record: JobRecord, request: SubmitRequest, program: ProgramRef) -> JobRecord:
+    """Return record with the submitted code and options."""
+    _validate_options(request)
+    if problems := _find_incompatibilities(record.graph, request.graph):
+        raise InvalidInputError(
+            f"the new code cannot keep the state of job {record.name!r}: {'; '.join(problems)}. "
+            "Submit it under another name to start with empty state"
+        )
+    settings = patch_settings(request.settings or record.settings, request.settings_patch, request.graph)
+    record = replace(
+        record,
+        graph=request.graph,
+        program=program,
+        desired_state="running",
+        checkpoint_interval_s=request.checkpoint_interval_s or record.checkpoint_interval_s,
+        retention_s=record.retention_s if request.output_retention_s is None else request.output_retention_s or None,
+        variables=record.variables if request.variables is None else request.variables,
+        settings=settings,
+        rescale_mode=request.rescale_mode or record.rescale_mode,
+        submitted_bounds=get_bounds(request.graph),
+        initial_demand=request.initial_demand,
+        manual_parallelism=None,
+    )
+    return replace(record, graph=apply_bounds(record.graph, get_changed_bounds(record)))
+
+
+def patch_settings(settings: JobSettings, patch: dict[str, Any], graph: JobGraph | None = None) -> JobSettings:
+    """Apply a JSON merge patch (RFC 7396), and validate the result against graph."""
+    try:
+        patched = msgspec.convert(_merge_patch(msgspec.to_builtins(settings), patch), JobSettings)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid settings: {error}") from error
+    if graph:
+        validate_settings(graph, patched)
+    return patched
+
+
+def resolve_manual_parallelism(graph: JobGraph, settings: JobSettings, requested: dict[str, int]) -> Parallelism:
+    """Convert a parallelism by operator to one by forward group."""
+    if not requested:
+        raise InvalidInputError("parallelism is empty; expected at least one operator")
+    bounds = get_group_bounds(graph, settings)
+    parallelism: Parallelism = {}
+    for name, count in requested.items():
+        if name not in graph.group_names:
+            raise InvalidInputError(f"the job has no operator {name!r}; expected one of {', '.join(graph.group_names)}")
+        group = graph.groups[graph.group_names[name]]
+        lower, upper = bounds[group.name]
+        if not lower <= count <= upper:
+            raise InvalidInputError(f"parallelism {count} of {name!r} is outside its bounds, {lower} to {upper}")
+        if parallelism.setdefault(group.name, count) != count:
+            raise InvalidInputError(f"forward group [{', '.join(group.operators)}] must have a single parallelism")
+    return parallelism
+
+
+def _merge_patch(target: object, patch: object) -> object:
+    if not isinstance(patch, dict):
+        return patch
+    base = target if isinstance(target, dict) else {}
+    merged = base | {key: _merge_patch(base.get(key), value) for key, value in patch.items()}
+    return {key: value for key, value in merged.items() if value is not None}
+
+
+def _validate_options(request: SubmitRequest) -> None:
+    interval_s, (lower_s, upper_s) = request.checkpoint_interval_s, CHECKPOINT_INTERVAL_RANGE_S
+    if interval_s is not None and not lower_s <= interval_s <= upper_s:
+        raise InvalidInputError(f"checkpoint_interval_s is {interval_s}; expected {lower_s:g} to {upper_s:g}")
+    if (request.output_retention_s or 0) < 0:
+        raise InvalidInputError(f"output_retention_s is {request.output_retention_s}; expected >= 0")
+    if demand := request.initial_demand:
+        if not satisfies_bounds(request.graph, {name: group.parallelism for name, group in demand.items()}):
+            raise InvalidInputError("initial_demand must give each forward group a parallelism within its bounds")
+        if any(min(group.reserved_slots, group.state_bytes) < 0 for group in demand.values()):
+            raise InvalidInputError("initial_demand has a negative reserved_slots or state_bytes")
+
+
+def _find_incompatibilities(old: JobGraph, new: JobGraph) -> list[str]:
+    """Operators may be added. Those with state, source offsets or a publication cursor must stay as they are."""
+    problems = []
+    if old.key_group_count != new.key_group_count:
+        problems.append(f"key_groups changed from {old.key_group_count} to {new.key_group_count}")
+    for before in old.operators:
+        if not (before.is_stateful or before.publishes or before.kind == "source"):
+            continue
+        after, description = new.operators_by_name.get(before.name), f"{before.kind} operator {before.name!r}"
+        if after is None:
+            problems.append(f"{description} was removed or renamed")
+        elif after.kind != before.kind:
+            problems.append(f"{description} became a {after.kind} operator")
+        elif after.publishes != before.publishes:
+            problems.append(f"{description} no longer publishes to an external system")
+        elif after.state_signature != before.state_signature:
+            problems.append(
+                f"the state of {description} changed from {before.state_signature!r} to {after.state_signature!r}"
+            )
+    return problems

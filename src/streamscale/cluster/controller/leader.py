@@ -1,0 +1,171 @@
+"""The leader's state and its periodic work, for the length of one term."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
+
+from msgspec.structs import replace
+
+from streamscale.cluster.api import JobStatus, TimelinePoint
+from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.controller.archive import FLEET_NAME, Archive
+from streamscale.cluster.controller.autoscaling import AutoscalingDriver
+from streamscale.cluster.controller.election import LeadershipLostError, Term
+from streamscale.cluster.controller.external_jobs import ExternalJobs
+from streamscale.cluster.controller.history import create_entry
+from streamscale.cluster.controller.job_table import JobTable
+from streamscale.cluster.controller.nodes import NodeManager
+from streamscale.cluster.controller.subscriptions import follow_summaries
+from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S
+from streamscale.cluster.providers.factory import create_provider
+from streamscale.storage.base import ObjectStore
+from streamscale.transport.credentials import Credentials
+
+TICK_INTERVAL_S = 0.1
+MAX_BLOCKING_S = 0.01
+# Planning pauses for this multiple of its own duration, which bounds its share of the process.
+PLANNING_PAUSE_FACTOR = 9.0
+MAX_EVALUATIONS_PER_S = 600.0
+MAX_EVALUATION_INTERVAL_S = 7.0
+# A job without new metrics is still evaluated, so that its policy can defer or follow a schedule.
+IDLE_EVALUATION_INTERVAL_S = 2.0
+MAX_HISTORY_WRITES_PER_S = 100
+MAX_PERIODIC_WRITES_PER_S = 10
+PERIODIC_WRITE_INTERVAL_S = 10.0
+MANUAL_RESCALE_TIMEOUT_S = 60.0  # plus three node start-ups
+
+
+class Leader:
+    def __init__(
+        self,
+        config: ControllerConfig,
+        term: Term,
+        store: ObjectStore,
+        credentials: Credentials,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self.config = config
+        self.store = store
+        self.table = JobTable(term)
+        self.nodes = NodeManager(config, term, create_provider(config), credentials, tasks)
+        self.archive = Archive(store, term.revision)
+        self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, tasks)
+        self.external = ExternalJobs(term, self.archive)
+
+    def list_job_statuses(self) -> list[JobStatus]:
+        now_s = time.time()
+        statuses = [self.driver.get_status(job, now_s) for job in self.table.jobs.values()]
+        return statuses + [job.get_detail(now_s).status for job in self.external.jobs.values()]
+
+    async def run_loops(self) -> None:
+        await self.archive.load_records()
+        # Until a job's summary arrives, the nodes that it runs on look empty.
+        deadline_s = time.monotonic() + SUMMARY_TIMEOUT_S
+        jobs = [job for job in self.table.jobs.values() if job.is_active]
+        while time.monotonic() < deadline_s and any(job.summary is None for job in jobs):
+            await asyncio.sleep(TICK_INTERVAL_S)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._evaluate_jobs())
+            tasks.create_task(self._plan_cycles())
+            tasks.create_task(self._sample_fleet())
+            tasks.create_task(self._save_archive())
+            tasks.create_task(self._expire_records())
+
+    async def _evaluate_jobs(self) -> None:
+        while True:
+            jobs = [job for job in self.table.jobs.values() if job.is_active]
+            interval_s = min(len(jobs) / MAX_EVALUATIONS_PER_S, MAX_EVALUATION_INTERVAL_S)
+            yielded_at_s = time.time()
+            for job in jobs:
+                now_s = time.time()
+                age_s = abs(now_s - job.evaluated_at_s)  # the clock can be set back
+                if age_s >= interval_s and (age_s >= IDLE_EVALUATION_INTERVAL_S or job.has_new_metrics):
+                    self.driver.evaluate_job(job, now_s)
+                if now_s - yielded_at_s > MAX_BLOCKING_S:
+                    await asyncio.sleep(0)
+                    yielded_at_s = time.time()
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    async def _plan_cycles(self) -> None:
+        while True:
+            started_s = time.thread_time()
+            self.driver.run_cycle(time.time())
+            pause_s = (time.thread_time() - started_s) * PLANNING_PAUSE_FACTOR
+            await asyncio.sleep(min(max(TICK_INTERVAL_S, pause_s), IDLE_EVALUATION_INTERVAL_S))
+
+    async def _sample_fleet(self) -> None:
+        while True:
+            statuses = self.list_job_statuses()
+            point = TimelinePoint(
+                t_s=time.time(),
+                source_rate=sum(status.source_rate or 0.0 for status in statuses),
+                backlog=sum(status.backlog or 0 for status in statuses),
+                freshness_s=get_worst_freshness_s(statuses),
+                node_count=len(self.nodes.nodes),
+            )
+            self.archive.records[FLEET_NAME].timeline.add_point(point)
+            await asyncio.sleep(1.0)
+
+    async def _save_archive(self) -> None:
+        """Save changed histories within a second, and all other records in rotation at a bounded rate."""
+        saved_at_s: dict[str, float] = {}
+        while True:
+            await asyncio.sleep(1.0)
+            now_s = time.monotonic()
+            names = [FLEET_NAME, *self.external.jobs, *(job.name for job in self.table.jobs.values() if job.is_active)]
+            due = [name for name in names if now_s - saved_at_s.setdefault(name, now_s) >= PERIODIC_WRITE_INTERVAL_S]
+            selected = set[str]()
+            for candidates, limit in (
+                (due, MAX_PERIODIC_WRITES_PER_S),
+                (self.archive.unsaved_names, MAX_HISTORY_WRITES_PER_S),
+            ):
+                selected.update(sorted(candidates, key=lambda name: saved_at_s.get(name, 0.0))[:limit])
+            for name in selected:
+                saved_at_s[name] = now_s
+                self.driver.export_learned_state(name)
+            await asyncio.gather(*map(self.archive.save_record, selected))
+
+    async def _expire_records(self) -> None:
+        timeout_s = MANUAL_RESCALE_TIMEOUT_S + 3 * self.config.node_startup_s
+        waiting_since_s: dict[tuple[str, int], float] = {}
+        while True:
+            await asyncio.sleep(5.0)
+            now_s = time.time()
+            self.external.remove_expired_jobs(now_s)
+            await self.nodes.prune_ledger(now_s)
+            # A manual rescale takes precedence over the policy, so one that cannot be placed must not stay.
+            waiting = {
+                (job.name, job.revision): job.record
+                for job in self.table.jobs.values()
+                if job.record.manual_parallelism
+            }
+            waiting_since_s = {key: waiting_since_s.get(key, now_s) for key in waiting}
+            for (name, revision), record in waiting.items():
+                is_expired = now_s - waiting_since_s[name, revision] > timeout_s
+                if is_expired and await self.table.compare_and_swap(revision, replace(record, manual_parallelism=None)):
+                    reason = f"The manual rescale could not be placed within {timeout_s:.0f} s."
+                    self.archive.add_entry(name, create_entry(now_s, "refuse", reason))
+
+
+def get_worst_freshness_s(statuses: list[JobStatus]) -> float | None:
+    return max((status.freshness_s for status in statuses if status.freshness_s is not None), default=None)
+
+
+@asynccontextmanager
+async def start_leader(
+    config: ControllerConfig, term: Term, store: ObjectStore, credentials: Credentials
+) -> AsyncIterator[Leader]:
+    """Yield the leader once it has loaded the cluster's records. It works until the block ends."""
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            leader = Leader(config, term, store, credentials, tasks)
+            with closing(leader.table.mirror), closing(leader.nodes.mirror), closing(leader.archive):
+                await leader.table.mirror.start()
+                await leader.nodes.load_allocations()
+                tasks.create_task(follow_summaries(term.metadata, credentials, leader.table.accept_summary))
+                tasks.create_task(leader.run_loops())
+                yield leader
+                raise LeadershipLostError  # cancels the tasks
+    except* LeadershipLostError:
+        pass

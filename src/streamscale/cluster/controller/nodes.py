@@ -1,0 +1,263 @@
+"""Requests, adopts and releases nodes. A metadata write precedes each side effect, so a crash leaks no machine."""
+
+import asyncio
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from streamscale.cluster.agent.release import cancel_release, request_release
+from streamscale.cluster.api import NodeLedgerEntry
+from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.controller.election import Term
+from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataUnavailableError
+from streamscale.cluster.metadata.mirror import PrefixMirror
+from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.records import NODE_PREFIX, NodeRecord, decode_record
+from streamscale.control.views import ClusterSettings, NodeView
+from streamscale.errors import NotFoundError
+from streamscale.scheduler.demand import NodeCapacity
+from streamscale.transport.credentials import Credentials
+
+ALLOCATION_PREFIX = "controller/allocations/"
+# A node whose agent has been unregistered for this long is stopped, once no job is placed on it.
+LOST_NODE_TIMEOUT_S = 30.0
+LEDGER_RETENTION_S = 2 * 86400.0
+RELEASE_RETRY_DELAY_S = 0.5
+STOP_RETRY_DELAY_S = 5.0
+MAX_REQUEST_BACKOFF_S = 300.0  # curve time
+
+logger = structlog.get_logger()
+
+
+class Allocation(msgspec.Struct, frozen=True):
+    """One request for a node, until its release. Released allocations form the ledger."""
+
+    node_id: str
+    requested_at_s: float
+    state: Literal["starting", "ready", "releasing", "released"] = "starting"
+    is_draining: bool = False
+    released_at_s: float | None = None
+
+    @property
+    def key(self) -> str:
+        return f"{ALLOCATION_PREFIX}{self.node_id}/{self.requested_at_s:.6f}"
+
+
+@dataclass
+class HeldNode:
+    allocation: Allocation
+    revision: int = ABSENT_REVISION
+    operation: asyncio.Task[None] | None = None  # at most one write or side effect runs for a node
+    lost_since_s: float | None = None
+    is_release_requested: bool = False
+
+    @property
+    def state(self) -> str:
+        if self.is_release_requested or self.allocation.state == "releasing":
+            return "releasing"
+        if self.lost_since_s is not None:
+            return "lost"
+        return "draining" if self.allocation.is_draining else self.allocation.state
+
+
+class NodeManager:
+    def __init__(
+        self,
+        config: ControllerConfig,
+        term: Term,
+        provider: NodeProvider,
+        credentials: Credentials,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self.nodes: dict[str, HeldNode] = {}
+        self.provisioning_error = ""  # why the latest request failed, until a node becomes ready
+        self.mirror = PrefixMirror(term.metadata, NODE_PREFIX, self._accept_registration)
+        self._config = config
+        self._term = term
+        self._provider = provider
+        self._credentials = credentials
+        self._tasks = tasks
+        self._agents: dict[str, NodeRecord] = {}
+        self._released: dict[str, HeldNode] = {}  # by allocation key, in order of release
+        self._failure_count = 0
+        self._next_request_at_s = 0.0
+
+    async def load_allocations(self) -> None:
+        await self.mirror.start()
+        entries = await self._term.metadata.list_entries(ALLOCATION_PREFIX)
+        for entry in sorted(entries, key=lambda entry: entry.revision):
+            node = HeldNode(decode_record(entry.value, Allocation), entry.revision)
+            if node.allocation.state == "released":
+                self._record_release(node)
+            else:
+                self.nodes[node.allocation.node_id] = node
+
+    def get_capacity(self, node_id: str | None) -> NodeCapacity:
+        """Return the capacity that the node's agent registered, or else the configured one."""
+        if node_id in self._agents:
+            return NodeCapacity(*msgspec.structs.astuple(self._agents[node_id].capacity))
+        size = self._config.node_size
+        return NodeCapacity(size.slot_count, size.memory_mb * 2**20, size.disk_mb * 2**20)
+
+    def get_cluster_settings(self) -> ClusterSettings:
+        config, next_node_id, max_nodes = self._config, None, self._config.max_nodes
+        if self._provider.is_pool and self._agents:
+            next_node_id = min(self._agents.keys() - self.nodes.keys() or self._agents)
+            max_nodes = min(max_nodes, len(self._agents))
+        return ClusterSettings(
+            self.get_capacity(next_node_id),
+            max_nodes,
+            config.min_nodes,
+            config.node_startup_s,
+            config.min_billing_s,
+            config.time_scale,
+        )
+
+    def get_views(self) -> list[NodeView]:
+        return [
+            NodeView(
+                node_id,
+                self.get_capacity(node_id),
+                node_id in self._agents and (node.allocation.state == "ready" or not self._provider.is_pool),
+                node.allocation.requested_at_s,
+                node.allocation.is_draining,
+            )
+            for node_id, node in self.nodes.items()
+            if node.state not in ("lost", "releasing")
+        ]
+
+    def get_ledger(self) -> list[NodeLedgerEntry]:
+        allocations = [node.allocation for node in (*self._released.values(), *self.nodes.values())]
+        return [
+            NodeLedgerEntry(node_id=item.node_id, requested_at_s=item.requested_at_s, released_at_s=item.released_at_s)
+            for item in sorted(allocations, key=lambda item: item.requested_at_s)
+        ]
+
+    def request_nodes(self, count: int, used_node_ids: Collection[str], now_s: float) -> None:
+        if count <= 0 or now_s < self._next_request_at_s:
+            return
+        available_count = self._config.max_nodes - len(self.nodes)
+        if count > available_count:
+            self.release_nodes([key for key in self.nodes.keys() - used_node_ids if self.nodes[key].state == "lost"])
+        idle_node_ids = self._agents.keys() - self.nodes.keys()
+        for _ in range(min(count, available_count)):
+            node_id = self._provider.choose_node_id(idle_node_ids)
+            if node_id is None:
+                self.provisioning_error = "the pool has no idle agent; start one with `streamscale agent`"
+                return
+            idle_node_ids.discard(node_id)
+            self.nodes[node_id] = node = HeldNode(Allocation(node_id, now_s))
+            node.operation = self._tasks.create_task(self._start_node(node))
+
+    def release_nodes(self, node_ids: Collection[str]) -> None:
+        for node_id in node_ids:
+            self.nodes[node_id].is_release_requested = True
+
+    async def drain_node(self, node_id: str) -> None:
+        """Have the control loop move everything off the node, and release it."""
+        while (node := self.nodes.get(node_id)) and node.operation and not node.operation.done():
+            await asyncio.wait([node.operation])
+        if node is None:
+            raise NotFoundError(f"the cluster holds no node {node_id!r}")
+        node.operation = self._tasks.create_task(self._save_allocation(node, is_draining=True))
+        await asyncio.shield(node.operation)
+
+    def reconcile_nodes(self, used_node_ids: Collection[str], now_s: float) -> None:
+        """Adopt agents that no allocation covers, and start each node's next operation."""
+        for node_id in self._agents.keys() - self.nodes.keys():
+            if node_id in used_node_ids or not self._provider.is_pool:
+                logger.info("adopting node", node_id=node_id)
+                self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
+        for node_id, node in self.nodes.items():
+            if node.operation and not node.operation.done():
+                continue
+            if node_id in self._agents:
+                node.lost_since_s = None
+            elif self._provider.is_node_stopped(node_id):
+                node.is_release_requested = True
+            elif node.allocation.state == "ready":
+                node.lost_since_s = node.lost_since_s or now_s
+                if now_s - node.lost_since_s > LOST_NODE_TIMEOUT_S and node_id not in used_node_ids:
+                    node.is_release_requested = True
+            if node.state == "releasing":
+                node.operation = self._tasks.create_task(self._release_node(node))
+            elif node.allocation.state == "starting" and node_id in self._agents:
+                self._failure_count, self.provisioning_error = 0, ""
+                node.operation = self._tasks.create_task(self._admit_node(node, self._agents[node_id]))
+
+    async def prune_ledger(self, now_s: float) -> None:
+        with suppress(MetadataUnavailableError):
+            for key, node in list(self._released.items()):
+                if now_s - (node.allocation.released_at_s or now_s) < LEDGER_RETENTION_S:
+                    return
+                await self._term.metadata.delete(key, node.revision)
+                del self._released[key]
+
+    async def _start_node(self, node: HeldNode) -> None:
+        await self._save_allocation(node)
+        try:
+            await self._provider.start_node(node.allocation.node_id)
+        except (ProviderError, OSError) as error:
+            logger.warning("node request failed", node_id=node.allocation.node_id, error=str(error))
+            node.is_release_requested, self.provisioning_error = True, str(error)
+            if time.time() >= self._next_request_at_s:  # the failures of one batch of requests count once
+                self._failure_count = min(self._failure_count + 1, 16)
+                backoff_s = min(2.0**self._failure_count, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
+                self._next_request_at_s = time.time() + backoff_s
+
+    async def _admit_node(self, node: HeldNode, agent: NodeRecord) -> None:
+        with suppress(OSError):  # the next cycle tries again
+            if self._provider.is_pool:
+                await cancel_release(agent.address, self._credentials, agent.node_id)
+            await self._save_allocation(node, state="ready")
+
+    async def _release_node(self, node: HeldNode) -> None:
+        node_id = node.allocation.node_id
+        await self._save_allocation(node, state="releasing")
+        try:
+            agent = self._agents.get(node_id)
+            if agent and not await request_release(agent.address, self._credentials, node_id):
+                await self._save_allocation(node, state="ready")
+                node.is_release_requested = False
+                await asyncio.sleep(RELEASE_RETRY_DELAY_S)
+                return
+        except OSError as error:
+            # Only the agent knows that it is empty. Retry until it answers or its registration expires.
+            logger.info("agent did not answer a release request", node_id=node_id, error=str(error))
+            await asyncio.sleep(RELEASE_RETRY_DELAY_S)
+            return
+        try:
+            await self._provider.stop_node(node_id)
+        except (ProviderError, OSError) as error:
+            logger.error("cannot stop node", node_id=node_id, error=str(error))
+            await asyncio.sleep(STOP_RETRY_DELAY_S)
+            return
+        await self._save_allocation(node, state="released", released_at_s=time.time())
+        self._record_release(self.nodes.pop(node_id))
+
+    def _record_release(self, node: HeldNode) -> None:
+        self._released[node.allocation.key] = node
+        # A stopped agent stays registered until its lease expires. Only a later registration is a running agent.
+        registration = self.mirror.entries.get(NODE_PREFIX + node.allocation.node_id)
+        is_reusable = self._provider.is_pool and not node.allocation.is_draining
+        if registration and registration.revision < node.revision and not is_reusable:
+            self._agents.pop(node.allocation.node_id, None)
+
+    async def _save_allocation(self, node: HeldNode, **changes: object) -> None:
+        allocation = replace(node.allocation, **changes)
+        if allocation != node.allocation or node.revision == ABSENT_REVISION:
+            node.revision = await self._term.put_record(allocation.key, node.revision, allocation)
+            node.allocation = allocation
+            logger.info("node state changed", node_id=allocation.node_id, state=allocation.state)
+
+    def _accept_registration(self, key: str, entry: Entry | None) -> None:
+        if entry:
+            self._agents[key.removeprefix(NODE_PREFIX)] = decode_record(entry.value, NodeRecord)
+        else:
+            self._agents.pop(key.removeprefix(NODE_PREFIX), None)

@@ -1,0 +1,61 @@
+"""The controller process. It serves HTTP throughout, and alternates between standby and leader."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import structlog
+from aiohttp import web
+
+from streamscale.cluster.client import format_api_url
+from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.controller.election import Election
+from streamscale.cluster.controller.http_server import ApiServer
+from streamscale.cluster.controller.leader import Leader, start_leader
+from streamscale.cluster.metadata.base import MetadataUnavailableError
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.errors import InvalidInputError
+from streamscale.storage.factory import open_store
+from streamscale.transport.credentials import Credentials, load_credentials
+
+SHUTDOWN_TIMEOUT_S = 1.0
+
+logger = structlog.get_logger()
+
+
+async def run_controller(config: ControllerConfig) -> None:
+    """Run until cancelled."""
+    credentials = load_credentials(Path(config.access.credentials_directory))
+    store = open_store(config.access.store_url)
+    metadata = open_metadata_store(config.access.metadata_url, credentials)
+    election = Election(metadata, config.controller_id)
+    leader: Leader | None = None
+    application = ApiServer(election, credentials, lambda: leader).create_application()
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    async with AsyncExitStack() as resources:
+        resources.push_async_callback(metadata.close)
+        resources.push_async_callback(runner.cleanup)
+        url = await _start_listening(runner, config, credentials)
+        logger.info("controller started", url=url)
+        while True:
+            term = await election.acquire_leadership(url)
+            try:
+                async with start_leader(config, term, store, credentials) as leader:
+                    logger.info("became the leader", job_count=len(leader.table.jobs))
+                    await term.lease.lost.wait()
+            except* MetadataUnavailableError:
+                logger.warning("cannot load the cluster's records")
+            finally:
+                leader = None
+                await asyncio.shield(term.lease.revoke())
+            logger.warning("no longer the leader")
+
+
+async def _start_listening(runner: web.AppRunner, config: ControllerConfig, credentials: Credentials) -> str:
+    host = config.access.bind_host
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, config.port, ssl_context=credentials.get_server_context(host)).start()
+    except OSError as error:
+        raise InvalidInputError(f"cannot listen on {host} port {config.port}: {error.strerror}") from error
+    return format_api_url(config.access.advertise_host, runner.addresses[0][1], credentials)

@@ -1,0 +1,60 @@
+"""Receives job summaries from every registered coordinator."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import closing
+
+import msgspec
+import structlog
+
+from streamscale.cluster.metadata.base import MetadataStore
+from streamscale.cluster.metadata.mirror import PrefixMirror
+from streamscale.cluster.node_protocol import COORDINATOR_SILENCE_TIMEOUT_S, SubscriberHello, SummaryBatch
+from streamscale.cluster.records import COORDINATOR_PREFIX, CoordinatorRecord, JobSummary, decode_record
+from streamscale.transport.connection import Connection
+from streamscale.transport.credentials import Credentials
+from streamscale.transport.endpoints import connect
+
+DIAL_INTERVAL_S = 0.2
+
+logger = structlog.get_logger()
+_decoder = msgspec.msgpack.Decoder(SummaryBatch)
+
+
+async def follow_summaries(
+    metadata: MetadataStore, credentials: Credentials, on_summary: Callable[[JobSummary], None]
+) -> None:
+    """Call on_summary for each summary, until cancelled."""
+    subscriptions: dict[str, asyncio.Task[None]] = {}
+    with closing(PrefixMirror(metadata, COORDINATOR_PREFIX)) as coordinators:
+        await coordinators.start()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                subscriptions = {address: task for address, task in subscriptions.items() if not task.done()}
+                for entry in coordinators.entries.values():
+                    address = decode_record(entry.value, CoordinatorRecord).address
+                    if address not in subscriptions:
+                        subscriptions[address] = tasks.create_task(_receive_summaries(address, credentials, on_summary))
+                await asyncio.sleep(DIAL_INTERVAL_S)
+
+
+async def _receive_summaries(address: str, credentials: Credentials, on_summary: Callable[[JobSummary], None]) -> None:
+    activity = asyncio.Event()
+
+    def handle_frame(_: Connection, frame: bytearray) -> None:
+        activity.set()
+        for summary in _decoder.decode(frame).summaries:
+            try:
+                on_summary(summary)
+            except Exception:
+                logger.exception("summary handler failed", job=summary.name)
+
+    try:
+        with closing(await connect(address, credentials, handle_frame, lambda _: activity.set())) as connection:
+            connection.send([msgspec.msgpack.encode(SubscriberHello())])
+            while not connection.is_closed:
+                activity.clear()
+                async with asyncio.timeout(COORDINATOR_SILENCE_TIMEOUT_S):
+                    await activity.wait()
+    except OSError as error:
+        logger.debug("subscription failed", address=address, error=repr(error))

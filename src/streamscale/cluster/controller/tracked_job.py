@@ -1,0 +1,174 @@
+"""One engine job as the leader sees it: its record, its coordinator's summary and the request in flight."""
+
+import math
+
+from streamscale.autoscaler.decision import Parallelism
+from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.checkpoint.manifest import RescaleRecord
+from streamscale.cluster.api import JobStatus, get_autoscaling_mode
+from streamscale.cluster.controller.job_changes import get_changed_bounds
+from streamscale.cluster.records import JobRecord, JobSummary, RescaleRequest, apply_bounds
+from streamscale.control.views import JobView
+from streamscale.graph.assignment import Placement
+from streamscale.scheduler.demand import JobDemand
+
+# A job whose coordinator has been silent for this long has an unknown state.
+SUMMARY_TIMEOUT_S = 6.0
+# How long a cleared request still counts as in flight, unless a summary shows a new generation.
+OUTCOME_TIMEOUT_S = 1.5
+
+
+def get_parallelism(placement: Placement) -> Parallelism:
+    return {group: len(slots) for group, slots in placement.items()}
+
+
+class TrackedJob:
+    """The record and the summary arrive on separate connections, in either order.
+
+    A request counts as in flight from before it is written until both show that it has ended.
+    """
+
+    def __init__(self, record: JobRecord, revision: int, now_s: float) -> None:
+        self.name = record.name
+        self.summary: JobSummary | None = None
+        self.parallelism: Parallelism = {}
+        self.request: RescaleRequest | None = None
+        self.is_writing_request = False
+        self.recorded_rescale: RescaleRecord | None = None  # the latest outcome added to the history
+        self.evaluated_at_s = now_s
+        self.source_rate: float | None = None
+        self.backlog: int | None = None
+        self._summary_received_at_s = now_s
+        self._request_cleared_at_s = math.inf
+        self._consumed_metrics: JobMetrics | None = None
+        self.set_record(record, revision)
+
+    @property
+    def placement(self) -> Placement:
+        return self.summary.placement if self.summary else {}
+
+    @property
+    def is_active(self) -> bool:
+        """False once the job is cancelled and holds no slots."""
+        return self.record.desired_state == "running" or bool(self.placement)
+
+    @property
+    def has_new_metrics(self) -> bool:
+        metrics = self.summary.metrics if self.summary else None
+        return metrics is not None and metrics != self._consumed_metrics
+
+    def set_record(self, record: JobRecord, revision: int) -> None:
+        self.record, self.revision = record, revision
+        self.changed_bounds = get_changed_bounds(record)
+        self.graph = apply_bounds(record.graph, self.changed_bounds) if self.changed_bounds else record.graph
+        if record.rescale:
+            self.set_request(record.rescale)
+
+    def set_request(self, request: RescaleRequest) -> None:
+        self.request, self._request_cleared_at_s = request, math.inf
+
+    def set_summary(self, summary: JobSummary, now_s: float) -> bool:
+        """Keep summary unless a fenced coordinator sent it. Return whether more than its measurements changed."""
+        previous = self.summary
+        if previous and (summary.attempt, summary.generation) < (previous.attempt, previous.generation):
+            return False
+        self.summary, self._summary_received_at_s = summary, now_s
+        if previous and _get_control_fields(previous) == _get_control_fields(summary):
+            return False
+        self.parallelism = get_parallelism(summary.placement)
+        return True
+
+    def clear_ended_request(self, now_s: float) -> RescaleRequest | None:
+        """Return the request if it is no longer in flight."""
+        request = self.request
+        if request is None or self.summary is None or self.record.rescale or self.is_writing_request:
+            return None
+        self._request_cleared_at_s = min(self._request_cleared_at_s, now_s)
+        is_summary_current = self._summary_received_at_s >= self._request_cleared_at_s + OUTCOME_TIMEOUT_S
+        if self.summary.generation == request.expected_generation and not is_summary_current:
+            return None
+        self.request = None
+        return request
+
+    def consume_metrics(self) -> JobMetrics | None:
+        """Return the metrics if they are new, and derive source_rate and backlog from them."""
+        if not (self.summary and self.summary.metrics and self.has_new_metrics):
+            return None
+        previous, metrics = self._consumed_metrics, self.summary.metrics
+        self._consumed_metrics = metrics
+        sources = [metrics.operators.get(name) for name in self.graph.sources]
+        self.backlog = sum(source.backlog for source in sources if source) if all(sources) else None
+        if previous and (previous.attempt, previous.generation) == (metrics.attempt, metrics.generation):
+            rates = [_compute_arrival_rate(previous, metrics, name) for name in self.graph.sources]
+            if None not in rates:
+                self.source_rate = sum(rate or 0.0 for rate in rates)
+        return metrics
+
+    def get_node_ids(self) -> set[str]:
+        """Return the nodes that the job runs on or is moving to."""
+        placements = (self.placement, self.request.placement if self.request else {})
+        return {slot.node_id for placement in placements for slots in placement.values() for slot in slots}
+
+    def build_view(self, summary: JobSummary, demand: JobDemand | None, now_s: float) -> JobView:
+        # A job whose lost subtasks fit on no node is placed like a new one, which requests the nodes that it needs.
+        placement = None if summary.lost_nodes else self._filter_placement(summary.placement)
+        requested = self._filter_placement(self.request.placement) if self.request else None
+        is_running = self._get_state(now_s)[0] in ("running", "rescaling")
+        return JobView(
+            name=self.name,
+            graph=self.graph,
+            settings=self.record.settings,
+            placement=placement or requested,
+            generation=summary.generation,
+            pending_placement=requested if placement else None,
+            is_running=is_running and placement is not None,
+            restarts_to_rescale=self.record.rescale_mode == "restart",
+            manual_parallelism=self.record.manual_parallelism,
+            initial_demand=demand,
+        )
+
+    def build_status(self, reserved_slots: float, pending_reason: str, now_s: float) -> JobStatus:
+        state, reason = self._get_state(now_s)
+        is_measured = state not in ("cancelled", "unknown", "pending", "failing")
+        freshness_s = self.summary.freshness_s if self.summary and self.is_active else None
+        if freshness_s is not None and state == "unknown":
+            freshness_s += now_s - self._summary_received_at_s
+        return JobStatus(
+            name=self.name,
+            state=state,
+            reason=pending_reason if state == "pending" and not self.request else reason,
+            subtask_count=sum(self.parallelism.values()),
+            reserved_slots=reserved_slots,
+            source_rate=self.source_rate if is_measured else None,
+            backlog=self.backlog if is_measured else None,
+            freshness_s=freshness_s,
+            freshness_target_s=self.record.settings.freshness_target_s,
+            autoscaling=get_autoscaling_mode(self.record.settings),
+        )
+
+    def _get_state(self, now_s: float) -> tuple[str, str]:
+        if self.record.desired_state == "cancelled":
+            return "cancelling" if self.placement else "cancelled", ""
+        if (silence_s := now_s - self._summary_received_at_s) > SUMMARY_TIMEOUT_S:
+            return "unknown", f"No coordinator has reported the job for {silence_s:.0f} s."
+        if self.summary is None or self.summary.state == "cancelled":
+            return "pending", ""
+        if self.summary.state == "running" and self.request:
+            return "rescaling", self.request.reason
+        return self.summary.state, self.summary.reason
+
+    def _filter_placement(self, placement: Placement) -> Placement | None:
+        """Return None for an empty placement, or one that was made for the graph before an upgrade."""
+        return placement if placement.keys() == self.graph.groups.keys() else None
+
+
+def _get_control_fields(summary: JobSummary) -> tuple[object, ...]:
+    return summary.state, summary.generation, bool(summary.placement), summary.lost_nodes, summary.last_rescale
+
+
+def _compute_arrival_rate(previous: JobMetrics, current: JobMetrics, source: str) -> float | None:
+    before, after = previous.operators.get(source), current.operators.get(source)
+    if not (before and after and before.subtask_count == after.subtask_count and after.elapsed_s > before.elapsed_s):
+        return None
+    elapsed_s = (after.elapsed_s - before.elapsed_s) / after.subtask_count
+    return max(0, after.records_arrived - before.records_arrived) / elapsed_s

@@ -1,0 +1,1 @@
+"""Node providers, which start and stop machines for the controller."""

@@ -1,0 +1,15 @@
+"""Creates the node provider that a controller's configuration names."""
+
+from streamscale.cluster.config import CommandProviderConfig, ControllerConfig, LocalProviderConfig
+from streamscale.cluster.providers.base import NodeProvider
+from streamscale.cluster.providers.command import CommandProvider
+from streamscale.cluster.providers.local import LocalProvider
+from streamscale.cluster.providers.pool import PoolProvider
+
+
+def create_provider(config: ControllerConfig) -> NodeProvider:
+    if isinstance(config.provider, LocalProviderConfig):
+        return LocalProvider(config.provider, config.access, config.node_size)
+    if isinstance(config.provider, CommandProviderConfig):
+        return CommandProvider(config.provider)
+    return PoolProvider()

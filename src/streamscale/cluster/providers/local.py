@@ -1,0 +1,34 @@
+"""Runs each node as an agent process on the controller's machine."""
+
+import asyncio
+import random
+import time
+from pathlib import Path
+
+from streamscale.cluster.config import ClusterAccess, LocalProviderConfig, NodeSize
+from streamscale.cluster.processes import ClusterDirectory, RoleProcess, create_agent_process
+from streamscale.cluster.providers.base import NodeProvider, ProviderError
+
+
+class LocalProvider(NodeProvider):
+    def __init__(self, config: LocalProviderConfig, access: ClusterAccess, size: NodeSize) -> None:
+        self._directory = ClusterDirectory(Path(config.cluster_directory))
+        self._startup_delay_s = config.startup_delay_s
+        self._access = access
+        self._size = size
+        self._random = random.Random(config.seed)
+
+    async def start_node(self, node_id: str) -> None:
+        if self._random.random() < float(self._directory.provisioning_failure_fraction.read_text()):
+            raise ProviderError(f"the request for {node_id} met an injected provisioning failure")
+        await asyncio.to_thread(self._get_process(node_id).start)
+
+    async def stop_node(self, node_id: str) -> None:
+        await asyncio.to_thread(self._get_process(node_id).remove)
+
+    def is_node_stopped(self, node_id: str) -> bool:
+        return not self._get_process(node_id).is_running()
+
+    def _get_process(self, node_id: str) -> RoleProcess:
+        start_time_s = time.time() + self._startup_delay_s
+        return create_agent_process(self._directory, self._access, node_id, self._size, start_time_s)

@@ -1,0 +1,18 @@
+"""Takes nodes from a pool of agents that are already running."""
+
+from collections.abc import Collection
+
+from streamscale.cluster.providers.base import NodeProvider
+
+
+class PoolProvider(NodeProvider):
+    is_pool = True
+
+    def choose_node_id(self, idle_node_ids: Collection[str]) -> str | None:
+        return min(idle_node_ids, default=None)
+
+    async def start_node(self, node_id: str) -> None:
+        """The agent is already running."""
+
+    async def stop_node(self, node_id: str) -> None:
+        """The agent stays in the pool."""

@@ -1,0 +1,45 @@
+"""Runs a controller, a coordinator or an agent in the current process."""
+
+import asyncio
+import signal
+import time
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any
+
+import uvloop
+
+from streamscale.cluster.config import ControllerConfig, CoordinatorConfig, RoleConfig
+from streamscale.logs import configure_logging
+
+
+def run_role(config: RoleConfig, start_time_s: float = 0.0) -> None:
+    """Run the role from the Unix time start_time_s until SIGINT or SIGTERM."""
+    uvloop.run(_run_until_signal(_create_service(config), start_time_s))
+
+
+def _create_service(config: RoleConfig) -> Coroutine[Any, Any, None]:
+    # Each role imports only its own modules, which shortens a node's start-up.
+    if isinstance(config, ControllerConfig):
+        from streamscale.cluster.controller.service import run_controller
+
+        configure_logging("controller", controller_id=config.controller_id)
+        return run_controller(config)
+    if isinstance(config, CoordinatorConfig):
+        from streamscale.cluster.coordinator.service import run_coordinator
+
+        configure_logging("coordinator", coordinator_id=config.coordinator_id)
+        return run_coordinator(config)
+    from streamscale.cluster.agent.service import run_agent
+
+    configure_logging("agent", node_id=config.node_id)
+    return run_agent(config)
+
+
+async def _run_until_signal(service: Coroutine[Any, Any, None], start_time_s: float) -> None:
+    await asyncio.sleep(max(0.0, start_time_s - time.time()))
+    task = asyncio.create_task(service)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    with suppress(asyncio.CancelledError):
+        await task

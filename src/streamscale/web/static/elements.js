@@ -1,0 +1,78 @@
+// DOM helpers and number formats. Strings always become text nodes, so names and reasons cannot inject markup.
+"use strict";
+
+const MISSING = "–";
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name === "style") Object.assign(element.style, value);
+    else if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (value != null) element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  return element;
+}
+
+function createElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+function createSvgElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+function formatCount(value) {
+  return value == null ? MISSING : compactFormat.format(value);
+}
+
+function formatRate(value) {
+  return value == null ? MISSING : `${formatCount(value)}/s`;
+}
+
+function formatPercent(fraction, digitCount = 0) {
+  return fraction == null ? MISSING : `${(fraction * 100).toFixed(digitCount)}%`;
+}
+
+function formatDuration(seconds) {
+  if (seconds == null) return MISSING;
+  const [divisor, unit] = seconds >= 7200 ? [3600, "h"] : seconds >= 600 ? [60, "min"] : [1, "s"];
+  return `${Number((seconds / divisor).toFixed(seconds < 10 ? 2 : 1))} ${unit}`;
+}
+
+function formatBytes(byteCount) {
+  if (byteCount == null) return MISSING;
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(byteCount, 1)) / 3));
+  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
+function createBadge(text, tone) {
+  return createElement("span", { class: `badge ${tone}` }, text);
+}
+
+function createSwatch(color) {
+  return createElement("span", { class: "swatch", style: { background: color } });
+}
+
+function createTile(label, value, note, tone = "") {
+  return createElement("div", { class: `card tile ${tone}` },
+    createElement("div", { class: "muted" }, label),
+    createElement("div", { class: "tile-value" }, value),
+    createElement("div", { class: "muted" }, note));
+}
+
+function createCard(title, controls, ...content) {
+  return createElement("section", { class: "card", "aria-label": title },
+    createElement("div", { class: "row spread" }, createElement("h2", {}, title), controls), content);
+}
+
+// columns: [{title, render(row), class, sortOrder}]
+function createTable(columns, rows, emptyText) {
+  if (!rows.length) return createElement("div", { class: "empty" }, emptyText);
+  const headers = columns.map((column) =>
+    createElement("th", { class: column.class, "aria-sort": column.sortOrder }, column.title));
+  const createRow = (row) =>
+    createElement("tr", {}, columns.map((column) => createElement("td", { class: column.class }, column.render(row))));
+  return createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, headers)), createElement("tbody", {}, rows.map(createRow)));
+}

@@ -1,0 +1,73 @@
+// Renders the report.json that is embedded in report.html.
+"use strict";
+
+function formatReasonCounts(counts) {
+  return Object.entries(counts).map(([reason, count]) => `${reason.replaceAll("_", " ")} ${count}`).join(", ") || "none";
+}
+
+function createReportTiles(report) {
+  const { freshness, rescales } = report;
+  const violationCount = Object.values(report.violations).reduce((sum, count) => sum + (count ?? 0), 0);
+  return createElement("div", { class: "tiles" },
+    createTile("Machine time saved", formatPercent(report.machine_saving, 1),
+      `ideal ${formatPercent(report.ideal_saving, 1)}`, report.machine_saving > 0 ? "good" : ""),
+    createTile("Within freshness target", formatPercent(freshness.within_target, 2),
+      `worst job ${formatPercent(freshness.worst_job_within_target, 2)}`),
+    createTile("Rescales", formatCount(rescales.count), `longest pause ${formatDuration(rescales.max_pause_s)}`),
+    createTile("Mean utilization", formatPercent(report.utilization.mean), `peak of ${report.peak_node_count} nodes`),
+    createTile("Violations", formatCount(violationCount),
+      report.violations.lost == null ? "output is not simulated" : `${formatCount(report.events_appended)} source events`,
+      violationCount ? "bad" : "good"));
+}
+
+function createFigureTable(title, rows) {
+  const columns = [{ title: "Figure", render: (row) => row[0] }, { title: "Value", class: "number wrap", render: (row) => row[1] }];
+  return createCard(title, null, createTable(columns, rows));
+}
+
+function createReportTables({ rescales, violations, faults }) {
+  const faultColumns = [
+    { title: "Action", render: (fault) => fault.action },
+    { title: "Target", render: (fault) => fault.target },
+    { title: "Fired at", class: "number", render: (fault) => (fault.fired_at_s == null ? "never" : formatDuration(fault.fired_at_s)) },
+    { title: "Output gap", class: "number", render: (fault) => formatDuration(fault.output_gap_s) },
+    { title: "Recovered after", class: "number", render: (fault) => formatDuration(fault.recovered_s) },
+  ];
+  return [
+    createElement("div", { class: "charts" },
+      createFigureTable("Rescales", [
+        ["Migrations", formatCount(rescales.migrations)],
+        ["Reversals", formatCount(rescales.reversals)],
+        ["State moved", formatBytes(rescales.bytes_moved)],
+        ["Longest duration", formatDuration(rescales.max_duration_s)],
+        ["Longest lag window", formatDuration(rescales.max_lag_window_s)],
+        ["Deferred", formatReasonCounts(rescales.deferred)],
+        ["Refused", formatReasonCounts(rescales.refused)],
+      ]),
+      createFigureTable("Violations", Object.entries(violations).map(([name, count]) => [name.replaceAll("_", " "), formatCount(count)]))),
+    faults.length > 0 && createCard("Faults", null, createElement("div", { class: "scroll" }, createTable(faultColumns, faults))),
+  ];
+}
+
+function showReport({ report, freshness_target_s: targetS }) {
+  const charts = new TimelineCharts(Object.keys(TIMELINE_CHARTS), false);
+  charts.element.append(createFigureTable("Freshness percentiles", [
+    ["Median", formatDuration(report.freshness.p50_s)],
+    ["99th percentile", formatDuration(report.freshness.p99_s)],
+    ["Maximum", formatDuration(report.freshness.max_s)],
+    ["Largest rise during a rescale", formatDuration(report.rescales.max_lag_increase_s)],
+  ]));
+  document.title = `${report.scenario} · streamscale ${report.mode}`;
+  document.querySelector("#caption").textContent = `streamscale ${report.mode}, seed ${report.seed}`;
+  populateElement(document.querySelector("main"), {}, [
+    createElement("div", { class: "row" }, createElement("h1", {}, report.scenario),
+      createBadge(report.mode === "simulate" ? "simulated" : "measured", "idle"), createBadge(`policy ${report.policy}`, "neutral")),
+    createReportTiles(report), charts.element, createReportTables(report),
+  ]);
+  charts.setPoints(report.timeline, {
+    node_count: { value: report.static_node_count, label: "sized for the peak" },
+    freshness_s: { value: targetS, label: `target ${formatDuration(targetS)}` },
+  });
+}
+
+showReport(JSON.parse(document.querySelector("#data").textContent));
