@@ -15,7 +15,7 @@ def count_required_nodes(demands: Iterable[JobDemand], capacity: NodeCapacity) -
     for index, demand in enumerate(sorted(demands, key=get_total_slots, reverse=True)):
         placement = place_job(ledger, str(index), demand, None, options)
         if placement is None:
-            name = max(demand, key=lambda name: demand[name].subtask_bytes)  # noqa: B023
+            name = max(demand, key=lambda name: demand[name].subtask_bytes)
             raise InvalidInputError(
                 f"a subtask of {name!r} has {demand[name].subtask_bytes} bytes of state; expected at most "
                 f"{DISK_FILL_LIMIT:.0%} of a node's disk of {capacity.disk_bytes} bytes"

@@ -1,0 +1,45 @@
+"""`streamscale simulate`: run a scenario in virtual time."""
+
+import argparse
+from pathlib import Path
+from typing import Any
+
+from streamscale.cli.scenario_arguments import add_scenario_arguments, create_output_directory, publish_report
+
+
+def add_parser(subparsers: Any) -> None:
+    parser = subparsers.add_parser(
+        "simulate",
+        help="run a scenario in virtual time, with the real control loop",
+        description="Run a scenario in virtual time. Exit with 1 if the report has a violation.",
+    )
+    add_scenario_arguments(parser)
+    parser.add_argument(
+        "--traffic",
+        type=Path,
+        metavar="CSV",
+        help="replay this file (time_s,value or timestamp,value) instead of the scenario's curves and duration; "
+        "its maximum becomes each source's peak_rate",
+    )
+    parser.set_defaults(run=run_simulate)
+
+
+def run_simulate(arguments: argparse.Namespace) -> int:
+    from rich.console import Console
+    from rich.progress import track
+
+    from streamscale.scenario.reader import read_scenario
+    from streamscale.scenario.report import build_report
+    from streamscale.scenario.simulator.recorded_traffic import apply_recorded_traffic
+    from streamscale.scenario.simulator.run import Simulation
+
+    scenario = read_scenario(arguments.scenario)
+    if arguments.traffic:
+        scenario = apply_recorded_traffic(scenario, arguments.traffic)
+    create_output_directory(arguments.output)
+    simulation = Simulation(scenario, arguments.policy, arguments.rescale_mode or "live")
+    console = Console(stderr=True)
+    steps = range(simulation.step_count)
+    for _ in track(steps, "Simulating", console=console, transient=True, disable=not console.is_terminal):
+        simulation.advance_step()
+    return publish_report(build_report(scenario, simulation.get_measurements()), arguments.output)

@@ -1,0 +1,1 @@
+"""Runs the real control loop against a model of the engine, in virtual time."""

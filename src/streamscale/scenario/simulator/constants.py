@@ -1,0 +1,24 @@
+"""The engine's timings in the model. docs/simulation.md gives the origin of each."""
+
+# Busy time of one operator in one subtask for each epoch, whatever the epoch's size.
+EPOCH_COST_S = 0.0001
+MAX_EPOCHS_PER_CHECKPOINT = 5
+# The busy fraction that the busiest worker reaches under backlog.
+MAX_BUSY_FRACTION = 0.98
+COMMIT_LATENCY_S = 0.05
+# Gauges such as OperatorMetrics.max_busy_fraction cover about this time.
+GAUGE_WINDOW_S = 3.0
+
+RESERVE_S = 0.3  # reservations at the agents, and the start of new workers
+PREFETCH_NETWORK_SHARE = 0.8
+SWITCH_PAUSE_S = 0.05
+# Prefetch that has not caught up after this multiple of its first round switches with a longer pause.
+MAX_PREFETCH_ROUNDS = 4.0
+RESTART_S = 0.7  # stopping and starting the workers, without loading state
+
+CRASH_DETECTION_S = 0.1
+SILENCE_DETECTION_S = 2.5
+RECOVERY_S = 0.3
+FAILOVER_S = 3.0  # of a coordinator or controller: lease expiry and takeover
+METADATA_ELECTION_S = 1.4
+LOST_NODE_RELEASE_S = 60.0

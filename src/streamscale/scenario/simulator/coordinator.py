@@ -1,0 +1,241 @@
+"""The simulated coordinator: starts jobs, and executes rescales and recoveries with the real balancing code."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from streamscale.graph.assignment import Assignment, Placement
+from streamscale.graph.balancing import KeyGroupStats, build_assignment, find_moved_key_groups
+from streamscale.scenario.curve import Floats
+from streamscale.scenario.format import ScenarioTable
+from streamscale.scenario.measurements import RescaleMeasurement
+from streamscale.scenario.model import ScenarioJob
+from streamscale.scenario.simulator import constants
+from streamscale.scenario.simulator.clock import VirtualClock
+from streamscale.scenario.simulator.dataflow import Dataflow
+from streamscale.scenario.simulator.nodes import NodePool
+from streamscale.scenario.simulator.skew import get_key_group_weights
+from streamscale.scenario.simulator.topology import sum_by_index
+from streamscale.scheduler.demand import DISK_FILL_LIMIT, WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity
+from streamscale.scheduler.recovery import NodeHeadroom, place_lost_subtasks
+
+RECOVERY_RETRY_S = 1.0
+
+
+@dataclass(eq=False)
+class Rescale:
+    assignment: Assignment
+    loaded_bytes: dict[str, float]  # by node ID
+    measurement: RescaleMeasurement
+
+
+@dataclass(eq=False)
+class RunningJob:
+    index: int
+    spec: ScenarioJob
+    assignment: Assignment  # the committed one
+    attempt: int = 1
+    last_generation: int = 1
+    rescale: Rescale | None = None
+    is_running: bool = True
+    last_rescale_cost: tuple[float, float] | None = None  # (duration_s, pause_s), until the controller has read it
+
+    def get_node_ids(self) -> set[str]:
+        assignments = [self.assignment, *([self.rescale.assignment] if self.rescale else [])]
+        return {slot.node_id for assignment in assignments for slot in assignment.get_slots()}
+
+    def get_operator_parallelism(self) -> dict[str, int]:
+        return {name: len(self.assignment.placement[group]) for name, group in self.spec.graph.group_names.items()}
+
+
+class Coordinator:
+    def __init__(
+        self,
+        table: ScenarioTable,
+        capacity: NodeCapacity,
+        restarts_to_rescale: bool,
+        dataflow: Dataflow,
+        nodes: NodePool,
+        clock: VirtualClock,
+    ) -> None:
+        self._capacity, self._restarts_to_rescale = capacity, restarts_to_rescale
+        self._dataflow, self._nodes, self._clock = dataflow, nodes, clock
+        self._interval_s = table.checkpoint_interval_s
+        self._bytes_per_s = table.cluster.network_mb_per_s * 2**20
+        self.jobs: dict[str, RunningJob] = {}
+        self.changed_jobs: set[str] = set()  # those whose record the controller has not read yet
+        self.rescales: list[RescaleMeasurement] = []
+        self.rescales_in_flight: dict[str, Rescale] = {}
+
+    def start_job(self, name: str, placement: Placement) -> None:
+        index = self._dataflow.topology.job_indexes[name]
+        spec = self._dataflow.topology.jobs[index]
+        self.jobs[name] = job = RunningJob(index, spec, build_assignment(1, placement, spec.table.key_groups))
+        self._deploy_assignment(job, job.assignment)
+
+    def begin_rescale(self, name: str, placement: Placement) -> None:
+        job, now_s = self.jobs[name], self._clock.now_s
+        assignment = self._build_next_assignment(job, placement)
+        previous = None if self._restarts_to_rescale else job.assignment
+        loaded_bytes = self._sum_by_new_owner(job, previous, assignment, self._dataflow.state_bytes)
+        load_s = max(loaded_bytes.values(), default=0.0) / self._bytes_per_s
+        if self._restarts_to_rescale:
+            prefetch_s, pause_s = 0.0, constants.RESTART_S + load_s
+        else:
+            prefetch_s, pause_s = self._estimate_live_transfer(job, assignment, load_s)
+        switch_s = math.ceil((now_s + constants.RESERVE_S + prefetch_s) / self._interval_s) * self._interval_s
+        finished_s = switch_s + pause_s + self._interval_s
+        measurement = RescaleMeasurement(name, now_s, finished_s, False, {}, int(sum(loaded_bytes.values())), pause_s)
+        # A restart deletes the old copies before it loads the new ones.
+        job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)
+        self.rescales_in_flight[name] = rescale
+
+        def switch_owners() -> None:
+            if job.rescale is rescale:
+                self._dataflow.pause_job(job.index, self._clock.now_s + pause_s)
+                self._dataflow.layout.set_assignment(job.index, assignment, self._nodes.indexes)
+                self._dataflow.reset_counters(job.index)
+                rescale.loaded_bytes = {}
+                job.is_running = False
+
+        def commit_rescale() -> None:
+            if job.rescale is rescale:
+                job.assignment, job.is_running, measurement.is_completed = assignment, True, True
+                job.last_rescale_cost = (finished_s - now_s, pause_s)
+                self._end_rescale(job, rescale)
+
+        self._clock.call_at(switch_s, switch_owners)
+        self._clock.call_at(finished_s, commit_rescale)
+
+    def recover_job(self, job: RunningJob, delay_s: float) -> None:
+        """Roll job back, abort its rescale, and after delay_s restart its lost subtasks on the remaining nodes."""
+        now_s = self._clock.now_s
+        if job.rescale:
+            job.rescale.measurement.finished_s = now_s
+            self._end_rescale(job, job.rescale)
+        job.attempt, job.is_running = job.attempt + 1, False
+        assignment, restore_s = job.assignment, 0.0
+        if not job.get_node_ids() <= self._nodes.views.keys():
+            placement = self._place_lost_subtasks(job)
+            if placement is None:
+                self._dataflow.pause_job(job.index, now_s + delay_s + RECOVERY_RETRY_S + self._dataflow.step_s)
+                self._clock.call_at(now_s + delay_s + RECOVERY_RETRY_S, partial(self._retry_recovery, job, job.attempt))
+                self.changed_jobs.add(job.spec.name)
+                return
+            assignment = self._build_next_assignment(job, placement)
+            loaded_bytes = self._sum_by_new_owner(job, job.assignment, assignment, self._dataflow.state_bytes)
+            restore_s = max(loaded_bytes.values(), default=0.0) / self._bytes_per_s
+        self._deploy_assignment(job, assignment)
+        # On average, half a checkpoint interval of work is rolled back.
+        self._dataflow.pause_job(job.index, now_s + delay_s + constants.RECOVERY_S + restore_s + self._interval_s / 2)
+        self._clock.call_at(self._dataflow.paused_until_s[job.index], partial(self._finish_recovery, job, job.attempt))
+
+    def measure_nodes(self) -> tuple[Floats, Floats, Floats]:
+        """Return the (busy slots, memory bytes, disk bytes) in use on each node, with the copies in transit."""
+        dataflow, layout, topology = self._dataflow, self._dataflow.layout, self._dataflow.topology
+        record_shares = dataflow.get_record_shares()
+        slots, memory_bytes, disk_bytes = (
+            sum_by_index(layout.worker_nodes, worker_values, len(self._nodes.intervals))
+            for worker_values in (
+                layout.sum_by_worker(topology.sum_by_group(dataflow.loads), record_shares),
+                np.full(len(layout.worker_nodes), float(WORKER_MEMORY_BYTES)),
+                layout.sum_by_worker(topology.sum_by_group(dataflow.state_bytes), layout.state_shares),
+            )
+        )
+        for rescale in self.rescales_in_flight.values():
+            for node_id, loaded_bytes in rescale.loaded_bytes.items():
+                disk_bytes[self._nodes.indexes[node_id]] += loaded_bytes
+        return slots, memory_bytes, disk_bytes
+
+    def _retry_recovery(self, job: RunningJob, attempt: int) -> None:
+        if job.attempt == attempt:
+            self.recover_job(job, 0.0)
+
+    def _finish_recovery(self, job: RunningJob, attempt: int) -> None:
+        if job.attempt == attempt:
+            job.is_running = True
+            self.changed_jobs.add(job.spec.name)
+
+    def _end_rescale(self, job: RunningJob, rescale: Rescale) -> None:
+        job.rescale = None
+        del self.rescales_in_flight[job.spec.name]
+        rescale.measurement.parallelism = job.get_operator_parallelism()
+        self.rescales.append(rescale.measurement)
+        self.changed_jobs.add(job.spec.name)
+
+    def _deploy_assignment(self, job: RunningJob, assignment: Assignment) -> None:
+        job.assignment = assignment
+        self._dataflow.layout.set_assignment(job.index, assignment, self._nodes.indexes)
+        self._dataflow.reset_counters(job.index)
+        self.changed_jobs.add(job.spec.name)
+
+    def _sum_by_group(self, job: RunningJob, operator_values: Floats) -> dict[str, float]:
+        totals: dict[str, float] = defaultdict(float)
+        values = operator_values[self._dataflow.topology.operator_slices[job.index]].tolist()
+        for operator, value in zip(job.spec.graph.operators, values, strict=True):
+            totals[job.spec.graph.group_names[operator.name]] += value
+        return totals
+
+    def _build_next_assignment(self, job: RunningJob, placement: Placement) -> Assignment:
+        key_group_count = job.spec.table.key_groups
+        state_bytes = self._sum_by_group(job, self._dataflow.state_bytes)
+        stats = {
+            name: KeyGroupStats(
+                weights.get_shares(self._dataflow.hot_key_shares[job.index]),
+                np.full(key_group_count, state_bytes[name] / key_group_count),
+                self._capacity.disk_bytes * DISK_FILL_LIMIT,
+            )
+            for name, weights in get_key_group_weights(job.spec.table).items()
+        }
+        job.last_generation += 1
+        return build_assignment(job.last_generation, placement, key_group_count, job.assignment, stats)
+
+    def _sum_by_new_owner(
+        self, job: RunningJob, previous: Assignment | None, assignment: Assignment, operator_values: Floats
+    ) -> dict[str, float]:
+        """Divide operator_values evenly among key groups, and sum those that move by the receiving node's ID."""
+        totals: dict[str, float] = defaultdict(float)
+        for name, value in self._sum_by_group(job, operator_values).items():
+            if value:
+                owners = assignment.get_owners(name)
+                counts = np.bincount(owners[find_moved_key_groups(previous, assignment, name)] if previous else owners)
+                for slot, count in zip(assignment.placement[name], counts.tolist(), strict=False):
+                    totals[slot.node_id] += value * count / len(owners)
+        return totals
+
+    def _estimate_live_transfer(self, job: RunningJob, assignment: Assignment, load_s: float) -> tuple[float, float]:
+        """Return (prefetch_s, pause_s). Each prefetch round loads what changed during the previous one."""
+        change_rates = self._dataflow.input_rates * self._dataflow.workload.update_bytes
+        node_rates = self._sum_by_new_owner(job, job.assignment, assignment, change_rates)
+        change_ratio = max(node_rates.values(), default=0.0) / self._bytes_per_s
+        round_ratio = min(1.0, change_ratio / constants.PREFETCH_NETWORK_SHARE)
+        round_count = 1 / max(1 - round_ratio, 1 / constants.MAX_PREFETCH_ROUNDS)
+        remaining_s = load_s * max(0.0, 1 - round_count * (1 - round_ratio))
+        handover_s = min(load_s, remaining_s + change_ratio * self._interval_s)
+        return round_count * load_s / constants.PREFETCH_NETWORK_SHARE, constants.SWITCH_PAUSE_S + handover_s
+
+    def _place_lost_subtasks(self, job: RunningJob) -> Placement | None:
+        capacity = self._capacity
+        slots, memory_bytes, disk_bytes = self.measure_nodes()
+        ready_indexes = {
+            node_id: self._nodes.indexes[node_id] for node_id, view in self._nodes.views.items() if view.is_ready
+        }
+        headroom = {
+            node_id: NodeHeadroom(
+                capacity.slot_count,
+                capacity.slot_count - float(slots[index]),
+                capacity.memory_bytes - int(memory_bytes[index]),
+                capacity.disk_bytes - int(disk_bytes[index]),
+            )
+            for node_id, index in ready_indexes.items()
+        }
+        loads = self._sum_by_group(job, self._dataflow.loads)
+        state_bytes = self._sum_by_group(job, self._dataflow.state_bytes)
+        demand = {
+            name: GroupDemand(parallelism, loads[name], int(state_bytes[name]))
+            for name, parallelism in job.assignment.get_parallelism().items()
+        }
+        return place_lost_subtasks(job.assignment.placement, demand, headroom)

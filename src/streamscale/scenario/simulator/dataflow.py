@@ -1,0 +1,170 @@
+"""A fluid model of every job's queues, backpressure and freshness, advanced in fixed steps."""
+
+import numpy as np
+
+from streamscale.scenario.curve import Floats
+from streamscale.scenario.demand import ENGINE_COSTS_US
+from streamscale.scenario.format import ScenarioTable
+from streamscale.scenario.simulator import constants
+from streamscale.scenario.simulator.layout import Layout
+from streamscale.scenario.simulator.topology import Topology, sum_by_index
+from streamscale.scenario.simulator.workload import Workload
+
+_TINY = 1e-12
+
+
+class Dataflow:
+    """Like the engine, it admits input end to end: a job advances at the pace of its tightest limit.
+
+    The limits are the thread of its busiest worker, the slots of each node that it shares with other
+    jobs, and the max_rate of its sinks. Arrays are by operator unless their comment says otherwise.
+    """
+
+    def __init__(self, table: ScenarioTable, topology: Topology, step_s: float, step_count: int) -> None:
+        self._table, self.topology, self.step_s = table, topology, step_s
+        self.workload = Workload(topology, step_s)
+        self.layout = Layout(topology)
+        operator_count, job_count = len(topology.operators), len(topology.jobs)
+        self.queued = np.zeros(operator_count)  # a source's backlog, or a window's unprocessed results
+        self.state_bytes = self.workload.get_state_bytes(self.queued)
+        # Rows: the counters of OperatorMetrics, in the order of their fields.
+        self.counters = np.zeros((7, operator_count))
+        self.loads = np.zeros(operator_count)  # smoothed busy seconds per second
+        self.input_rates = np.zeros(operator_count)
+        self.hot_key_shares = np.zeros(job_count)  # by job
+        self.paused_until_s = np.zeros(job_count)  # by job
+        self._ages_s = np.zeros(job_count)  # by job: the age of the oldest unread event
+        self._epoch_rates = np.full(job_count, 1 / table.checkpoint_interval_s)  # by job
+        self._retained = np.zeros(operator_count)  # input records whose keys are in state
+        self._arrived = np.zeros((len(topology.sources), step_count + 1))  # cumulative, by source and step
+        self._engine_costs_us = np.array([ENGINE_COSTS_US[spec.kind] for _, spec in topology.operators])
+
+    def pause_job(self, job_index: int, until_s: float) -> None:
+        self.paused_until_s[job_index] = max(self.paused_until_s[job_index], until_s)
+
+    def reset_counters(self, job_index: int) -> None:
+        self.counters[:, self.topology.operator_slices[job_index]] = 0
+
+    def update_state_bytes(self) -> None:
+        self.state_bytes = self.workload.get_state_bytes(self._retained)
+
+    def get_record_shares(self) -> Floats:
+        """Return each subtask's share of its forward group's records."""
+        layout = self.layout
+        layout.refresh_arrays()
+        shares: Floats = layout.record_shares
+        if self.workload.has_hot_keys:
+            hot_shares = self.hot_key_shares[self.topology.group_jobs[layout.subtask_groups]]
+            shares = shares + hot_shares * (layout.hot_key_shares - shares)
+        return shares
+
+    def advance_step(self, step: int) -> tuple[Floats, float, float]:
+        """Return each job's largest freshness in step, the events that arrived, and the busy slot time."""
+        topology, layout, workload, step_s = self.topology, self.layout, self.workload, self.step_s
+        shares = self.get_record_shares()
+        arrivals = workload.arrivals.get_values(step)
+        self.queued += arrivals
+        inputs, outputs = topology.propagate_records(self.queued, workload.selectivities.get_values(step))
+        parallelism = layout.parallelism[topology.operator_groups]
+        costs_us = workload.costs_us.get_values(step) * parallelism**workload.cost_exponents + self._engine_costs_us
+        costs_s = costs_us * 1e-6
+        paused_s = np.minimum(np.maximum(self.paused_until_s - step * step_s, 0), step_s)
+        running_s = step_s - paused_s
+        epoch_counts = (self._epoch_rates * running_s)[topology.operator_jobs]
+        worker_work_s = layout.sum_by_worker(topology.sum_by_group(inputs * costs_s), shares)
+        busiest_work_s = layout.get_job_maximums(worker_work_s)
+        fractions = self._admit_input(worker_work_s, busiest_work_s, running_s)
+        waiting_s = self._limit_sinks(step, inputs, inputs * costs_s, running_s, fractions)
+
+        operator_fractions = fractions[topology.operator_jobs]
+        inputs *= operator_fractions
+        busy_s = inputs * costs_s + epoch_counts * parallelism * constants.EPOCH_COST_S + waiting_s
+        backpressured_s = (operator_fractions < 1) * (self.queued > 0) * parallelism * step_s
+        self.counters += (
+            parallelism * step_s,
+            busy_s,
+            backpressured_s,
+            epoch_counts * parallelism,
+            inputs,
+            outputs * operator_fractions,
+            arrivals,
+        )
+        self.queued *= 1 - operator_fractions
+        self._retained += inputs
+        self.input_rates = inputs / step_s
+        self.loads += (busy_s / step_s - self.loads) * min(1.0, step_s / constants.GAUGE_WINDOW_S)
+        if workload.has_hot_keys:
+            hot_counts = topology.sum_by_job(arrivals * workload.hot_key_shares.get_values(step))
+            self.hot_key_shares = hot_counts / np.maximum(topology.sum_by_job(arrivals), _TINY)
+
+        ages_after_pause_s = self._ages_s + paused_s
+        self._update_ages(step, arrivals)
+        freshness_s = np.maximum(self._ages_s, ages_after_pause_s * (paused_s > 0))
+        freshness_s += self._get_latencies_s(busiest_work_s * fractions / step_s)
+        if len(topology.windows):
+            freshness_s += self._close_windows(step, costs_s, shares)
+        return freshness_s, float(arrivals.sum()), float(busy_s.sum())
+
+    def _admit_input(self, worker_work_s: Floats, busiest_work_s: Floats, running_s: Floats) -> Floats:
+        """Return the fraction of its queued records that each job's workers and nodes can process."""
+        layout = self.layout
+        fractions = np.minimum(1, running_s * constants.MAX_BUSY_FRACTION / np.maximum(busiest_work_s, _TINY))
+        node_work_s = sum_by_index(layout.worker_nodes, worker_work_s * fractions[layout.worker_jobs], 0)
+        overloads = node_work_s / (self._table.cluster.slots_per_node * self.step_s)
+        if overloads.max() > 1:
+            fractions /= np.maximum(1, layout.get_job_maximums(overloads[layout.worker_nodes]))
+        return np.asarray(fractions)
+
+    def _limit_sinks(
+        self, step: int, inputs: Floats, work_s: Floats, running_s: Floats, fractions: Floats
+    ) -> Floats | float:
+        """Lower fractions to what the sinks' max_rate allows. Return the sinks' waiting, which counts as busy."""
+        topology = self.topology
+        required_s = inputs[topology.sinks] / np.maximum(
+            self.workload.max_rates.get_values(step)[topology.sinks], _TINY
+        )
+        if not required_s.any():
+            return 0.0
+        jobs, groups = topology.operator_jobs[topology.sinks], topology.operator_groups[topology.sinks]
+        limits = running_s[jobs] / np.maximum(required_s, _TINY)
+        np.minimum.at(fractions, jobs, limits)
+        capacities_s = self.layout.parallelism[groups] * running_s[jobs] * constants.MAX_BUSY_FRACTION
+        idle_s = np.maximum(0, capacities_s - topology.sum_by_group(work_s)[groups] * fractions[jobs])
+        waiting_s = np.zeros(len(inputs))
+        waiting_s[topology.sinks] = idle_s * (limits <= fractions[jobs])
+        return waiting_s
+
+    def _update_ages(self, step: int, arrivals: Floats) -> None:
+        sources = self.topology.sources
+        self._arrived[:, step + 1] = self._arrived[:, step] + arrivals[sources]
+        self._ages_s = np.zeros(len(self._ages_s))
+        for position in np.flatnonzero(self.queued[sources] >= 0.5).tolist():
+            totals = self._arrived[position, : step + 2]
+            read_count = max(0.0, totals[-1] - self.queued[sources[position]]) + 0.25
+            index = int(totals.searchsorted(read_count))
+            arrival_step = index - (totals[index] - read_count) / (totals[index] - totals[index - 1])
+            job_index = self.topology.operator_jobs[sources[position]]
+            self._ages_s[job_index] = max(self._ages_s[job_index], (step + 1 - arrival_step) * self.step_s)
+
+    def _get_latencies_s(self, busiest_fractions: Floats) -> Floats:
+        """Adapt each job's epoch rate, and return the longest time from reading an event to its commit."""
+        interval_s = self._table.checkpoint_interval_s
+        pipeline_loads = self.topology.depths * busiest_fractions
+        epochs_per_checkpoint = np.minimum(np.floor(2 * pipeline_loads) + 1, constants.MAX_EPOCHS_PER_CHECKPOINT)
+        self._epoch_rates = epochs_per_checkpoint / interval_s
+        return np.asarray(interval_s + pipeline_loads / self._epoch_rates + constants.COMMIT_LATENCY_S)
+
+    def _close_windows(self, step: int, costs_s: Floats, shares: Floats) -> Floats | float:
+        """Queue the results of the windows that end in step. Return the delay that they cause within one step."""
+        topology, windows = self.topology, self.topology.windows
+        lengths_s = self.workload.window_lengths_s
+        close_counts = np.zeros(len(self.queued))
+        close_counts[windows] = (step + 1) * self.step_s // lengths_s - step * self.step_s // lengths_s
+        if not close_counts.any():
+            return 0.0
+        results = self.workload.count_keys(self._retained / np.maximum(close_counts, 1)) * (close_counts > 0)
+        self.queued += results * close_counts
+        self._retained[close_counts > 0] = 0
+        inputs, _ = topology.propagate_records(results, self.workload.selectivities.get_values(step))
+        bursts_s = self.layout.sum_by_worker(topology.sum_by_group(inputs * costs_s), shares)
+        return np.minimum(self.layout.get_job_maximums(bursts_s), self.step_s)

@@ -1,0 +1,66 @@
+"""The running assignments of all jobs, as arrays over all subtasks and all workers."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from streamscale.graph.assignment import Assignment, Slot
+from streamscale.scenario.curve import Floats
+from streamscale.scenario.keys import Integers
+from streamscale.scenario.simulator.skew import get_key_group_weights
+from streamscale.scenario.simulator.topology import Topology, build_index_array, sum_by_index
+
+
+class Layout:
+    """Subtasks are ordered by forward group, and workers by job. Call refresh_arrays before reading."""
+
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        self._job_subtasks: list[Floats] = [np.zeros((5, 0))] * len(topology.jobs)
+        self._job_worker_nodes: list[Integers] = [np.zeros(0, np.int64)] * len(topology.jobs)
+        self._is_stale = True
+
+    def set_assignment(self, job_index: int, assignment: Assignment, node_indexes: Mapping[str, int]) -> None:
+        job = self._topology.jobs[job_index]
+        workers: dict[Slot, int] = {}
+        blocks = []
+        for name, weights in get_key_group_weights(job.table).items():
+            slots, owners = assignment.placement[name], assignment.get_owners(name).astype(np.int64)
+            block = np.empty((5, len(slots)))
+            block[0] = self._topology.group_indexes[job.name, name]
+            block[1] = [workers.setdefault(slot, len(workers)) for slot in slots]
+            for row, hot_key_share in ((2, 0.0), (3, 1.0)):
+                shares = sum_by_index(owners, weights.get_shares(hot_key_share), len(slots))
+                block[row] = 1 / len(slots) if weights.is_round_robin else shares
+            block[4] = np.bincount(owners, minlength=len(slots)) / len(owners)
+            blocks.append(block)
+        self._job_subtasks[job_index] = np.concatenate(blocks, axis=1)
+        self._job_worker_nodes[job_index] = build_index_array(node_indexes[slot.node_id] for slot in workers)
+        self._is_stale = True
+
+    def refresh_arrays(self) -> None:
+        if not self._is_stale:
+            return
+        self._is_stale = False
+        groups, workers, self.record_shares, self.hot_key_shares, self.state_shares = np.concatenate(
+            self._job_subtasks, axis=1
+        )
+        self.subtask_groups: Integers = groups.astype(np.int64)
+        self.parallelism: Floats = np.bincount(self.subtask_groups).astype(np.float64)  # by forward group
+        self._group_starts = np.searchsorted(self.subtask_groups, np.arange(len(self.parallelism)))
+        worker_counts = build_index_array(map(len, self._job_worker_nodes))
+        self._job_starts = np.cumsum(worker_counts) - worker_counts
+        self.worker_nodes = np.concatenate(self._job_worker_nodes)
+        self.worker_jobs = np.repeat(np.arange(len(worker_counts)), worker_counts)
+        subtask_jobs = self._topology.group_jobs[self.subtask_groups]
+        self._subtask_workers = workers.astype(np.int64) + self._job_starts[subtask_jobs]
+
+    def sum_by_worker(self, group_values: Floats, subtask_shares: Floats | float) -> Floats:
+        values = group_values[self.subtask_groups] * subtask_shares
+        return sum_by_index(self._subtask_workers, values, len(self.worker_nodes))
+
+    def get_group_maximums(self, subtask_values: Floats) -> Floats:
+        return np.maximum.reduceat(subtask_values, self._group_starts)
+
+    def get_job_maximums(self, worker_values: Floats) -> Floats:
+        return np.maximum.reduceat(worker_values, self._job_starts)

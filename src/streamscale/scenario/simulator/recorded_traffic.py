@@ -1,0 +1,28 @@
+"""Replaces a scenario's curves by a recording of real traffic."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from streamscale.errors import InvalidInputError
+from streamscale.scenario.curve import read_curve
+from streamscale.scenario.model import Scenario, expand_scenario
+
+MAX_DURATION_S = 1e8
+
+
+def apply_recorded_traffic(scenario: Scenario, path: Path) -> Scenario:
+    """Return scenario with every source following the CSV file at path once, from its first row to its last."""
+    curve, table = read_curve(path), scenario.table
+    start_s = float(curve.times_s[0])
+    duration_s = (float(curve.times_s[-1]) - start_s) / table.time_scale
+    if not table.warmup_s < duration_s <= MAX_DURATION_S:
+        raise InvalidInputError(
+            f"{path}: the rows span {duration_s:g} s at time_scale {table.time_scale:g}; "
+            f"expected more than warmup_s ({table.warmup_s:g}) and at most {MAX_DURATION_S:g}"
+        )
+    jobs = tuple(
+        replace(job, sources=tuple(replace(source, curve=str(path), curve_start_s=start_s) for source in job.sources))
+        for job in table.jobs
+    )
+    return expand_scenario(replace(table, duration_s=duration_s, jobs=jobs), {str(path): curve})
