@@ -20,6 +20,8 @@ class JobProgram(msgspec.Struct, frozen=True):
     file_name: str
     source_code: str
     parameters: dict[str, str] = {}
+    # Where `submit` ran. Workers resolve relative paths against it, if their node has it.
+    working_directory: str = ""
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):

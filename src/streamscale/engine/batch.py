@@ -1,0 +1,128 @@
+"""Columnar record batches, as user functions and connectors see them."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+Array = NDArray[Any]
+Key = int | str
+
+# The only column of a batch of Python records.
+RECORD_COLUMN = "record"
+
+
+def build_object_array(values: Sequence[Any]) -> Array:
+    """Return a one-dimensional object array, even if the values are sequences."""
+    return np.fromiter(values, object, len(values))
+
+
+def build_keys(keys: Iterable[Key] | Array) -> Array:
+    """Return an int64 array or, if any key is a string, an object array."""
+    if isinstance(keys, np.ndarray) and keys.dtype.kind in "iu":
+        return keys.astype(np.int64, copy=False)
+    values = keys.tolist() if isinstance(keys, np.ndarray) else list(keys)
+    key_types = set(map(type, values))
+    if not key_types <= {int, str}:
+        invalid_key = next(key for key in values if type(key) not in (int, str))
+        raise TypeError(f"key {invalid_key!r} has type {type(invalid_key).__name__}; expected int or str")
+    return build_object_array(values) if str in key_types else np.array(values, np.int64)
+
+
+def build_column(values: ArrayLike) -> Array:
+    """Return an array of fixed-width values, or an object array for text and bytes."""
+    if isinstance(values, list) and values and isinstance(values[0], str | bytes):
+        return build_object_array(values)
+    column = np.asarray(values)
+    return column.astype(object) if column.dtype.kind in "UT" else column
+
+
+class Batch:
+    """Records as NumPy columns of equal length, each with a key and an event time.
+
+    A batch function returns a batch derived from its input through take, repeat, with_columns and select.
+    """
+
+    __slots__ = ("columns", "input_indexes", "keys", "times_ms")
+
+    def __init__(self, keys: Array, times_ms: Array, columns: Mapping[str, Array], input_indexes: Array | None = None):
+        self.keys = keys
+        self.times_ms = times_ms
+        self.columns = columns
+        # The input record that each record derives from; None if they correspond one to one.
+        self.input_indexes = input_indexes
+
+    @classmethod
+    def from_columns(cls, keys: Iterable[Key] | Array, times_ms: ArrayLike, /, **columns: ArrayLike) -> "Batch":
+        key_array = build_keys(keys)
+        times = np.broadcast_to(np.asarray(times_ms, np.int64), key_array.shape)
+        return cls(key_array, times, {}).with_columns(**columns)
+
+    @classmethod
+    def from_records(cls, keys: Iterable[Key] | Array, times_ms: ArrayLike, records: Sequence[Any]) -> "Batch":
+        return cls.from_columns(keys, times_ms).with_records(records)
+
+    def __len__(self) -> int:
+        return len(self.keys)
+
+    def __getitem__(self, name: str) -> Array:
+        """Return a column or, in a batch of dictionary records, the values of a field."""
+        if name not in self.columns and RECORD_COLUMN in self.columns:
+            return build_column([record[name] for record in self.columns[RECORD_COLUMN].tolist()])
+        return self.columns[name]
+
+    def to_records(self) -> list[Any]:
+        """Return the Python records or, for other columns, one dictionary per record."""
+        if len(self.columns) == 1 and RECORD_COLUMN in self.columns:
+            return list(self.columns[RECORD_COLUMN].tolist())
+        records: list[dict[str, Any]] = [{} for _ in range(len(self))]
+        for name, column in self.columns.items():
+            for record, value in zip(records, column.tolist(), strict=True):
+                record[name] = value
+        return records
+
+    def take(self, selection: ArrayLike) -> "Batch":
+        """Return the records at the given indexes, or those where a boolean mask is true."""
+        selected = np.asarray(selection)
+        indexes = np.arange(len(self))[selected] if selected.dtype == bool else selected.astype(np.intp, copy=False)
+        return Batch(
+            self.keys.take(indexes),
+            self.times_ms.take(indexes),
+            {name: column.take(indexes, axis=0) for name, column in self.columns.items()},
+            indexes if self.input_indexes is None else self.input_indexes.take(indexes),
+        )
+
+    def repeat(self, counts: ArrayLike) -> "Batch":
+        """Return counts[i] copies of each record i."""
+        return self.take(np.repeat(np.arange(len(self)), np.asarray(counts, np.intp)))
+
+    def select(self, *names: str) -> "Batch":
+        """Keep only the named columns."""
+        return Batch(self.keys, self.times_ms, {name: self[name] for name in names}, self.input_indexes)
+
+    def with_columns(self, /, **columns: ArrayLike) -> "Batch":
+        """Add or replace columns."""
+        added = {name: build_column(values) for name, values in columns.items()}
+        for name, column in added.items():
+            if column.shape[:1] != (len(self),):
+                raise ValueError(f"column {name!r} has shape {column.shape}; expected {len(self)} rows")
+        return Batch(self.keys, self.times_ms, {**self.columns, **added}, self.input_indexes)
+
+    def with_records(self, records: Sequence[Any]) -> "Batch":
+        """Replace all columns by one Python record per row."""
+        return self.select().with_columns(**{RECORD_COLUMN: build_object_array(records)})
+
+
+def concatenate_batches(batches: Sequence[Batch]) -> Batch:
+    first = batches[0]
+    if len(batches) == 1:
+        return first
+    for batch in batches:
+        if batch.columns.keys() != first.columns.keys():
+            raise ValueError(f"cannot merge batches with columns {sorted(first.columns)} and {sorted(batch.columns)}")
+    return Batch(
+        np.concatenate([batch.keys for batch in batches]),
+        np.concatenate([batch.times_ms for batch in batches]),
+        {name: np.concatenate([batch.columns[name] for batch in batches]) for name in first.columns},
+    )

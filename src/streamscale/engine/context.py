@@ -1,0 +1,32 @@
+"""What a job file can ask about the job that it runs in."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from streamscale.autoscaler.metrics import OperatorMetrics
+
+MetricsFilter = Callable[[dict[str, OperatorMetrics]], dict[str, OperatorMetrics]]
+
+
+@dataclass
+class JobContext:
+    """A process loads one job, so it has one context. The worker keeps it current."""
+
+    # Given at submission; readable while the job file loads.
+    parameters: dict[str, str] = field(default_factory=dict)
+    # Changeable while the job runs.
+    variables: dict[str, str] = field(default_factory=dict)
+    attempt: int = 0
+    generation: int = 0
+    # By operator name: its parallelism, and the indexes of its subtasks in this worker.
+    parallelism: dict[str, int] = field(default_factory=dict)
+    subtask_indexes: dict[str, list[int]] = field(default_factory=dict)
+    # Applied to each metrics report of this worker. Scenarios replace it to drop or delay metrics.
+    filter_metrics: MetricsFilter = dict
+
+
+_context = JobContext()
+
+
+def get_context() -> JobContext:
+    return _context

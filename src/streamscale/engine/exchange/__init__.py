@@ -1,0 +1,1 @@
+"""Movement of records between workers."""

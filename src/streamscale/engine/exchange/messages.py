@@ -1,0 +1,94 @@
+"""Messages between the workers of a job, and the encoding of records in them."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+
+import msgspec
+
+from streamscale.engine.encoding import (
+    ColumnType,
+    assemble_batch,
+    decode_column,
+    encode_column_ranges,
+    get_column_type,
+    list_columns,
+)
+from streamscale.engine.ordering import OrderedBatch
+
+
+class _Layout(msgspec.Struct, array_like=True):
+    """Describes a chunk's buffers: the positions, one per path level, and then the batch's columns."""
+
+    input_index: int
+    path_levels: list[int]
+    names: list[str]
+    types: list[ColumnType]
+
+
+class Chunk(msgspec.Struct, array_like=True, gc=False):
+    """The records that one worker sends to another over one edge in one epoch."""
+
+    layout: bytes
+    buffers: tuple[memoryview, ...]
+
+
+class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    attempt: int
+    epoch: int
+    operator_index: int
+
+
+class Records(_Message):
+    """Input of an operator. Each sender or relay sends exactly one per edge and epoch, so it is also the marker."""
+
+    chunks: list[msgspec.Raw]
+
+
+class Relayed(_Message):
+    """The first hop on a wide edge: one sender's chunks for a bucket of receivers."""
+
+    input_index: int
+    sender_count: int  # the senders that use this relay
+    addresses: msgspec.Raw  # list[str]
+    chunks: list[list[msgspec.Raw]]  # for each address
+
+
+class Handover(_Message):
+    """The latest changes to the key groups that move from the sender to the receiver before epoch."""
+
+    chunks: list[bytes]
+
+
+PeerMessage = Records | Relayed | Handover
+
+encode_message = msgspec.msgpack.Encoder().encode
+_decode_chunk = msgspec.msgpack.Decoder(Chunk).decode
+
+
+def encode_chunks(records: OrderedBatch, input_index: int, ranges: Sequence[tuple[int, int]]) -> list[msgspec.Raw]:
+    """Return one chunk for each (start, end) range of records."""
+    columns = [records.positions, *records.paths.values(), *list_columns(records.batch)]
+    types = [get_column_type(column) for column in columns]
+    layout = encode_message(_Layout(input_index, list(records.paths), list(records.batch.columns), types))
+    column_buffers = [encode_column_ranges(column, ranges) for column in columns]
+    return [msgspec.Raw(encode_message(Chunk(layout, buffers))) for buffers in zip(*column_buffers, strict=True)]
+
+
+def decode_chunks(chunks: Sequence[msgspec.Raw], operator_index: int) -> list[OrderedBatch]:
+    """Return one batch per layout. Buffers are joined first, so NumPy calls do not grow with the senders."""
+    buffers_by_layout: dict[bytes, list[tuple[memoryview, ...]]] = {}
+    for chunk in map(_decode_chunk, chunks):
+        buffers_by_layout.setdefault(chunk.layout, []).append(chunk.buffers)
+    batches = []
+    for encoded_layout, buffers in buffers_by_layout.items():
+        layout = _decode_layout(encoded_layout)
+        positions, *columns = map(decode_column, layout.types, zip(*buffers, strict=True))
+        paths = dict(zip(layout.path_levels, columns, strict=False))
+        records = OrderedBatch(assemble_batch(layout.names, columns[len(paths) :]), positions, paths)
+        batches.append(records.mark_input(operator_index, layout.input_index))
+    return batches
+
+
+@lru_cache(maxsize=256)
+def _decode_layout(encoded_layout: bytes) -> _Layout:
+    return msgspec.msgpack.decode(encoded_layout, type=_Layout)

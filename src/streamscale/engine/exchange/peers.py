@@ -1,0 +1,129 @@
+"""Connections to the job's other workers. Everything here runs on the worker's I/O thread."""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+
+from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, Relayed, encode_message
+from streamscale.engine.exchange.relay import Relay
+from streamscale.transport.connection import Connection
+from streamscale.transport.credentials import Credentials
+from streamscale.transport.endpoints import connect, format_address, listen
+
+# A message is a sequence of frames of exactly this size, ended by a shorter one.
+_FRAGMENT_BYTES = 64 << 20
+_MAX_FRAGMENT_COUNT = 64
+# The coordinator usually learns the cause of a lost connection first, and then it needs no report.
+_LOSS_REPORT_DELAY_S = 0.5
+
+_decode_message: Callable[[bytearray], PeerMessage] = msgspec.msgpack.Decoder(PeerMessage).decode
+
+
+class MessagesLost(NamedTuple):
+    """Messages up to this (attempt, epoch) may not have reached a peer."""
+
+    attempt: int
+    epoch: int
+    reason: str
+
+
+@dataclass
+class _Link:
+    connection: Connection | None = None
+    connect_task: asyncio.Task[None] | None = None
+    queued: list[PeerMessage] = field(default_factory=list)
+    latest_sent: tuple[int, int] = (0, 0)
+
+
+class PeerNetwork:
+    """A worker's address is HOST:PORT/ID. A connection starts with the ID, since another worker may reuse a port."""
+
+    def __init__(self, credentials: Credentials, deliver: Callable[[Records | Handover | MessagesLost], None]) -> None:
+        self.address = ""
+        self._id = secrets.token_hex(8)
+        self._credentials = credentials
+        self._deliver = deliver
+        self._links: dict[str, _Link] = {}
+        self._relay = Relay()
+
+    async def start(self, bind_host: str, advertise_host: str) -> None:
+        listener = await listen(self._credentials, self._verify_id, lambda _: None, host=bind_host)
+        self.address = f"{format_address(advertise_host, listener.port)}/{self._id}"
+
+    def open_links(self, addresses: Sequence[str]) -> None:
+        for address in addresses:
+            if address != self.address:
+                self._get_link(address)
+
+    def send(self, messages: Sequence[tuple[str, PeerMessage]]) -> None:
+        for address, message in messages:
+            if address == self.address:
+                self._receive(message)
+                continue
+            link = self._get_link(address)
+            link.latest_sent = max(link.latest_sent, (message.attempt, message.epoch))
+            if link.connection is None:
+                link.queued.append(message)
+            else:
+                _write_message(link.connection, message)
+
+    def _get_link(self, address: str) -> _Link:
+        if (link := self._links.get(address)) is None:
+            link = self._links[address] = _Link()
+            link.connect_task = asyncio.create_task(self._connect(address, link))
+        return link
+
+    async def _connect(self, address: str, link: _Link) -> None:
+        endpoint, _, worker_id = address.rpartition("/")
+        try:
+            link.connection = await connect(
+                endpoint,
+                self._credentials,
+                lambda *_: None,
+                lambda closed: self._drop_link(address, closed.close_reason),
+            )
+        except OSError as error:
+            self._drop_link(address, str(error))
+            return
+        link.connection.send([worker_id.encode()])
+        for message in link.queued:
+            _write_message(link.connection, message)
+        link.queued.clear()
+
+    def _drop_link(self, address: str, reason: str) -> None:
+        lost = MessagesLost(*self._links.pop(address).latest_sent, f"connection to worker {address} lost: {reason}")
+        asyncio.get_running_loop().call_later(_LOSS_REPORT_DELAY_S, self._deliver, lost)
+
+    def _verify_id(self, connection: Connection, frame: bytearray) -> None:
+        if frame == self._id.encode():
+            connection.on_frame = partial(self._receive_fragment, [])
+        else:
+            connection.abort("the peer addressed another worker")
+
+    def _receive_fragment(self, fragments: list[bytearray], connection: Connection, frame: bytearray) -> None:
+        if len(frame) == _FRAGMENT_BYTES:
+            fragments.append(frame)
+            if len(fragments) >= _MAX_FRAGMENT_COUNT:
+                raise ValueError(f"a message exceeds the limit of {_MAX_FRAGMENT_COUNT * _FRAGMENT_BYTES} bytes")
+            return
+        if fragments:
+            frame = bytearray().join([*fragments, frame])
+            fragments.clear()
+        self._receive(_decode_message(frame))
+
+    def _receive(self, message: PeerMessage) -> None:
+        if isinstance(message, Relayed):
+            self.send(self._relay.add(message))
+        else:
+            self._deliver(message)
+
+
+def _write_message(connection: Connection, message: PeerMessage) -> None:
+    encoded = encode_message(message)
+    for start in range(0, len(encoded) + 1, _FRAGMENT_BYTES):
+        connection.send([encoded[start : start + _FRAGMENT_BYTES]])

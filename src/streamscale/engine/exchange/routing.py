@@ -1,0 +1,122 @@
+"""Which workers get which records of an edge."""
+
+import math
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from streamscale.engine.api import Job
+from streamscale.engine.batch import Array
+from streamscale.engine.exchange.messages import Records, Relayed, encode_chunks, encode_message
+from streamscale.engine.ordering import OrderedBatch
+from streamscale.graph.key_groups import get_key_groups, hash_keys
+
+Routing = Literal["local", "key", "even"]
+
+# An edge between at least this many workers on each side takes two hops (journal/exchange.md).
+MIN_RELAYED_WORKER_COUNT = 24
+
+
+def plan_routing(job: Job) -> dict[str, list[Routing]]:
+    """Return the routing of each operator's inputs.
+
+    State and output order need all records of a key in one place, so only stateless operators get
+    records as their edges declare. For the others an edge is local only if the keys are already in place.
+    """
+    routing: dict[str, list[Routing]] = {}
+    is_partitioned_by_key: dict[str, bool] = {}
+    for vertex in job.vertices:
+        name, is_stateless = vertex.spec.name, vertex.spec.kind == "map"
+        routing[name] = []
+        is_partitioned_by_key[name] = bool(vertex.inputs)
+        for edge, input_ in zip(vertex.spec.inputs, vertex.inputs, strict=True):
+            is_in_place = is_partitioned_by_key[edge.upstream] and input_.get_keys is None
+            if edge.partitioning == "forward" and (is_stateless or is_in_place):
+                routing[name].append("local")
+                is_partitioned_by_key[name] &= is_in_place
+            elif edge.partitioning == "rebalance" and is_stateless:
+                routing[name].append("even")
+                is_partitioned_by_key[name] = False
+            else:
+                routing[name].append("key")
+    return routing
+
+
+def split_into_buckets(sender_count: int, receiver_count: int) -> list[range]:
+    """Return the receivers that share relays; nothing if the edge is narrow enough to be direct.
+
+    Sender i sends a bucket's chunks to its member i modulo the bucket's size, which merges and forwards them.
+    """
+    if min(sender_count, receiver_count) < MIN_RELAYED_WORKER_COUNT:
+        return []
+    bucket_count = max(1, round(receiver_count / math.sqrt(sender_count)))
+    return [range(first, receiver_count, bucket_count) for first in range(bucket_count)]
+
+
+def count_expected_messages(sender_count: int, receiver_count: int, receiver_index: int) -> int:
+    """Return how many Records messages a receiver gets over an edge in each epoch."""
+    buckets = split_into_buckets(sender_count, receiver_count)
+    return min(sender_count, len(buckets[receiver_index % len(buckets)])) if buckets else sender_count
+
+
+class Shuffle:
+    """One worker's sending side of an edge that is not local."""
+
+    def __init__(
+        self,
+        operator_index: int,
+        input_index: int,
+        sender_index: int,
+        sender_count: int,
+        addresses: list[str],
+        receivers_by_key_group: Array | None,
+    ) -> None:
+        """receivers_by_key_group holds indexes into addresses; None spreads the records evenly."""
+        self._operator_index = operator_index
+        self._input_index = input_index
+        self._sender_index = sender_index
+        self._addresses = addresses
+        self._receivers_by_key_group = receivers_by_key_group
+        self._relays = [
+            (
+                addresses[bucket[sender_index % len(bucket)]],
+                len(range(sender_index % len(bucket), sender_count, len(bucket))),
+                msgspec.Raw(encode_message([addresses[index] for index in bucket])),
+                slice(bucket.start, bucket.stop, bucket.step),
+            )
+            for bucket in split_into_buckets(sender_count, len(addresses))
+        ]
+
+    def get_first_hops(self) -> list[str]:
+        return [relay[0] for relay in self._relays] or self._addresses
+
+    def build_messages(
+        self, attempt: int, epoch: int, records: OrderedBatch | None
+    ) -> Iterator[tuple[str, Records | Relayed]]:
+        """Yield the epoch's (address, message) pairs."""
+        chunks: list[list[msgspec.Raw]] = [[] for _ in self._addresses]
+        if records:
+            records, counts = self._group_by_receiver(records, epoch)
+            receivers = np.flatnonzero(counts)
+            ends = np.cumsum(counts[receivers]).tolist()
+            encoded = encode_chunks(records, self._input_index, list(zip([0, *ends], ends, strict=False)))
+            for receiver, chunk in zip(receivers.tolist(), encoded, strict=True):
+                chunks[receiver].append(chunk)
+        header = attempt, epoch, self._operator_index
+        for address, sender_count, bucket_addresses, bucket in self._relays:
+            yield address, Relayed(*header, self._input_index, sender_count, bucket_addresses, chunks[bucket])
+        if not self._relays:
+            for address, receiver_chunks in zip(self._addresses, chunks, strict=True):
+                yield address, Records(*header, receiver_chunks)
+
+    def _group_by_receiver(self, records: OrderedBatch, epoch: int) -> tuple[OrderedBatch, Array]:
+        receiver_count = len(self._addresses)
+        if self._receivers_by_key_group is None or receiver_count == 1:
+            # The remainder rotates over the receivers.
+            rotation = (np.arange(receiver_count) + self._sender_index + epoch) % receiver_count
+            return records, (len(records) + rotation) // receiver_count
+        key_groups = get_key_groups(hash_keys(records.batch.keys)[0], len(self._receivers_by_key_group))
+        receivers = self._receivers_by_key_group[key_groups]
+        return records.take(np.argsort(receivers, kind="stable")), np.bincount(receivers, minlength=receiver_count)

@@ -1,0 +1,1 @@
+"""The operators that the job API builds and that workers run."""

@@ -1,0 +1,43 @@
+"""The interface between a worker and its operators."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from streamscale.engine.connectors.base import DeadLetter
+from streamscale.engine.ordering import OrderedBatch
+from streamscale.graph.assignment import KeyGroupMask
+
+if TYPE_CHECKING:
+    from streamscale.engine.state.store import StateStore
+
+
+@dataclass(slots=True)
+class Step:
+    """One operator's processing of one epoch."""
+
+    operator_index: int
+    previous_watermark_ms: int
+    watermark_ms: int
+    dead_letters: list[DeadLetter]
+
+
+class Operator(ABC):
+    @abstractmethod
+    def process(self, records: OrderedBatch, step: Step) -> OrderedBatch | None:
+        """Process an epoch's input, which is not empty. It is sorted unless the operator is stateless."""
+
+    def fire(self, step: Step) -> OrderedBatch | None:
+        """Emit what is due at step.watermark_ms. Called for every epoch, after process."""
+        return None
+
+
+class StatefulOperator(Operator):
+    schema: dict[str, str]
+    # Set by the worker before the first epoch.
+    store: "StateStore"
+
+    def load_initial_state(self, owned: KeyGroupMask) -> Iterator[None]:
+        """Create the state that the owned key groups have before the job's first record, yielding between batches."""
+        return iter(())

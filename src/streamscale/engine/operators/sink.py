@@ -1,0 +1,29 @@
+"""The operator that turns its input into committed output."""
+
+from collections.abc import Callable
+
+from streamscale.engine.batch import Batch, concatenate_batches
+from streamscale.engine.connectors.base import Sink
+from streamscale.engine.operators.base import Operator, Step
+from streamscale.engine.ordering import OrderedBatch
+
+
+class SinkOperator(Operator):
+    def __init__(self, connector: Sink | None, transform: Callable[[Batch], Batch] | None) -> None:
+        self.connector = connector
+        self._transform = transform
+        self._batches: list[Batch] = []
+
+    def process(self, records: OrderedBatch, step: Step) -> None:
+        if self._transform is not None:
+            records = records.derive(self._transform(records.batch), step.operator_index).sort()
+        if records:
+            self._batches.append(records.batch)
+
+    def take_output(self) -> Batch | None:
+        """Remove and return the records received since the previous call."""
+        batches, self._batches = self._batches, []
+        return concatenate_batches(batches) if batches else None
+
+    def discard_output(self) -> None:
+        self._batches = []

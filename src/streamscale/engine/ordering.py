@@ -1,0 +1,123 @@
+"""The total order of an epoch's records, which is independent of parallelism.
+
+Records sort by position and then by derivation path. A position is (source, partition, offset), or
+the firing time for a record that a window or timer produced. A path has one column per level; a
+missing level is 0 for all records. Levels are numbered from operator indexes so that, in ascending
+order, they hold the input index of each merge (most downstream first) and then each operator's
+emission rank (most upstream first).
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from streamscale.engine.batch import Array, Batch, concatenate_batches
+from streamscale.graph.key_groups import hash_keys
+from streamscale.graph.spec import MAX_SOURCE_COUNT
+
+_OFFSET_BITS = 45
+_SOURCE_SHIFT = 59
+MAX_OFFSET = 2**_OFFSET_BITS - 1
+MAX_PARTITION_COUNT = 2 ** (_SOURCE_SHIFT - _OFFSET_BITS)
+_FIRED_POSITION_BASE = np.uint64((MAX_SOURCE_COUNT << _SOURCE_SHIFT) + 2 ** (_SOURCE_SHIFT - 1))
+_LEVELS_PER_OPERATOR = 3
+
+
+@dataclass(slots=True)
+class OrderedBatch:
+    batch: Batch
+    positions: Array
+    paths: dict[int, Array]
+
+    def __len__(self) -> int:
+        return len(self.positions)
+
+    def take(self, indexes: Array) -> "OrderedBatch":
+        return self._attach_order(self.batch.take(indexes), indexes)
+
+    def sort(self) -> "OrderedBatch":
+        if _is_increasing(self.positions):
+            return self
+        if self.paths:
+            order = np.lexsort([*(self.paths[level] for level in sorted(self.paths, reverse=True)), self.positions])
+        else:
+            # The stable algorithm merges the sorted runs that senders deliver.
+            order = np.argsort(self.positions, kind="stable")
+        return self.take(order)
+
+    def derive(self, output: Batch, operator_index: int) -> "OrderedBatch":
+        """Order the output that an operator's function derived from self.batch."""
+        if not isinstance(output, Batch):
+            raise TypeError(f"the batch function returned {type(output).__name__}; expected Batch")
+        if output.input_indexes is None:
+            if output.keys is not self.batch.keys:
+                raise ValueError(
+                    "the returned batch must derive from the input by take, repeat, with_columns or select"
+                )
+            return OrderedBatch(output, self.positions, self.paths)
+        indexes = output.input_indexes % max(len(self), 1)
+        derived = self._attach_order(output, indexes)
+        if not _is_increasing(indexes):
+            derived.paths[operator_index * _LEVELS_PER_OPERATOR + 2] = rank_occurrences(indexes).view(np.uint64)
+        return derived
+
+    def mark_input(self, operator_index: int, input_index: int) -> "OrderedBatch":
+        """Record through which input the records reach an operator."""
+        if input_index == 0:
+            return self
+        paths = {**self.paths, -operator_index: np.full(len(self), input_index, np.uint64)}
+        return OrderedBatch(self.batch, self.positions, paths)
+
+    def _attach_order(self, batch: Batch, indexes: Array) -> "OrderedBatch":
+        paths = {level: column.take(indexes) for level, column in self.paths.items()}
+        return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), self.positions.take(indexes), paths)
+
+
+def order_source_records(batch: Batch, source_index: int, partition_indexes: Array, offsets: Array) -> OrderedBatch:
+    positions = (partition_indexes.astype(np.uint64) << np.uint64(_OFFSET_BITS)) | offsets.astype(np.uint64)
+    positions |= np.uint64(source_index << _SOURCE_SHIFT)
+    return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, {})
+
+
+def order_fired_records(batch: Batch, operator_index: int) -> OrderedBatch:
+    """Order window results or timers, whose (time, key) pairs are distinct. String keys sort by their hash."""
+    hashes, tags = hash_keys(batch.keys)
+    is_integer = tags == 0
+    hashes[is_integer] = batch.keys[is_integer].astype(np.int64).view(np.uint64) ^ np.uint64(2**63)
+    level = operator_index * _LEVELS_PER_OPERATOR
+    positions = batch.times_ms.astype(np.uint64) + _FIRED_POSITION_BASE
+    return OrderedBatch(batch, positions, {level: tags, level + 1: hashes})
+
+
+def concatenate_ordered(parts: Sequence[OrderedBatch | None]) -> OrderedBatch | None:
+    """Return the records of all parts, or None if there are none."""
+    present = [part for part in parts if part]
+    if len(present) <= 1:
+        return present[0] if present else None
+    paths = {
+        level: np.concatenate([part.paths.get(level, np.zeros(len(part), np.uint64)) for part in present])
+        for level in {level for part in present for level in part.paths}
+    }
+    positions = np.concatenate([part.positions for part in present])
+    return OrderedBatch(concatenate_batches([part.batch for part in present]), positions, paths)
+
+
+def sort_stably(indexes: Array) -> Array:
+    """Return the stable argsort of non-negative values under 2**31, through NumPy's faster vectorized sort."""
+    packed = (indexes.astype(np.int64) << 32) | np.arange(len(indexes))
+    packed.sort()
+    return packed & 0xFFFFFFFF
+
+
+def rank_occurrences(indexes: Array) -> Array:
+    """Return, for each element, how many earlier elements equal it."""
+    order = sort_stably(indexes)
+    counts = np.bincount(indexes)
+    ranks = np.empty(len(indexes), np.int64)
+    ranks[order] = np.arange(len(indexes)) - np.repeat(np.cumsum(counts) - counts, counts)
+    return ranks
+
+
+def _is_increasing(values: Array) -> bool:
+    return bool((values[1:] > values[:-1]).all())

@@ -1,0 +1,229 @@
+"""One attempt of a job in one worker: turns the coordinator's commands into tasks, and runs them."""
+
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from streamscale.checkpoint.references import SegmentRef
+from streamscale.engine.connectors.base import Source
+from streamscale.engine.context import get_context
+from streamscale.engine.operators.sink import SinkOperator
+from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.protocol import Commit, Deploy, EpochDone, Prefetch, Prefetched, Published, StartEpoch
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.executor import FIRST_EPOCH, Executor
+from streamscale.engine.worker.meter import Meter
+from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.publisher import Publisher
+from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
+from streamscale.engine.worker.tasks import Epoch, HandoverTask, ProcessTask, TaskQueue
+from streamscale.engine.worker.uploads import Uploader
+from streamscale.graph.assignment import KeyGroupMask
+
+
+class Attempt:
+    def __init__(
+        self,
+        environment: WorkerEnvironment,
+        deploy: Deploy,
+        clock: BusyClock,
+        budget: SlotBudget,
+        report_progress: Callable[[], None],
+    ) -> None:
+        job, graph = environment.job, environment.graph
+        self.number = deploy.attempt
+        self.committed_epoch = deploy.epoch
+        self.tasks = TaskQueue()
+        # The operator whose task ran last, for error messages.
+        self.current_operator = ""
+        self._environment = environment
+        self._clock = clock
+        self._budget = budget
+        self._watermark_ms = deploy.watermark_ms
+        self._epoch_started_at_s = time.monotonic()
+        self._resume_at_s = 0.0
+        self._publishing_s = 0.0
+        self._committed_generation = deploy.assignment.generation
+        self._next_plan: WorkerPlan | None = None
+        self._prefetching_indexes: list[int] = []
+        self._unanswered_prefetch_epochs: list[int] = []
+        self._activate_plan(WorkerPlan(job, graph, environment.slot, deploy.assignment, dict(deploy.addresses)))
+
+        self.readers: dict[int, SourceReader] = {}
+        sinks = {}
+        for index, vertex in enumerate(job.vertices):
+            name, operator, owned = vertex.spec.name, vertex.implementation, self._get_owned(self.plan, index)
+            if isinstance(operator, Source):
+                names, offsets = deploy.partitions.get(name, []), deploy.offsets.get(name, {})
+                self.readers[index] = SourceReader(operator, graph.sources.index(name), names, offsets, owned)
+            elif isinstance(operator, SinkOperator):
+                operator.discard_output()
+                if operator.connector is not None:
+                    sinks[name] = operator.connector
+            elif vertex.spec.is_stateful and (index in self.plan.operators or index in environment.stores):
+                segments = _select_segments(deploy.segments, name)
+                environment.open_store(index).restore(deploy.epoch, owned, segments, deploy.lazy_restore)
+        self._uploader = Uploader(job.name, environment.object_store, environment.emit, report_progress)
+        self._publisher = Publisher(job.name, graph.key_group_count, sinks, environment.object_store)
+        for part in deploy.unpublished:
+            if part.info.sink not in sinks:
+                raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
+            self._publisher.add(part)
+        self._executor = Executor(
+            environment, self.readers, self.tasks, self._uploader, self._publisher, report_progress
+        )
+
+    def start_epoch(self, command: StartEpoch) -> None:
+        old_plan = self.plan
+        if command.generation != old_plan.assignment.generation:
+            assert self._next_plan is not None and self._next_plan.assignment.generation == command.generation
+            self._activate_plan(self._next_plan)
+            self._next_plan, self._unanswered_prefetch_epochs = None, []
+        now_s = time.monotonic()
+        done = EpochDone(self.number, command.epoch)
+        duration_s = now_s - self._epoch_started_at_s
+        epoch = Epoch(command, self._watermark_ms, duration_s, self.plan, self.meter, done, len(self.plan.operators))
+        self._watermark_ms, self._epoch_started_at_s = command.watermark_ms, now_s
+        for index, reader in self.readers.items():
+            if names := command.new_partitions.get(self._environment.graph.operators[index].name):
+                reader.add_partitions(names, self._get_owned(old_plan, index), command.epoch)
+        tasks = {index: ProcessTask(index, epoch) for index in self.plan.operators}
+        if old_plan is not self.plan:
+            self._plan_handovers(old_plan, epoch, tasks)
+        for task in tasks.values():
+            self.tasks.add(task)
+
+    def commit(self, command: Commit) -> None:
+        self.committed_epoch = command.epoch
+        self._publisher.publish_epoch = max(self._publisher.publish_epoch, command.publish_epoch)
+        for store in self._environment.stores.values():
+            store.commit(command.epoch)
+            if command.generation != self._committed_generation:
+                store.drop_unowned()
+        self._committed_generation = command.generation
+
+    def prefetch(self, command: Prefetch) -> None:
+        environment = self._environment
+        if self._next_plan is None or self._next_plan.assignment.generation != command.assignment.generation:
+            self.cancel_prefetch()
+            addresses = self.plan.addresses | dict(command.addresses)
+            self._next_plan = WorkerPlan(
+                environment.job, environment.graph, environment.slot, command.assignment, addresses
+            )
+            environment.open_links(list(self._next_plan.get_first_hops()))
+        self._prefetching_indexes = []
+        for index, plan in self._next_plan.operators.items():
+            if not environment.graph.operators[index].is_stateful:
+                continue
+            owned = self._get_owned(self.plan, index)
+            if index not in environment.stores:
+                environment.open_store(index).restore(self.committed_epoch, owned, [], True)
+            if (added := plan.owned & ~owned).any():
+                environment.stores[index].prefetch(added, command.epoch, _select_segments(command.segments, plan.name))
+                self._prefetching_indexes.append(index)
+        self._unanswered_prefetch_epochs.append(command.epoch)
+
+    def cancel_prefetch(self) -> None:
+        if self._next_plan is not None:
+            self._next_plan, self._unanswered_prefetch_epochs = None, []
+            for index in self._prefetching_indexes:
+                self._environment.stores[index].cancel_prefetch()
+
+    def run_next_task(self) -> float:
+        """Do one step of work, and return the monotonic time of the next unless a message arrives first."""
+        has_background_work = self._poll_stores()
+        start_s = time.monotonic()
+        if start_s < self._resume_at_s:
+            return 0.0 if has_background_work else self._resume_at_s
+        if start_s >= self._publisher.get_due_time_s():
+            self._publish_next(start_s)
+        elif (task := self.tasks.pop_ready(start_s)) is None:
+            return 0.0 if has_background_work else self._publisher.get_due_time_s()
+        elif isinstance(task, HandoverTask):
+            self._executor.send_handover(task)
+        else:
+            self._executor.accept_handover(task)
+            self._process(task, time.monotonic())
+        return 0.0
+
+    def get_stall_reason(self) -> str:
+        store_reasons = [store.stall_reason for store in self._environment.stores.values()]
+        return self._uploader.stall_reason or self._publisher.stall_reason or max(store_reasons, default="")
+
+    def close(self) -> None:
+        self._uploader.cancel()
+
+    def _activate_plan(self, plan: WorkerPlan) -> None:
+        graph, context = self._environment.graph, get_context()
+        self.plan = plan
+        self.meter = Meter(plan, graph.key_group_count)
+        context.attempt, context.generation = self.number, plan.assignment.generation
+        context.parallelism = {name: len(plan.assignment.placement[group]) for name, group in graph.group_names.items()}
+        context.subtask_indexes = {operator.name: operator.subtask_indexes for operator in plan.operators.values()}
+
+    def _get_owned(self, plan: WorkerPlan, operator_index: int) -> KeyGroupMask:
+        if operator_index in plan.operators:
+            return plan.operators[operator_index].owned
+        return np.zeros(self._environment.graph.key_group_count, bool)
+
+    def _plan_handovers(self, old_plan: WorkerPlan, epoch: Epoch, tasks: dict[int, ProcessTask]) -> None:
+        graph = self._environment.graph
+        for index, spec in enumerate(graph.operators):
+            if not spec.is_stateful and spec.kind != "source":
+                continue
+            group = graph.group_names[spec.name]
+            old_owned, new_owned = self._get_owned(old_plan, index), self._get_owned(self.plan, index)
+            if moved := self.plan.split_by_owner(group, old_owned):
+                self.tasks.add(HandoverTask(index, epoch, {self.plan.addresses[slot]: moved[slot] for slot in moved}))
+            if old_owners := old_plan.split_by_owner(group, new_owned):
+                tasks[index].added, tasks[index].old_owner_count = new_owned & ~old_owned, len(old_owners)
+
+    def _poll_stores(self) -> bool:
+        has_background_work = False
+        for store in self._environment.stores.values():
+            has_background_work |= store.poll()
+        while self._next_plan is not None and self._unanswered_prefetch_epochs:
+            epoch = self._unanswered_prefetch_epochs[0]
+            stores = [self._environment.stores[index] for index in self._prefetching_indexes]
+            if any(store.prefetched_epoch is None or store.prefetched_epoch < epoch for store in stores):
+                break
+            del self._unanswered_prefetch_epochs[0]
+            loaded_bytes = sum(store.prefetched_bytes for store in stores)
+            self._environment.emit(Prefetched(self.number, self._next_plan.assignment.generation, epoch, loaded_bytes))
+        return has_background_work
+
+    def _process(self, task: ProcessTask, start_s: float) -> None:
+        epoch, busy_start_s = task.epoch, self._clock.get_time_s()
+        self.current_operator = epoch.plan.operators[task.operator_index].name
+        self._executor.process(task)
+        self.current_operator = ""
+        # Loading the initial state is not a cost of processing records.
+        if epoch.command.epoch != FIRST_EPOCH:
+            epoch.meter.counters[task.operator_index].busy_s += self._charge_busy_time(busy_start_s)
+            epoch.done.work_s += self._resume_at_s - start_s
+        epoch.unprocessed_count -= 1
+        if epoch.unprocessed_count == 0:
+            epoch.done.work_s += self._publishing_s
+            self._publishing_s = 0.0
+            self._executor.finish_epoch(epoch)
+
+    def _publish_next(self, start_s: float) -> None:
+        sink, busy_start_s = self._publisher.get_next_sink(), self._clock.get_time_s()
+        if (completed_epoch := self._publisher.publish_next()) is not None:
+            self._environment.emit(Published(self.number, completed_epoch))
+        if not self._publisher.stall_reason:
+            busy_s = self._charge_busy_time(busy_start_s)
+            self._publishing_s += self._resume_at_s - start_s
+            for index, plan in self.plan.operators.items():
+                if plan.name == sink:
+                    self.meter.counters[index].busy_s += busy_s
+
+    def _charge_busy_time(self, busy_start_s: float) -> float:
+        busy_s, now_s = max(0.0, self._clock.get_time_s() - busy_start_s), time.monotonic()
+        self._resume_at_s = now_s + self._budget.charge(busy_s, now_s)
+        return busy_s
+
+
+def _select_segments(segments: list[SegmentRef], operator: str) -> list[SegmentRef]:
+    return [segment for segment in segments if segment.info.operator == operator]

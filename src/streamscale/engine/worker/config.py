@@ -1,0 +1,28 @@
+"""What an agent gives to a worker that it starts, and the worker's first message."""
+
+import msgspec
+
+from streamscale.engine.protocol import JobProgram
+from streamscale.graph.assignment import Slot
+from streamscale.transport.credentials import Credentials
+
+
+class WorkerConfig(msgspec.Struct, frozen=True):
+    job_name: str
+    slot: Slot
+    program: JobProgram
+    store_url: str
+    credentials: Credentials
+    bind_host: str
+    advertise_host: str
+    # Private to this worker. The agent removes it when the worker exits.
+    state_directory: str
+    # A file that all workers of the node share, and the node's slot count: see SlotBudget.
+    budget_path: str
+    node_slot_count: int
+
+
+class WorkerHello(msgspec.Struct, frozen=True):
+    """The first frame on the agent's socket. WorkerEvents follow; the agent sends WorkerCommands (msgpack)."""
+
+    address: str

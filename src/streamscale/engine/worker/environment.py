@@ -1,0 +1,49 @@
+"""What outlives an attempt in a worker: the job's code, its local state and the ways to the outside."""
+
+import tempfile
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from streamscale.engine.api import Job
+from streamscale.engine.exchange.messages import PeerMessage
+from streamscale.engine.operators.base import StatefulOperator
+from streamscale.engine.protocol import WorkerEvent
+from streamscale.engine.state.store import StateStore
+from streamscale.graph.assignment import Slot
+from streamscale.graph.spec import JobGraph
+from streamscale.storage.base import ObjectStore
+
+
+@dataclass
+class WorkerEnvironment:
+    """The four callables are thread-safe and never block."""
+
+    job: Job
+    graph: JobGraph
+    slot: Slot
+    object_store: ObjectStore
+    state_directory: Path
+    emit: Callable[[WorkerEvent], None]
+    send: Callable[[Sequence[tuple[str, PeerMessage]]], None]
+    open_links: Callable[[Sequence[str]], None]
+    wake: Callable[[], None]
+    # By operator index.
+    stores: dict[int, StateStore] = field(default_factory=dict)
+
+    def open_store(self, operator_index: int) -> StateStore:
+        """Return a stateful operator's store, which is created on first use."""
+        vertex = self.job.vertices[operator_index]
+        operator = vertex.implementation
+        assert isinstance(operator, StatefulOperator)
+        if operator_index not in self.stores:
+            self.state_directory.mkdir(parents=True, exist_ok=True)
+            directory = Path(tempfile.mkdtemp(prefix=f"{vertex.spec.name}-", dir=self.state_directory))
+            operator.store = self.stores[operator_index] = StateStore(
+                vertex.spec.name, operator.schema, self.graph.key_group_count, directory, self.object_store, self.wake
+            )
+        return operator.store
+
+    def close_stores(self) -> None:
+        while self.stores:
+            self.stores.popitem()[1].close()

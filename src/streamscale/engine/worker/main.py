@@ -1,0 +1,100 @@
+"""The entry point of a worker process. The main thread computes; a second thread does all network I/O."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from typing import NoReturn, TypeVar
+
+import msgspec
+import uvloop
+
+from streamscale.engine.exchange.peers import PeerNetwork
+from streamscale.engine.program import load_job
+from streamscale.engine.protocol import Deploy, Failed, WorkerCommand, WorkerEvent
+from streamscale.engine.worker.config import WorkerConfig, WorkerHello
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
+from streamscale.engine.worker.slot_budget import SlotBudget
+from streamscale.errors import InvalidInputError
+from streamscale.storage.factory import open_store
+from streamscale.transport.connection import Connection
+from streamscale.transport.endpoints import adopt_socket
+
+Argument = TypeVar("Argument")
+
+# How long the I/O thread waits for the GIL while user code runs. Python's default is 5 ms.
+_SWITCH_INTERVAL_S = 0.0005
+_MAX_WAIT_S = 60.0
+
+
+def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
+    """Serve the agent's commands until it closes agent_socket."""
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
+    inbox: SimpleQueue[Incoming | None] = SimpleQueue()
+    loop = uvloop.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="io", daemon=True).start()
+    peers = PeerNetwork(config.credentials, inbox.put)
+    decode_command = msgspec.msgpack.Decoder(WorkerCommand).decode
+
+    async def start_network() -> Connection:
+        await peers.start(config.bind_host, config.advertise_host)
+        return await adopt_socket(
+            agent_socket, lambda _, frame: inbox.put(decode_command(frame)), lambda _: os._exit(0)
+        )
+
+    def bind_to_io_thread(function: Callable[[Argument], None]) -> Callable[[Argument], None]:
+        def schedule_call(argument: Argument) -> None:
+            loop.call_soon_threadsafe(function, argument)
+
+        return schedule_call
+
+    agent = asyncio.run_coroutine_threadsafe(start_network(), loop).result()
+
+    @bind_to_io_thread
+    def emit(event: WorkerEvent | WorkerHello) -> None:
+        agent.send([msgspec.msgpack.encode(event)])
+
+    try:
+        object_store = open_store(config.store_url)
+        state_directory = Path(config.state_directory).resolve()
+        budget = SlotBudget(config.budget_path, config.node_slot_count)
+        if os.path.isdir(config.program.working_directory):
+            os.chdir(config.program.working_directory)
+        job = load_job(config.program)
+        job.name = config.job_name
+        graph = job.build_graph()
+    except InvalidInputError as error:
+        emit(WorkerHello(peers.address))
+        while True:
+            if isinstance(message := inbox.get(), Deploy):
+                emit(Failed(message.attempt, f"the worker cannot load the job: {error}", is_persistent=True))
+    environment = WorkerEnvironment(
+        job,
+        graph,
+        config.slot,
+        object_store,
+        state_directory,
+        emit,
+        send=bind_to_io_thread(peers.send),
+        open_links=bind_to_io_thread(peers.open_links),
+        wake=lambda: inbox.put(None),
+    )
+    emit(WorkerHello(peers.address))
+    _serve_messages(WorkerRuntime(environment, budget), inbox)
+
+
+def _serve_messages(runtime: WorkerRuntime, inbox: SimpleQueue[Incoming | None]) -> NoReturn:
+    while True:
+        wait_s = min(_MAX_WAIT_S, runtime.run_next_task() - time.monotonic())
+        with contextlib.suppress(Empty):
+            while wait_s > 0 or not inbox.empty():
+                if (message := inbox.get(timeout=max(wait_s, 0))) is not None:
+                    runtime.handle_message(message)
+                wait_s = 0

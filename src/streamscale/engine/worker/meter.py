@@ -1,0 +1,101 @@
+"""A worker's metrics and key-group loads in one generation."""
+
+import time
+from collections import Counter, deque
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.engine.batch import Array
+from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.protocol import KeyGroupLoad
+from streamscale.engine.state.store import StateStore
+from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.graph.key_groups import get_key_groups, get_partition_key_group, hash_keys
+
+_BUSY_WINDOW_REPORT_COUNT = 5
+# Applied at each report, so key-group loads average about the last 20 s.
+_LOAD_DECAY = 0.95
+_MAX_SAMPLED_KEY_COUNT = 1024
+_MIN_HOT_KEY_BUSY_FRACTION = 0.2
+
+
+class Meter:
+    def __init__(self, plan: WorkerPlan, key_group_count: int) -> None:
+        self.counters = {index: OperatorMetrics(len(each.subtask_indexes)) for index, each in plan.operators.items()}
+        self._plans = plan.operators
+        self._key_group_count = key_group_count
+        self._started_at_s = time.monotonic()
+        self._busy_history = deque([(self._started_at_s, dict.fromkeys(self.counters, 0.0))], _BUSY_WINDOW_REPORT_COUNT)
+        self._arrivals = dict.fromkeys(self.counters, 0.0)
+        # By group: decaying record counts per key group, over _load_duration_s.
+        self._loads = {each.group: np.zeros(key_group_count) for each in plan.operators.values()}
+        self._load_duration_s = 0.0
+        self._sampled_keys: dict[str, Array] = {}
+
+    def count_keys(self, group: str, keys: Array) -> None:
+        sample = self._sampled_keys[group] = keys[:: len(keys) // _MAX_SAMPLED_KEY_COUNT + 1].copy()
+        key_groups = get_key_groups(hash_keys(sample)[0], self._key_group_count)
+        np.add.at(self._loads[group], key_groups, len(keys) / len(sample))
+
+    def build_metrics(
+        self, readers: Mapping[int, SourceReader], stores: Mapping[int, StateStore]
+    ) -> dict[str, OperatorMetrics]:
+        """Return a copy of each operator's metrics. Call it about once a second."""
+        now_s = time.monotonic()
+        for index in self.counters.keys() & readers.keys():
+            self._measure_source(index, readers[index])
+        self._load_duration_s = (self._load_duration_s + now_s - self._busy_history[-1][0]) * _LOAD_DECAY
+        largest_shares = {}
+        for group, load in self._loads.items():
+            load *= _LOAD_DECAY
+            largest_shares[group] = float(load.max()) / max(float(load.sum()), 1.0)
+        window_start_s, earlier_busy_s = self._busy_history[0]
+        for index, counters in self.counters.items():
+            group = self._plans[index].group
+            busy_fraction = (counters.busy_s - earlier_busy_s[index]) / max(now_s - window_start_s, 1.0)
+            counters.elapsed_s = (now_s - self._started_at_s) * counters.subtask_count
+            counters.max_busy_fraction = busy_fraction / counters.subtask_count
+            counters.max_key_group_busy_fraction = busy_fraction * largest_shares[group]
+            is_hot = counters.max_key_group_busy_fraction >= _MIN_HOT_KEY_BUSY_FRACTION
+            counters.hot_key = self._find_hot_key(group) if is_hot and group in self._sampled_keys else ""
+            if index in stores:
+                counters.state_bytes = int(stores[index].get_key_group_bytes()[self._plans[index].owned].sum())
+        self._busy_history.append((now_s, {index: counters.busy_s for index, counters in self.counters.items()}))
+        return {self._plans[index].name: msgspec.structs.replace(each) for index, each in self.counters.items()}
+
+    def build_loads(self, stores: Mapping[int, StateStore]) -> dict[str, KeyGroupLoad]:
+        state_bytes = {group: np.zeros(self._key_group_count, "<i8") for group in self._loads}
+        for index in self._plans.keys() & stores.keys():
+            state_bytes[self._plans[index].group] += stores[index].get_key_group_bytes()
+        return {
+            group: KeyGroupLoad(
+                np.flatnonzero(owned).astype("<u2").tobytes(),
+                (self._loads[group][owned] / self._load_duration_s).astype("<f4").tobytes(),
+                state_bytes[group][owned].tobytes(),
+            )
+            for group, owned in {plan.group: plan.owned for plan in self._plans.values()}.items()
+        }
+
+    def get_age_s(self) -> float:
+        return time.monotonic() - self._started_at_s
+
+    def _measure_source(self, index: int, reader: SourceReader) -> None:
+        counters, load = self.counters[index], self._loads[self._plans[index].group]
+        reader.poll_end_offsets()
+        for partition in reader.partitions:
+            arrival_count = reader.take_arrivals(partition)
+            self._arrivals[index] += arrival_count
+            load[get_partition_key_group(partition.index, self._key_group_count)] += arrival_count
+        backlogs = [(round(reader.get_backlog(partition)), partition.name) for partition in reader.partitions]
+        counters.records_arrived = round(self._arrivals[index])
+        counters.backlog = sum(backlog for backlog, _ in backlogs)
+        counters.partition_count = len(backlogs)
+        counters.max_partition_backlog, counters.max_backlog_partition = max(backlogs, default=(0, ""))
+
+    def _find_hot_key(self, group: str) -> str:
+        sample = self._sampled_keys[group]
+        keys = sample[get_key_groups(hash_keys(sample)[0], self._key_group_count) == self._loads[group].argmax()]
+        return next((str(key)[:100] for key, count in Counter(keys.tolist()).items() if count > len(keys) / 2), "")

@@ -1,0 +1,87 @@
+"""One worker's part of an assignment."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from streamscale.engine.api import Job, KeyFunction
+from streamscale.engine.exchange.routing import Shuffle, count_expected_messages, plan_routing
+from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot
+from streamscale.graph.spec import JobGraph
+
+
+@dataclass
+class Output:
+    operator_index: int
+    input_index: int
+    get_keys: KeyFunction | None
+    shuffle: Shuffle | None  # None passes the batch itself to an operator in this worker
+
+
+@dataclass
+class OperatorPlan:
+    name: str
+    group: str
+    subtask_indexes: list[int]
+    owned: KeyGroupMask
+    is_routed_by_key: bool
+    expected_message_count: int = 0
+    outputs: list[Output] = field(default_factory=list)
+
+
+class WorkerPlan:
+    def __init__(self, job: Job, graph: JobGraph, slot: Slot, assignment: Assignment, addresses: dict[Slot, str]):
+        self.assignment = assignment
+        self.addresses = addresses
+        self.part_index = sum(other < slot for other in assignment.get_slots())
+        # By operator index, for the operators that have a subtask on the slot.
+        self.operators: dict[int, OperatorPlan] = {}
+        self._slot = slot
+        # By group: the index of each of its workers. Subtasks of a group that share a slot run merged.
+        self._workers = {
+            group: {worker: index for index, worker in enumerate(dict.fromkeys(slots))}
+            for group, slots in assignment.placement.items()
+        }
+        routing = plan_routing(job)
+        plans: dict[str, OperatorPlan] = {}
+        for index, vertex in enumerate(job.vertices):
+            name = vertex.spec.name
+            group = graph.group_names[name]
+            receivers = self._workers[group]
+            if slot in receivers:
+                subtasks = [subtask for subtask, worker in enumerate(assignment.placement[group]) if worker == slot]
+                owned = assignment.get_owned_mask(group, slot)
+                plans[name] = self.operators[index] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name])
+            for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
+                senders = self._workers[graph.group_names[input_.upstream]]
+                if slot in receivers:
+                    plans[name].expected_message_count += (
+                        1 if mode == "local" else count_expected_messages(len(senders), len(receivers), receivers[slot])
+                    )
+                if slot in senders:
+                    if mode == "local":
+                        shuffle = Shuffle(index, input_index, 0, 1, [addresses[slot]], None)
+                    else:
+                        owners = self._get_owning_workers(group) if mode == "key" else None
+                        targets = [addresses[worker] for worker in receivers]
+                        shuffle = Shuffle(index, input_index, senders[slot], len(senders), targets, owners)
+                    plans[input_.upstream].outputs.append(Output(index, input_index, input_.get_keys, shuffle))
+        for plan in plans.values():
+            # A function may modify its input, so only the last consumer can get the batch without a copy.
+            last = plan.outputs[-1] if plan.outputs else None
+            if last and routing[graph.operators[last.operator_index].name][last.input_index] == "local":
+                last.shuffle = None
+
+    def split_by_owner(self, group: str, key_groups: KeyGroupMask) -> dict[Slot, KeyGroupMask]:
+        """Return, for each other worker that owns some of key_groups, those that it owns."""
+        owners, workers = self._get_owning_workers(group), list(self._workers[group])
+        indexes = [index for index in set(owners[key_groups].tolist()) if workers[index] != self._slot]
+        return {workers[index]: key_groups & (owners == index) for index in indexes}
+
+    def get_first_hops(self) -> set[str]:
+        shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
+        return {address for shuffle in shuffles for address in shuffle.get_first_hops()}
+
+    def _get_owning_workers(self, group: str) -> np.typing.NDArray[np.uint16]:
+        worker_indexes = np.array([self._workers[group][slot] for slot in self.assignment.placement[group]], np.uint16)
+        return worker_indexes[self.assignment.get_owners(group)]

@@ -1,0 +1,128 @@
+"""The worker's compute thread: dispatches messages to the current attempt and reports on it."""
+
+import math
+import time
+import traceback
+
+from streamscale.engine.context import get_context
+from streamscale.engine.exchange.messages import Handover, Records
+from streamscale.engine.exchange.peers import MessagesLost
+from streamscale.engine.protocol import (
+    CancelPrefetch,
+    Commit,
+    Deploy,
+    Failed,
+    LoadReport,
+    MetricsReport,
+    Prefetch,
+    SetVariables,
+    Stalled,
+    StartEpoch,
+    WorkerCommand,
+)
+from streamscale.engine.worker.attempt import Attempt
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
+
+Incoming = WorkerCommand | Records | Handover | MessagesLost
+
+_METRICS_INTERVAL_S = 1.0
+_LOAD_INTERVAL_S = 4.0
+_MIN_LOAD_DURATION_S = 2.0
+
+
+class WorkerRuntime:
+    def __init__(self, environment: WorkerEnvironment, budget: SlotBudget) -> None:
+        self._environment = environment
+        self._budget = budget
+        self._clock = BusyClock()
+        self._attempt_number = -1
+        # None before the first Deploy and after a failure.
+        self._attempt: Attempt | None = None
+        # From peers that got their Deploy first.
+        self._early_messages: list[Incoming] = []
+        self._metrics_due_s = math.inf
+        self._loads_due_s = 0.0
+        self._stall_reason = ""
+
+    def handle_message(self, message: Incoming) -> None:
+        try:
+            if message.attempt > self._attempt_number:
+                if isinstance(message, Deploy):
+                    self._deploy(message)
+                else:
+                    self._early_messages.append(message)
+            elif message.attempt == self._attempt_number and self._attempt is not None:
+                self._dispatch(self._attempt, message)
+        except (Exception, SystemExit) as error:
+            self._fail(error)
+
+    def run_next_task(self) -> float:
+        """Do one step of work, and return the monotonic time of the next unless a message arrives first."""
+        try:
+            self._report_progress()
+            return min(self._metrics_due_s, math.inf if self._attempt is None else self._attempt.run_next_task())
+        except (Exception, SystemExit) as error:
+            self._fail(error)
+            return 0.0
+
+    def _dispatch(self, attempt: Attempt, message: Incoming) -> None:
+        match message:
+            case Records() | Handover():
+                attempt.tasks.receive(message)
+            case StartEpoch():
+                attempt.start_epoch(message)
+            case Commit():
+                attempt.commit(message)
+            case Prefetch():
+                attempt.prefetch(message)
+            case CancelPrefetch():
+                attempt.cancel_prefetch()
+            case SetVariables():
+                get_context().variables = message.variables
+            case MessagesLost() if message.epoch > attempt.committed_epoch:
+                self._environment.emit(Failed(attempt.number, message.reason))
+
+    def _deploy(self, deploy: Deploy) -> None:
+        self._close_attempt()
+        self._attempt_number, self._stall_reason = deploy.attempt, ""
+        self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
+        get_context().variables = deploy.variables
+        self._attempt = Attempt(self._environment, deploy, self._clock, self._budget, self._report_progress)
+        early_messages, self._early_messages = self._early_messages, []
+        for message in early_messages:
+            self.handle_message(message)
+
+    def _close_attempt(self) -> None:
+        if self._attempt is not None:
+            self._attempt.close()
+            self._attempt = None
+
+    def _fail(self, error: BaseException) -> None:
+        operator = self._attempt.current_operator if self._attempt else ""
+        summary = f"{f'operator {operator!r}' if operator else 'the worker'} raised {type(error).__name__}: {error}"
+        reason = f"{summary[:1000]}\n{traceback.format_exc()[:8000]}"
+        self._environment.emit(Failed(self._attempt_number, reason, is_persistent=True))
+        self._close_attempt()
+        # The exception may have interrupted an update of the local state, so the next attempt restores all of it.
+        self._environment.close_stores()
+
+    def _report_progress(self) -> None:
+        """Send the periodic reports that are due. The agent takes their absence for a hang."""
+        now_s, attempt, environment = time.monotonic(), self._attempt, self._environment
+        if now_s < self._metrics_due_s:
+            return
+        # Whole wall-clock seconds align the measurements of all workers.
+        self._metrics_due_s = now_s + _METRICS_INTERVAL_S + 0.01 - (time.time() + 0.01) % _METRICS_INTERVAL_S
+        if attempt is None:
+            environment.emit(MetricsReport(self._attempt_number, 0, {}))
+            return
+        generation = attempt.plan.assignment.generation
+        metrics = get_context().filter_metrics(attempt.meter.build_metrics(attempt.readers, environment.stores))
+        environment.emit(MetricsReport(attempt.number, generation, metrics))
+        if now_s >= self._loads_due_s and attempt.meter.get_age_s() >= _MIN_LOAD_DURATION_S:
+            self._loads_due_s = now_s + _LOAD_INTERVAL_S
+            environment.emit(LoadReport(attempt.number, generation, attempt.meter.build_loads(environment.stores)))
+        if (stall_reason := attempt.get_stall_reason()) != self._stall_reason:
+            self._stall_reason = stall_reason
+            environment.emit(Stalled(attempt.number, stall_reason))

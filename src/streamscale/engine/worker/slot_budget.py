@@ -1,0 +1,48 @@
+"""Measures a worker's busy time and keeps the total of a node's workers within its slots."""
+
+import fcntl
+import os
+import struct
+import time
+
+_TIME = struct.Struct("d")
+# Idle time that a node can spend later.
+_MAX_CREDIT_S = 0.15
+# One long call in one job delays the node's other jobs by at most this much.
+_MAX_CHARGE_S = 1.5
+
+
+class BusyClock:
+    """A clock that stands still while the thread that created it waits for a core."""
+
+    def __init__(self) -> None:
+        self._descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+
+    def get_time_s(self) -> float:
+        run_queue_wait_ns = int(os.pread(self._descriptor, 80, 0).split()[1])
+        return time.monotonic() - run_queue_wait_ns * 1e-9
+
+
+class SlotBudget:
+    """A token bucket that the workers of a node share through a file.
+
+    A slot provides one second of busy time per second, even to functions that block instead of computing.
+    The file holds the monotonic time at which the node has paid for all work so far. No lock is held
+    while user code runs, so a job that hangs blocks no other.
+    """
+
+    def __init__(self, path: str, slot_count: int) -> None:
+        self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._slot_count = slot_count
+
+    def charge(self, busy_s: float, now_s: float) -> float:
+        """Account for work that ended at now_s, and return how long this worker must wait before its next."""
+        busy_s = min(busy_s, _MAX_CHARGE_S)
+        fcntl.flock(self._descriptor, fcntl.LOCK_EX)
+        try:
+            paid_until_s: float = _TIME.unpack(os.pread(self._descriptor, _TIME.size, 0).ljust(_TIME.size, b"\0"))[0]
+            paid_until_s = max(paid_until_s, now_s - busy_s - _MAX_CREDIT_S) + busy_s / self._slot_count
+            os.pwrite(self._descriptor, _TIME.pack(paid_until_s), 0)
+        finally:
+            fcntl.flock(self._descriptor, fcntl.LOCK_UN)
+        return max(0.0, paid_until_s - now_s)

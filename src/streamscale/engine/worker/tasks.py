@@ -1,0 +1,96 @@
+"""A worker's pending work, and the order in which it runs."""
+
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+import msgspec
+
+from streamscale.engine.exchange.messages import Handover, Records
+from streamscale.engine.ordering import OrderedBatch
+from streamscale.engine.protocol import EpochDone, StartEpoch
+from streamscale.engine.worker.meter import Meter
+from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.graph.assignment import KeyGroupMask
+
+
+@dataclass(slots=True)
+class Epoch:
+    command: StartEpoch
+    previous_watermark_ms: int
+    duration_s: float  # since the previous epoch started
+    plan: WorkerPlan
+    meter: Meter
+    done: EpochDone
+    unprocessed_count: int  # operators
+
+
+@dataclass(slots=True)
+class Inbox:
+    """An operator's input for one epoch. It can arrive before the epoch starts."""
+
+    message_count: int = 0
+    chunks: list[msgspec.Raw] = field(default_factory=list)
+    local_batches: list[OrderedBatch] = field(default_factory=list)
+    handover_count: int = 0
+    handover_chunks: list[bytes] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class ProcessTask:
+    operator_index: int
+    epoch: Epoch
+    # At a switch: the key groups that this worker takes over, and the number of their old owners.
+    added: KeyGroupMask | None = None
+    old_owner_count: int = 0
+    handover_wait_start_s: float | None = None
+
+
+@dataclass(slots=True)
+class HandoverTask:
+    operator_index: int
+    epoch: Epoch
+    moved: dict[str, KeyGroupMask]  # by the new owner's address
+
+
+Task = ProcessTask | HandoverTask
+
+
+class TaskQueue:
+    """Each operator runs its tasks in order. Among operators, handovers go first and then the oldest epoch."""
+
+    def __init__(self) -> None:
+        # By (epoch, operator index).
+        self.inboxes: defaultdict[tuple[int, int], Inbox] = defaultdict(Inbox)
+        self._queues: defaultdict[int, deque[Task]] = defaultdict(deque)
+
+    def add(self, task: Task) -> None:
+        self._queues[task.operator_index].append(task)
+
+    def receive(self, message: Records | Handover) -> None:
+        inbox = self.inboxes[message.epoch, message.operator_index]
+        if isinstance(message, Records):
+            inbox.message_count += 1
+            inbox.chunks += message.chunks
+        else:
+            inbox.handover_count += 1
+            inbox.handover_chunks += message.chunks
+
+    def pop_ready(self, now_s: float) -> Task | None:
+        ready = [queue[0] for queue in self._queues.values() if queue and self._is_ready(queue[0], now_s)]
+        if not ready:
+            return None
+        first = min(
+            ready, key=lambda task: (isinstance(task, ProcessTask), task.epoch.command.epoch, task.operator_index)
+        )
+        return self._queues[first.operator_index].popleft()
+
+    def _is_ready(self, task: Task, now_s: float) -> bool:
+        if isinstance(task, HandoverTask):
+            return True
+        inbox = self.inboxes[task.epoch.command.epoch, task.operator_index]
+        if inbox.message_count < task.epoch.plan.operators[task.operator_index].expected_message_count:
+            return False
+        if inbox.handover_count < task.old_owner_count:
+            task.handover_wait_start_s = task.handover_wait_start_s or now_s
+            return False
+        return True

@@ -1,0 +1,95 @@
+"""Writes a worker's checkpoints to the checkpoint store, off the compute thread."""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+
+from streamscale.checkpoint.bundle import BundleKind, BundlePart, write_bundle
+from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
+from streamscale.engine.protocol import EpochDone, Failed, WorkerEvent
+from streamscale.storage.base import ObjectStore, StoreUnavailableError
+
+# Up to this many bytes of a checkpoint go to the agent, which stores those of all its workers in one object.
+_MAX_BUNDLED_BYTES = 1 << 20
+_MAX_CONCURRENT_UPLOADS = 3
+_RETRY_DELAY_S = 0.5
+
+
+class Uploader:
+    """One attempt's uploads. An epoch is reported only when everything written for it is durable."""
+
+    def __init__(
+        self,
+        job_name: str,
+        store: ObjectStore,
+        emit: Callable[[WorkerEvent], None],
+        report_progress: Callable[[], None],
+    ) -> None:
+        self.stall_reason = ""
+        self._job_name = job_name
+        self._store = store
+        self._emit = emit
+        self._report_progress = report_progress
+        self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_UPLOADS + 1, "upload")
+        self._is_cancelled = threading.Event()
+        self._running: set[Future[None]] = set()
+        self._uploads_by_epoch: dict[int, list[Future[None]]] = {}
+
+    def add_segment(self, done: EpochDone, info: SegmentInfo, content: bytes) -> None:
+        if _fits_in_bundle(done, content):
+            done.pending_segments.append((info, content))
+        else:
+            self._start_upload(
+                done, "state", content, lambda location: done.segments.append(SegmentRef(info, location))
+            )
+
+    def add_output(self, done: EpochDone, info: OutputInfo, content: bytes) -> None:
+        if _fits_in_bundle(done, content):
+            done.pending_outputs.append((info, content))
+        else:
+            self._start_upload(done, "output", content, lambda location: done.outputs.append(OutputRef(info, location)))
+
+    def finish_epoch(self, done: EpochDone) -> None:
+        if uploads := self._uploads_by_epoch.pop(done.epoch, None):
+            self._executor.submit(self._emit_after_uploads, done, uploads)
+        else:
+            self._emit(done)
+
+    def cancel(self) -> None:
+        self._is_cancelled.set()
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def _start_upload(
+        self, done: EpochDone, kind: BundleKind, content: bytes, add_reference: Callable[[ObjectRange], None]
+    ) -> None:
+        # Waiting here bounds the memory of a large checkpoint.
+        while len(self._running) >= _MAX_CONCURRENT_UPLOADS:
+            self._running = wait(self._running, _RETRY_DELAY_S, FIRST_COMPLETED).not_done
+            self._report_progress()
+        part = BundlePart(self._job_name, done.attempt, done.epoch, content)
+        upload = self._executor.submit(lambda: add_reference(self._write_part(kind, part)))
+        self._running.add(upload)
+        self._uploads_by_epoch.setdefault(done.epoch, []).append(upload)
+
+    def _write_part(self, kind: BundleKind, part: BundlePart) -> ObjectRange:
+        while True:
+            try:
+                (location,) = write_bundle(self._store, kind, [part])
+            except StoreUnavailableError as error:
+                if self._is_cancelled.is_set():
+                    raise
+                self.stall_reason = str(error)
+                time.sleep(_RETRY_DELAY_S)
+            else:
+                self.stall_reason = ""
+                return location
+
+    def _emit_after_uploads(self, done: EpochDone, uploads: list[Future[None]]) -> None:
+        errors = [error for upload in uploads if (error := upload.exception())]
+        self._emit(Failed(done.attempt, f"upload failed: {errors[0]!r}", is_persistent=True) if errors else done)
+
+
+def _fits_in_bundle(done: EpochDone, content: bytes) -> bool:
+    pending_bytes = sum(len(entry[1]) for entry in (*done.pending_segments, *done.pending_outputs))
+    return pending_bytes + len(content) <= _MAX_BUNDLED_BYTES
