@@ -8,7 +8,13 @@ from streamscale.autoscaler.decision import Decision, Environment, OperatorExpla
 from streamscale.autoscaler.default_policy import DefaultPolicy
 from streamscale.autoscaler.explanation import explain_operators
 from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
-from streamscale.autoscaler.guards import block_scale_down, clamp_to_bounds, enforce_slot_limit, enforce_state_fit
+from streamscale.autoscaler.guards import (
+    block_scale_down,
+    clamp_to_bounds,
+    enforce_slot_limit,
+    enforce_state_fit,
+    get_quota_minimums,
+)
 from streamscale.autoscaler.job_model import JobModel
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.proposal import Proposal
@@ -94,7 +100,7 @@ class JobAutoscaler:
         model = self._model
         return Decision(
             now_s,
-            "hold" if proposal.parallelism == self._parallelism else "rescale",
+            "rescale" if proposal.parallelism != self._parallelism or proposal.rebalance_groups else "hold",
             proposal.reason,
             build_group_decisions(model, proposal, self._parallelism, now_s),
             model.settings.policy != "static" and model.has_usable_metrics(now_s),
@@ -121,16 +127,16 @@ class JobAutoscaler:
         if "state_fit" in proposal.constraints.values():
             decision.refusal = "state_fit"
         if quota is not None:
-            smallest = Proposal({name: bounds[0] for name, bounds in model.bounds.items()}, "")
-            enforce_state_fit(model, smallest, parallelism)
-            if enforce_slot_limit(decision.groups, smallest.parallelism, quota, "slot_quota"):
+            minimums = get_quota_minimums(model, decision.groups, parallelism, quota)
+            if enforce_slot_limit(decision.groups, minimums, quota, "slot_quota"):
                 decision.refusal = "slot_quota"
         if slot_limit < math.inf and enforce_slot_limit(decision.groups, parallelism, slot_limit, "cluster_capacity"):
             decision.refusal = "cluster_capacity"
         if decision.refusal:
             cause = f"{decision.reason} " if decision.action == "rescale" else ""
             decision.reason = cause + REFUSAL_DESCRIPTIONS[decision.refusal]
-            decision.action = "refuse" if decision.get_parallelism() == parallelism else "rescale"
+            has_change = decision.get_parallelism() != parallelism or decision.rebalance_groups
+            decision.action = "rescale" if has_change else "refuse"
         elif is_blocked and decision.action == "hold":
             decision.action, decision.deferral = "defer", "no_scale_down_period"
             decision.reason = "A scale-down is deferred until the period without scale-down ends."

@@ -10,6 +10,8 @@ DAY_COUNT = 2
 # A past day is comparable if, over the last COMPARED_BIN_COUNT bins, today's rate is a nearly constant multiple of it.
 COMPARED_BIN_COUNT = 3
 MAX_RATIO_SPREAD = 1.15
+# A rate far above that of a past day can be the lasting result of that day's rise, which will not repeat.
+MAX_GROWTH = 1.1
 MAX_BIN_COUNT = DAY_COUNT * BINS_PER_DAY + COMPARED_BIN_COUNT
 
 
@@ -38,5 +40,5 @@ class DailyPattern(msgspec.Struct):
             if min(past) > 0:
                 ratios = [today / then for today, then in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
                 if max(ratios) <= MAX_RATIO_SPREAD * min(ratios):
-                    predictions.append(ratios[-1] * max(peaks[start : start + bin_count]))
+                    predictions.append(min(ratios[-1], MAX_GROWTH) * max(peaks[start : start + bin_count]))
         return min(predictions, default=0.0)

@@ -45,6 +45,8 @@ class Environment(msgspec.Struct, frozen=True):
     rescale_duration_s: float = 3.0  # from the request, with nodes ready, to completion
     rescale_pause_s: float = 0.1  # the part of it during which no record is processed
     max_metrics_age_s: float = 5.0  # measurements with a larger OperatorMetrics.age_s are stale
+    has_partial_edges: bool = False  # an edge can carry a part or a multiple of its upstream operator's output
+    can_rebalance: bool = True  # key groups can be reassigned by load
 
 
 class GroupDecision(msgspec.Struct):

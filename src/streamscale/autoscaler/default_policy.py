@@ -67,8 +67,16 @@ class DefaultPolicy:
             elif count != required[name]:
                 is_state_bound = required[name] < count <= get_state_fit_parallelism(model, name)
                 proposal.constraints[name] = "state_fit" if is_state_bound else "damping"
-        proposal.rebalance_groups = tuple(
-            name for name, skew in model.skew.items() if skew.is_skewed and now_s >= skew.rebalance_time_s
+        if model.environment.can_rebalance:
+            proposal.rebalance_groups = tuple(
+                name for name, skew in model.skew.items() if skew.is_skewed and now_s >= skew.rebalance_time_s
+            )
+            if proposal.rebalance_groups and proposal.parallelism == parallelism:
+                proposal.reason = f"One subtask of {proposal.rebalance_groups[0]} is overloaded while others are not."
+        proposal.planned_loads = (
+            demand.scale_up
+            if up_reason
+            else {name: load * model.band.target / model.band.upper for name, load in demand.peak.items()}
         )
         return proposal
 
@@ -107,6 +115,8 @@ class DefaultPolicy:
                 return f"The backlog would drain too slowly through {name}."
             if sizer.burst_parallelism > BURST_TOLERANCE * count:
                 return f"The results of one window keep {name} busy for too long."
+            if self._model.settings.policy == "whole-job" and count < max(parallelism.values()):
+                return "The whole-job policy runs all operators at one parallelism."
         return None
 
     def _get_drain_parallelism(self, name: str, sizer: GroupSizer, demand: Demand) -> int:
@@ -162,5 +172,7 @@ class DefaultPolicy:
         )
         saving_fraction = saved_count / sum(parallelism.values()) - IGNORED_SAVING_SHARE * model.band.width
         self._damping.accumulate_saving(now_s, saving_fraction, model.timing)
+        if model.settings.advisory:
+            return saving_fraction > 0
         cost_s = model.timing.rescale_cost_s + get_pause_cost_s(model)
         return demand.is_settled and self._damping.is_scale_down_due(cost_s)

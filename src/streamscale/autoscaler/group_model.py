@@ -87,12 +87,13 @@ class SkewModel(msgspec.Struct, gc=False):
         """Add the busy fractions of the mean subtask, the busiest subtask and the hottest key group."""
         if busiest > overload and busiest > MIN_SKEW * max(mean, hottest):
             self.skewed_s += duration_s
-            is_persistent = self.rebalance_count > 0 or self.skewed_s > timing.reversal_window_s
-            if is_persistent and self.is_skewed and mean > 0:
-                self.residual_skew = min(busiest / mean, MAX_RESIDUAL_SKEW)
         else:
             self.skewed_s = 0.0
             self.residual_skew = 1 + (self.residual_skew - 1) * math.exp(-duration_s / timing.memory_s)
+
+    def accept_skew(self, mean: float, busiest: float) -> None:
+        """Size for the busiest subtask from now on."""
+        self.residual_skew = busiest / max(mean, busiest / MAX_RESIDUAL_SKEW)
 
     def record_reassignment(self, time_s: float, timing: Timing) -> None:
         """Note a new generation. Repeated rebalances back off exponentially."""

@@ -52,6 +52,15 @@ def clamp_to_bounds(model: JobModel, parallelism: Parallelism) -> Proposal | Non
     return proposal
 
 
+def get_quota_minimums(
+    model: JobModel, groups: dict[str, GroupDecision], current: Parallelism, slot_quota: float
+) -> Parallelism:
+    """Return the sizes below which slot_quota does not reduce groups: the current ones, as long as they fit."""
+    if sum(min(current[name], group.reserved_slots) for name, group in groups.items()) <= slot_quota:
+        return current
+    return {name: max(model.bounds[name][0], get_state_fit_parallelism(model, name)) for name in groups}
+
+
 def enforce_slot_limit(
     groups: dict[str, GroupDecision], minimums: Parallelism, slot_limit: float, reason: RefusalReason
 ) -> bool:
@@ -66,7 +75,8 @@ def enforce_slot_limit(
         _, name = heapq.heappop(queue)
         group = groups[name]
         if granted[name] < group.parallelism:
-            added_slots = min(max(group.reserved_slots - granted[name], 0.0), 1.0)
+            # A whole slot, so that the result still fits after the load has grown.
+            added_slots = 1.0 if group.reserved_slots > granted[name] else 0.0
             if total_slots + added_slots > slot_limit:
                 break
             total_slots += added_slots

@@ -85,6 +85,11 @@ class JobModel:
                 skew.record_reassignment(time_s, self.timing)
         self._update_sources(time_s, intervals, parallelism)
         self._update_operators(intervals, parallelism)
+        if self.environment.has_partial_edges and len(intervals) == len(self.operators):
+            for name, _, operator, upstreams in self._topology:
+                if upstreams:
+                    offered_count = sum(intervals[upstream].records_out for upstream in upstreams)
+                    operator.add_edge_counts(intervals[name], offered_count, self.timing.max_window_s)
         for name, subtask_count in parallelism.items():
             if name in intervals:
                 self._update_group(time_s, name, subtask_count, intervals)
@@ -132,6 +137,7 @@ class JobModel:
             demand = 0.0 if upstreams else rates[name]
             for upstream in upstreams:
                 demand += outputs[upstream]
+            demand *= operator.received_count / operator.offered_count
             outputs[name] = operator.predict_output_rate(demand)
             loads[group] += demand * operator.cost_s
             if demands is not None:
@@ -225,3 +231,5 @@ class JobModel:
                 weight = duration_s / (duration_s + MIN_MEASURED_S)
                 skew.hot_share += weight * (min(hottest / (mean * parallelism), 1.0) - skew.hot_share)
             skew.add_gauges(duration_s, mean, self.get_busiest_fraction(name), hottest, self.band.risk, self.timing)
+            if skew.is_skewed and (skew.rebalance_count or not self.environment.can_rebalance):
+                skew.accept_skew(mean, self.get_busiest_fraction(name))

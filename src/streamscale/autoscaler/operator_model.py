@@ -29,6 +29,9 @@ class OperatorModel(msgspec.Struct, gc=False):
     measured_s: float = 0.0  # since the parallelism or the cost last changed
     previous_cost_s: float = 0.0  # at the previous parallelism
     output_exponent: float = 1.0  # the output rate is proportional to the input rate ** output_exponent
+    # Decaying sums of the records received, and of those that the upstream operators emitted.
+    received_count: float = 1.0
+    offered_count: float = 1.0
     cost_error_sign: int = 0
     cost_anchor: tuple[float, float] | None = None  # an earlier (input rate per subtask, busy fraction)
     output_anchor: tuple[float, float] | None = None  # an earlier (input rate, output rate)
@@ -69,6 +72,12 @@ class OperatorModel(msgspec.Struct, gc=False):
         if self.fixed_load * parallelism > self.busy_slots:
             self.fixed_load = self.busy_slots / parallelism
         self.cost_s = max(self.busy_slots - self.fixed_load * parallelism, 0.01 * self.busy_slots) / self.input_rate
+
+    def add_edge_counts(self, interval: Interval, offered_count: float, smoothing_s: float) -> None:
+        if offered_count or interval.records_in:
+            decay = math.exp(-interval.duration_s / smoothing_s)
+            self.received_count = decay * self.received_count + interval.records_in
+            self.offered_count = max(decay * self.offered_count + offered_count, 1.0)
 
     def is_measured_at(self, parallelism: int) -> bool:
         return self.parallelism == parallelism and self.measured_s >= MIN_MEASURED_S

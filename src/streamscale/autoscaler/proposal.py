@@ -12,5 +12,6 @@ class Proposal(msgspec.Struct):
     constraints: dict[str, Constraint] = {}  # "demand" where absent
     steady_parallelism: Parallelism = {}  # of the groups that have subtasks only to drain a backlog
     drain_loads: GroupLoads = {}
+    planned_loads: GroupLoads = {}  # reserved for where they exceed the current loads
     is_urgent: bool = False
     rebalance_groups: tuple[str, ...] = ()

@@ -25,9 +25,8 @@ def build_group_decisions(
     groups = {}
     for name, count in proposal.parallelism.items():
         load_slots = model.predict_busy_slots(name, loads[name], count)
-        busy_slots = (
-            load_slots if reserved_loads is loads else model.predict_busy_slots(name, reserved_loads[name], count)
-        )
+        reserved_load = max(reserved_loads[name], proposal.planned_loads.get(name, 0.0))
+        busy_slots = model.predict_busy_slots(name, reserved_load, count) if reserved_load > loads[name] else load_slots
         reserved_slots = steady_slots = min(busy_slots / target, count)
         if name in proposal.drain_loads:
             busy_slots = model.predict_busy_slots(name, loads[name] + proposal.drain_loads[name], count)

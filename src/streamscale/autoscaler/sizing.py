@@ -23,7 +23,7 @@ class GroupSizer:
         self.minimum, self.maximum = model.bounds[name]
         self.upper_constraint: Constraint = "max_parallelism"
         partition_count = get_partition_limit(model, name)
-        self._unit_count = min(partition_count or model.graph.key_group_count, model.graph.key_group_count)
+        self._partition_count = min(partition_count, model.graph.key_group_count)
         if partition_count and partition_count < self.maximum:
             self.maximum, self.upper_constraint = max(partition_count, self.minimum), "partition_count"
         if scaling.limit and (limit := scaling.limit.get_max_parallelism(now_s)) < self.maximum:
@@ -35,8 +35,9 @@ class GroupSizer:
 
     def predict_utilization(self, load: float, parallelism: int) -> float:
         """Return the mean busy fraction, raised where skew would take the busiest subtask out of the band."""
-        granularity_skew = -(-self._unit_count // parallelism) * parallelism / self._unit_count
-        skew = max(granularity_skew, self._residual_skew) * self._band.target / self._band.upper
+        mean_partition_count = self._partition_count / parallelism or 1.0
+        partition_skew = math.ceil(mean_partition_count) / mean_partition_count
+        skew = max(partition_skew, self._residual_skew) / (1 + self._band.width)
         busy_slots = self._model.predict_busy_slots(self._name, self._get_divisible_load(load), parallelism)
         return busy_slots / parallelism * max(skew, 1.0)
 

@@ -83,7 +83,9 @@ class WindowCycles:
                 cycle = self.open_cycles[name] = Cycle(is_whole=True)
             if interval := intervals.get(name):
                 cycle.intervals.append(interval)
-                for total in (cycle.total, self.totals.setdefault(name, Interval())):
+                # A window that is recognized by its first burst has already been open for one period.
+                overall = self.totals.setdefault(name, Interval(self._detectors[window].period_s))
+                for total in (cycle.total, overall):
                     total.duration_s += interval.duration_s
                     total.busy_s += interval.busy_s
                     total.records_in += interval.records_in
