@@ -1,0 +1,121 @@
+"""Stores the small checkpoint writes of all workers on the node in shared bundles. See journal/node-bundles.md."""
+
+import asyncio
+from collections.abc import Callable
+from typing import NamedTuple
+
+from streamscale.checkpoint.bundle import BundleKind, BundlePart, write_bundle
+from streamscale.checkpoint.references import ObjectRange, OutputRef, SegmentRef
+from streamscale.cluster.node_protocol import RelayedEvent
+from streamscale.engine.protocol import EpochDone, Stalled
+from streamscale.storage.base import ObjectStore, StoreError
+
+MAX_DELAY_S = 0.25
+# Checkpoints that start within this time of each other belong to the same tick, and share a bundle.
+_TICK_WIDTH_S = 0.2
+_MAX_BUNDLE_BYTES = 16 << 20
+_RETRY_DELAY_S = 0.25
+
+
+class _Upload(NamedTuple):
+    job: str
+    slot_index: int
+    event: EpochDone
+
+
+class Bundler:
+    """Delays a write only while another worker's checkpoint of the same tick is unfinished, up to MAX_DELAY_S."""
+
+    def __init__(
+        self,
+        store: ObjectStore,
+        tasks: asyncio.TaskGroup,
+        send_event: Callable[[RelayedEvent], None],
+        is_running: Callable[[str, int], bool],
+    ) -> None:
+        """is_running(job, attempt) returns False once that attempt's writes can be dropped."""
+        self._store = store
+        self._tasks = tasks
+        self._send_event = send_event
+        self._is_running = is_running
+        self._loop = asyncio.get_running_loop()
+        # (job, slot index, epoch) -> the start time of each unfinished checkpoint.
+        self._start_times_s: dict[tuple[str, int, int], float] = {}
+        self._queued: list[_Upload] = []
+        self._queued_bytes = 0
+        self._queued_tick_s = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def expect_checkpoint(self, job: str, slot_index: int, epoch: int) -> None:
+        self._start_times_s[job, slot_index, epoch] = self._loop.time()
+
+    def cancel_checkpoints(self, job: str, slot_index: int) -> None:
+        """Stop waiting for a worker that has exited or rolled back."""
+        self._start_times_s = {key: value for key, value in self._start_times_s.items() if key[:2] != (job, slot_index)}
+        self._flush_if_complete()
+
+    def add_event(self, job: str, slot_index: int, event: EpochDone) -> None:
+        """Send event once its pending writes, if any, are stored."""
+        start_s = self._start_times_s.pop((job, slot_index, event.epoch), self._loop.time())
+        if event.pending_segments or event.pending_outputs:
+            if not self._queued:
+                self._queued_tick_s = start_s
+                self._timer = self._loop.call_later(MAX_DELAY_S, self._flush_queue)
+            self._queued.append(_Upload(job, slot_index, event))
+            self._queued_bytes += sum(len(data) for _, data in [*event.pending_segments, *event.pending_outputs])
+        else:
+            self._send_event(RelayedEvent(job, slot_index, event))
+        self._flush_if_complete()
+
+    def _flush_if_complete(self) -> None:
+        if self._queued and (
+            self._queued_bytes >= _MAX_BUNDLE_BYTES
+            or all(abs(start_s - self._queued_tick_s) > _TICK_WIDTH_S for start_s in self._start_times_s.values())
+        ):
+            self._flush_queue()
+
+    def _flush_queue(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._tasks.create_task(self._store_uploads(self._queued))
+        self._queued, self._queued_bytes = [], 0
+
+    async def _store_uploads(self, uploads: list[_Upload]) -> None:
+        segments, outputs = await asyncio.gather(
+            self._write_with_retries("state", uploads), self._write_with_retries("output", uploads)
+        )
+        if segments is None or outputs is None:
+            return
+        segment_locations, output_locations = iter(segments), iter(outputs)
+        for job, slot_index, event in uploads:
+            event.segments += [SegmentRef(info, next(segment_locations)) for info, _ in event.pending_segments]
+            event.outputs += [OutputRef(info, next(output_locations)) for info, _ in event.pending_outputs]
+            event.pending_segments, event.pending_outputs = [], []
+            self._send_event(RelayedEvent(job, slot_index, event))
+
+    async def _write_with_retries(self, kind: BundleKind, uploads: list[_Upload]) -> list[ObjectRange] | None:
+        """Return the locations of the parts of kind, or None if every attempt that waited for them has ended."""
+        parts = [
+            BundlePart(job, event.attempt, event.epoch, data)
+            for job, _, event in uploads
+            for _, data in (event.pending_segments if kind == "state" else event.pending_outputs)
+        ]
+        if not parts:
+            return []
+        is_stalled = False
+        while any(self._is_running(job, event.attempt) for job, _, event in uploads):
+            try:
+                locations = await asyncio.to_thread(write_bundle, self._store, kind, parts)
+            except StoreError as error:
+                is_stalled = True
+                self._report_stall(uploads, str(error))
+                await asyncio.sleep(_RETRY_DELAY_S)
+            else:
+                if is_stalled:
+                    self._report_stall(uploads, "")
+                return locations
+        return None
+
+    def _report_stall(self, uploads: list[_Upload], reason: str) -> None:
+        for job, slot_index, event in uploads:
+            self._send_event(RelayedEvent(job, slot_index, Stalled(event.attempt, reason)))

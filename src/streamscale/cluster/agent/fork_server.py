@@ -1,0 +1,119 @@
+"""The process from which workers are forked: python -m streamscale.cluster.agent.fork_server DESCRIPTOR MODULE...
+
+It imports the modules once and has no threads, so a worker starts in milliseconds and shares their memory.
+The first module provides run_worker. See journal/fork-server.md.
+"""
+
+import faulthandler
+import gc
+import importlib
+import os
+import select
+import signal
+import socket
+import struct
+import sys
+import traceback
+from contextlib import suppress
+from pathlib import Path
+from types import ModuleType
+from typing import NoReturn
+
+import msgspec
+import numpy.random
+
+from streamscale.engine.worker.config import WorkerConfig
+from streamscale.logs import configure_logging
+from streamscale.transport.connection import read_frame_blocking
+
+# (pid, whether the process has exited, its exit code or the negated signal number)
+PROCESS_NOTICE = struct.Struct("<i?i")
+# A worker that crashes, or gets this signal, writes its stacks to this file beside its state directory and exits.
+TRACEBACK_SIGNAL = signal.SIGUSR1
+TRACEBACK_FILE_NAME = "traceback.txt"
+
+
+class _Server:
+    def __init__(self, control_socket: socket.socket, worker_module: ModuleType) -> None:
+        self._control_socket = control_socket
+        self._worker_module = worker_module
+        self._signal_reader, self._signal_writer = socket.socketpair()
+        self._child_pids: set[int] = set()
+
+    def serve_requests(self) -> None:
+        """Fork for each socket that the agent sends. Kill every worker when the agent exits."""
+        self._signal_writer.setblocking(False)
+        signal.set_wakeup_fd(self._signal_writer.fileno(), warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        with suppress(ConnectionError):
+            while self._handle_next_event():
+                pass
+        for pid in self._child_pids:
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._child_pids:
+            os.waitpid(pid, 0)
+
+    def _handle_next_event(self) -> bool:
+        readable, _, _ = select.select([self._control_socket, self._signal_reader], [], [])
+        if self._signal_reader in readable:
+            self._signal_reader.recv(4096)
+            self._reap_children()
+            return True
+        _, descriptors, _, _ = socket.recv_fds(self._control_socket, 1, 1)
+        for descriptor in descriptors:
+            with socket.socket(fileno=descriptor) as agent_socket:
+                pid = os.fork()
+                if pid == 0:
+                    self._run_child(agent_socket)
+            self._child_pids.add(pid)
+            self._control_socket.sendall(PROCESS_NOTICE.pack(pid, False, 0))
+        return bool(descriptors)
+
+    def _reap_children(self) -> None:
+        while self._child_pids:
+            pid, status = os.waitpid(-1, os.WNOHANG)
+            if pid == 0:
+                return
+            self._child_pids.discard(pid)
+            self._control_socket.sendall(PROCESS_NOTICE.pack(pid, True, os.waitstatus_to_exitcode(status)))
+
+    def _run_child(self, agent_socket: socket.socket) -> NoReturn:
+        try:
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            for inherited_socket in (self._control_socket, self._signal_reader, self._signal_writer):
+                inherited_socket.close()
+            _run_worker(self._worker_module, agent_socket)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+
+def _run_worker(worker_module: ModuleType, agent_socket: socket.socket) -> None:
+    agent_socket.set_inheritable(False)
+    numpy.random.seed()
+    with suppress(OSError):
+        # If memory runs out before the agent notices, the kernel must kill a worker and not the agent.
+        Path("/proc/self/oom_score_adj").write_text("500")
+    config = msgspec.msgpack.decode(read_frame_blocking(agent_socket), type=WorkerConfig)
+    configure_logging("worker", node=config.slot.node_id, job=config.job_name, slot=config.slot.index)
+    with Path(config.state_directory).with_name(TRACEBACK_FILE_NAME).open("w") as traceback_file:
+        faulthandler.enable(traceback_file)
+        faulthandler.register(TRACEBACK_SIGNAL, traceback_file, chain=True)
+        try:
+            worker_module.run_worker(config, agent_socket)
+        except BaseException:
+            traceback.print_exc(file=traceback_file)
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group; the agent handles it.
+    modules = [importlib.import_module(name) for name in sys.argv[2:]]
+    # A collection in a worker would otherwise write to, and so copy, every page that holds an imported object.
+    gc.freeze()
+    _Server(socket.socket(fileno=int(sys.argv[1])), modules[0]).serve_requests()
+
+
+if __name__ == "__main__":
+    main()

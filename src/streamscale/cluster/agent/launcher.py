@@ -1,0 +1,55 @@
+"""Creates worker processes: their directories, programs and configuration."""
+
+import asyncio
+import secrets
+from collections.abc import Callable
+from functools import lru_cache
+from pathlib import Path
+
+from streamscale.cluster.agent.forking import ForkClient
+from streamscale.cluster.agent.worker_process import WorkerExit, WorkerProcess
+from streamscale.cluster.config import AgentConfig
+from streamscale.cluster.records import ProgramRef, decode_record
+from streamscale.engine.protocol import JobProgram, WorkerEvent
+from streamscale.engine.worker.config import WorkerConfig
+from streamscale.graph.assignment import Slot
+from streamscale.storage.base import ObjectStore
+from streamscale.transport.credentials import Credentials
+
+
+class WorkerLauncher:
+    def __init__(
+        self,
+        config: AgentConfig,
+        credentials: Credentials,
+        store: ObjectStore,
+        fork_client: ForkClient,
+        directory: Path,
+    ) -> None:
+        self._config = config
+        self._credentials = credentials
+        self._store_url = store.url
+        self._fork_client = fork_client
+        self._directory = directory
+        self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
+
+    def create_process(self, job: str, on_event: Callable[[WorkerEvent], None]) -> WorkerProcess:
+        # A replacement must not share a directory with its predecessor, which may still be exiting.
+        return WorkerProcess(self._directory / f"{job}.{secrets.token_hex(6)}", on_event)
+
+    async def run_process(self, process: WorkerProcess, job: str, slot_index: int, program: ProgramRef) -> WorkerExit:
+        async def build_config() -> WorkerConfig:
+            return WorkerConfig(
+                job_name=job,
+                slot=Slot(self._config.node_id, slot_index),
+                program=await asyncio.to_thread(self._load_program, program.path),
+                store_url=self._store_url,
+                credentials=self._credentials,
+                bind_host=self._config.access.bind_host,
+                advertise_host=self._config.access.advertise_host,
+                state_directory=str(process.state_directory),
+                budget_path=str(self._directory / "slot-budget"),
+                node_slot_count=self._config.size.slot_count,
+            )
+
+        return await process.run(self._fork_client, build_config())

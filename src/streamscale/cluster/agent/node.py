@@ -1,0 +1,203 @@
+"""The jobs and workers on a node: applies coordinators' commands and routes workers' events."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+import msgspec
+import structlog
+
+from streamscale.cluster.agent.bundler import Bundler
+from streamscale.cluster.agent.coordinator_links import CoordinatorLink
+from streamscale.cluster.agent.launcher import WorkerLauncher
+from streamscale.cluster.agent.metrics import MetricsMerger
+from streamscale.cluster.agent.reservations import WorkerAccount, find_refusal, sum_reservations
+from streamscale.cluster.agent.worker_process import WorkerProcess
+from streamscale.cluster.node_protocol import (
+    ALL_SLOTS,
+    HostedJob,
+    NodeStatus,
+    Relay,
+    RelayedEvent,
+    SetWorkers,
+    WorkersSet,
+)
+from streamscale.cluster.records import NodeCapacity, ProgramRef
+from streamscale.engine.protocol import Deploy, EpochDone, Failed, LoadReport, MetricsReport, StartEpoch, WorkerEvent
+from streamscale.storage.base import ObjectStore
+
+logger = structlog.get_logger()
+
+
+@dataclass(eq=False)
+class Worker:
+    slot_index: int
+    program: ProgramRef
+    process: WorkerProcess
+    attempt: int  # of the latest Deploy or, without one, of the command that started the worker
+    is_deployed: bool = False
+    account: WorkerAccount = field(default_factory=WorkerAccount)
+
+
+@dataclass(eq=False)
+class _Job:
+    name: str
+    link: CoordinatorLink
+    workers: dict[int, Worker] = field(default_factory=dict)
+    metrics: MetricsMerger = field(default_factory=MetricsMerger)
+
+
+class Node:
+    def __init__(
+        self,
+        node_id: str,
+        capacity: NodeCapacity,
+        launcher: WorkerLauncher,
+        store: ObjectStore,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._node_id = node_id
+        self._capacity = capacity
+        self._launcher = launcher
+        self._tasks = tasks
+        self._bundler = Bundler(store, tasks, self._send_event, self._is_running)
+        self._jobs: dict[str, _Job] = {}
+        # Kept after a job has left the node, to fence its earlier coordinators.
+        self._latest_attempts: dict[str, int] = {}
+        self._is_released = False
+
+    def list_workers(self) -> list[Worker]:
+        return [worker for job in self._jobs.values() for worker in job.workers.values()]
+
+    def get_status(self) -> NodeStatus:
+        jobs = {
+            name: HostedJob(
+                self._latest_attempts[name],
+                {slot_index: worker.account.reservation for slot_index, worker in job.workers.items()},
+            )
+            for name, job in self._jobs.items()
+        }
+        return NodeStatus(self._capacity, jobs, is_accepting=not self._is_released)
+
+    def set_released(self, is_released: bool) -> bool:
+        """Return False, and change nothing, if the node cannot be released because it has workers."""
+        if is_released and self._jobs:
+            return False
+        self._is_released = is_released
+        return True
+
+    def queue_metrics(self) -> None:
+        now_s = asyncio.get_running_loop().time()
+        for job in self._jobs.values():
+            for report in job.metrics.take_reports(now_s):
+                self._send_event(RelayedEvent(job.name, ALL_SLOTS, report))
+
+    def handle_command(self, link: CoordinatorLink, command: SetWorkers | Relay) -> None:
+        if command.attempt < self._latest_attempts.get(command.job, 0):
+            return
+        self._latest_attempts[command.job] = command.attempt
+        job = self._jobs.get(command.job) or _Job(command.job, link)
+        job.link = link
+        if isinstance(command, Relay):
+            self._relay_command(job, command)
+        elif command.request_id and (refusal := self._find_refusal(job, command)):
+            refusal = f"node {self._node_id} refused the reservation: {refusal}"
+            link.send_event(WorkersSet(job.name, command.attempt, command.request_id, {}, refusal))
+        else:
+            self._set_workers(job, command)
+
+    def _relay_command(self, job: _Job, relay: Relay) -> None:
+        command = relay.command
+        frame = msgspec.msgpack.encode(command)
+        # The coordinator is told about a missing worker by the Failed event of its exit.
+        for worker in filter(None, map(job.workers.get, relay.slot_indexes)):
+            if isinstance(command, Deploy):
+                worker.attempt, worker.is_deployed = command.attempt, True
+                self._bundler.cancel_checkpoints(job.name, worker.slot_index)
+            elif isinstance(command, StartEpoch) and command.is_checkpoint:
+                self._bundler.expect_checkpoint(job.name, worker.slot_index, command.epoch)
+            worker.process.send_frame(frame)
+
+    def _find_refusal(self, job: _Job, command: SetWorkers) -> str:
+        if self._is_released and command.workers:
+            return "it is being released"
+        if not all(0 <= slot_index < self._capacity.slot_count for slot_index in command.workers):
+            return f"it has {self._capacity.slot_count} slots, and slots {sorted(command.workers)} were requested"
+        other_workers = (worker for worker in self.list_workers() if job.workers.get(worker.slot_index) is not worker)
+        return find_refusal(
+            self._capacity,
+            others=sum_reservations(worker.account.get_usage() for worker in other_workers),
+            held=sum_reservations(worker.account.reservation for worker in job.workers.values()),
+            requested=sum_reservations(spec.reservation for spec in command.workers.values()),
+            allow_cpu_overcommit=command.allow_cpu_overcommit,
+        )
+
+    def _set_workers(self, job: _Job, command: SetWorkers) -> None:
+        is_request = command.request_id != 0
+        for worker in list(job.workers.values()):
+            spec = command.workers.get(worker.slot_index)
+            if spec is None or (is_request and not _is_reusable(worker, command.program, spec.min_attempt)):
+                self._remove_worker(job, worker)
+        for slot_index, spec in command.workers.items():
+            if is_request and slot_index not in job.workers:
+                assert command.program is not None
+                self._add_worker(job, slot_index, command.program, command.attempt)
+            if slot_index in job.workers:
+                job.workers[slot_index].account.set_reservation(spec.reservation, is_request)
+        if is_request:
+            self._tasks.create_task(self._reply_when_started(job.link, command, list(job.workers.values())))
+
+    async def _reply_when_started(self, link: CoordinatorLink, command: SetWorkers, workers: list[Worker]) -> None:
+        for worker in workers:
+            await worker.process.start_finished.wait()
+        refusal = next((self._describe_exit(worker) for worker in workers if worker.process.exit), "")
+        addresses = {} if refusal else {worker.slot_index: worker.process.address for worker in workers}
+        link.send_event(WorkersSet(command.job, command.attempt, command.request_id, addresses, refusal))
+
+    def _add_worker(self, job: _Job, slot_index: int, program: ProgramRef, attempt: int) -> None:
+        process = self._launcher.create_process(job.name, lambda event: self._handle_event(job, worker, event))
+        worker = job.workers[slot_index] = Worker(slot_index, program, process, attempt)
+        self._jobs[job.name] = job
+        self._tasks.create_task(self._run_worker(job, worker))
+
+    def _remove_worker(self, job: _Job, worker: Worker) -> None:
+        worker.process.kill("was stopped")
+        del job.workers[worker.slot_index]
+        job.metrics.remove_worker(worker.slot_index)
+        self._bundler.cancel_checkpoints(job.name, worker.slot_index)
+        if not job.workers:
+            del self._jobs[job.name]
+
+    async def _run_worker(self, job: _Job, worker: Worker) -> None:
+        worker_exit = await self._launcher.run_process(worker.process, job.name, worker.slot_index, worker.program)
+        if job.workers.get(worker.slot_index) is worker:
+            failure = Failed(self._latest_attempts[job.name], self._describe_exit(worker), worker_exit.is_persistent)
+            logger.warning("worker failed", job=job.name, reason=failure.reason)
+            self._send_event(RelayedEvent(job.name, worker.slot_index, failure))
+            self._remove_worker(job, worker)
+        await worker.process.remove_directory()
+
+    def _describe_exit(self, worker: Worker) -> str:
+        assert worker.process.exit is not None
+        return f"the worker on slot {worker.slot_index} of node {self._node_id} {worker.process.exit.reason}"
+
+    def _handle_event(self, job: _Job, worker: Worker, event: WorkerEvent) -> None:
+        if job.workers.get(worker.slot_index) is not worker:
+            return
+        if isinstance(event, MetricsReport):
+            worker.account.record_metrics(event)
+            job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
+        elif not isinstance(event, EpochDone):
+            self._send_event(RelayedEvent(job.name, worker.slot_index, event))
+        elif self._is_running(job.name, event.attempt):
+            self._bundler.add_event(job.name, worker.slot_index, event)
+
+    def _send_event(self, relayed: RelayedEvent) -> None:
+        if job := self._jobs.get(relayed.job):
+            job.link.send_event(relayed, is_urgent=not isinstance(relayed.event, MetricsReport | LoadReport))
+
+    def _is_running(self, job_name: str, attempt: int) -> bool:
+        return job_name in self._jobs and self._latest_attempts[job_name] == attempt
+
+
+def _is_reusable(worker: Worker, program: ProgramRef | None, min_attempt: int) -> bool:
+    return worker.program == program and worker.attempt >= min_attempt and not worker.process.is_killed

@@ -1,0 +1,58 @@
+"""The exchange in which a controller releases a node.
+
+Only the agent can tell, without a race against a coordinator's reservation, that its node is empty.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import closing
+
+import msgspec
+
+from streamscale.transport.connection import Connection
+from streamscale.transport.credentials import Credentials
+from streamscale.transport.endpoints import Listener, connect, listen
+
+_TIMEOUT_S = 3.0
+_MAX_REQUEST_BYTES = 1024
+
+
+class _Request(msgspec.Struct):
+    node_id: str
+    is_released: bool
+
+
+async def request_release(address: str, credentials: Credentials, node_id: str) -> bool:
+    """Return True if the node has no workers; it then refuses new ones. Raise OSError if it is unreachable."""
+    return await _send_request(address, credentials, _Request(node_id, is_released=True))
+
+
+async def cancel_release(address: str, credentials: Credentials, node_id: str) -> None:
+    """Make a released node accept workers again. Raise OSError if it is unreachable."""
+    await _send_request(address, credentials, _Request(node_id, is_released=False))
+
+
+async def serve_release_requests(
+    credentials: Credentials, host: str, node_id: str, set_released: Callable[[bool], bool]
+) -> Listener:
+    def handle_request(connection: Connection, frame: bytearray) -> None:
+        request = msgspec.msgpack.decode(frame, type=_Request)
+        if request.node_id == node_id:  # The address may have belonged to another node before.
+            connection.send([msgspec.msgpack.encode(set_released(request.is_released))])
+        connection.close()
+
+    return await listen(credentials, handle_request, lambda _: None, host=host, max_frame_bytes=_MAX_REQUEST_BYTES)
+
+
+async def _send_request(address: str, credentials: Credentials, request: _Request) -> bool:
+    frames: asyncio.Queue[bytearray | None] = asyncio.Queue()
+    async with asyncio.timeout(_TIMEOUT_S):
+        connection = await connect(
+            address, credentials, lambda _, frame: frames.put_nowait(frame), lambda _: frames.put_nowait(None)
+        )
+        with closing(connection):
+            connection.send([msgspec.msgpack.encode(request)])
+            reply = await frames.get()
+    if reply is None:
+        raise ConnectionError(f"node {request.node_id} did not reply at {address}")
+    return msgspec.msgpack.decode(reply, type=bool)

@@ -1,0 +1,67 @@
+"""Decides whether a job's workers fit on the node. No I/O."""
+
+from collections.abc import Iterable
+
+from streamscale.cluster.node_protocol import Reservation
+from streamscale.cluster.records import NodeCapacity
+from streamscale.engine.protocol import MetricsReport
+
+_ROUNDING_TOLERANCE = 1e-6
+
+
+class WorkerAccount:
+    """One worker's reservation, corrected by what it is measured to use."""
+
+    def __init__(self) -> None:
+        self.reservation = Reservation()
+        self.memory_bytes = 0
+        self._state_bytes = 0
+        self._busy_fraction = 0.0
+        self._reported_deployment = (0, 0)
+        self._is_awaiting_load = True
+
+    def set_reservation(self, reservation: Reservation, is_new_request: bool) -> None:
+        self.reservation = reservation
+        self._is_awaiting_load = is_new_request or self._reported_deployment == (0, 0)
+
+    def record_metrics(self, report: MetricsReport) -> None:
+        if not report.operators:
+            return
+        operators = report.operators.values()
+        self._state_bytes = sum(metrics.state_bytes for metrics in operators)
+        self._busy_fraction = sum(metrics.max_busy_fraction * metrics.subtask_count for metrics in operators)
+        if self._reported_deployment != (report.attempt, report.generation):
+            self._reported_deployment = (report.attempt, report.generation)
+            self._is_awaiting_load = False
+
+    def get_usage(self) -> Reservation:
+        """Load falls at night without a rescale, so unused CPU is free once the reserved work has started."""
+        reserved = self.reservation
+        return Reservation(
+            reserved.cpu if self._is_awaiting_load else min(reserved.cpu, self._busy_fraction),
+            max(reserved.memory_bytes, self.memory_bytes),
+            max(reserved.disk_bytes, self._state_bytes),
+        )
+
+
+def sum_reservations(reservations: Iterable[Reservation]) -> Reservation:
+    items = list(reservations)
+    return Reservation(
+        sum(item.cpu for item in items),
+        sum(item.memory_bytes for item in items),
+        sum(item.disk_bytes for item in items),
+    )
+
+
+def find_refusal(
+    capacity: NodeCapacity, others: Reservation, held: Reservation, requested: Reservation, allow_cpu_overcommit: bool
+) -> str:
+    """Return why a job cannot replace held with requested while other jobs use others, or "" if it can."""
+    limits = {"memory_bytes": capacity.memory_bytes, "disk_bytes": capacity.disk_bytes}
+    if not allow_cpu_overcommit:
+        limits["cpu"] = capacity.slot_count
+    for resource, limit in limits.items():
+        amount, free = getattr(requested, resource), limit - getattr(others, resource)
+        if amount > max(getattr(held, resource), free) + _ROUNDING_TOLERANCE:
+            return f"{resource}: {round(amount, 2)} requested, {round(max(free, 0), 2)} of {limit} free"
+    return ""

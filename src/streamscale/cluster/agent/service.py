@@ -1,0 +1,90 @@
+"""Assembles and runs a node agent."""
+
+import asyncio
+import fcntl
+import resource
+import shutil
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, closing, contextmanager
+from pathlib import Path
+
+from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
+from streamscale.cluster.agent.forking import ForkClient
+from streamscale.cluster.agent.launcher import WorkerLauncher
+from streamscale.cluster.agent.node import Node
+from streamscale.cluster.agent.registration import keep_registered
+from streamscale.cluster.agent.release import serve_release_requests
+from streamscale.cluster.agent.watchdog import watch_workers
+from streamscale.cluster.config import AgentConfig
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
+from streamscale.cluster.records import NodeCapacity, NodeRecord
+from streamscale.errors import InvalidInputError
+from streamscale.storage.factory import open_store
+from streamscale.transport.credentials import load_credentials
+from streamscale.transport.endpoints import format_address
+
+WORKER_MODULE = "streamscale.engine.worker.main"
+
+
+async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> None:
+    """Run until cancelled. worker_module provides run_worker(WorkerConfig, socket)."""
+    access, size = config.access, config.size
+    capacity = NodeCapacity(size.slot_count, size.memory_mb << 20, size.disk_mb << 20)
+    credentials = load_credentials(Path(access.credentials_directory))
+    credentials.validate_host(access.advertise_host)
+    store = open_store(access.store_url)
+    _raise_open_file_limit()
+    async with AsyncExitStack() as stack:
+        metadata = open_metadata_store(access.metadata_url, credentials)
+        stack.push_async_callback(metadata.close)
+        directory = stack.enter_context(_claim_worker_directory(Path(config.data_directory).absolute()))
+        fork_client = stack.enter_context(closing(ForkClient([worker_module, type(store).__module__])))
+        tasks = asyncio.TaskGroup()
+        launcher = WorkerLauncher(config, credentials, store, fork_client, directory)
+        node = Node(config.node_id, capacity, launcher, store, tasks)
+        listener = await serve_release_requests(credentials, access.bind_host, config.node_id, node.set_released)
+        stack.callback(listener.close)
+        record = NodeRecord(config.node_id, format_address(access.advertise_host, listener.port), capacity)
+        links = CoordinatorLinks(
+            credentials, lambda: AgentHello(config.node_id, node.get_status()), node.handle_command
+        )
+        async with tasks:
+            tasks.create_task(fork_client.read_notices())
+            tasks.create_task(links.run(metadata))
+            tasks.create_task(keep_registered(metadata, record))
+            tasks.create_task(
+                watch_workers(node.list_workers, fork_client.server_pid, capacity.memory_bytes, config.hang_timeout_s)
+            )
+            while True:
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                node.queue_metrics()
+                links.send_heartbeats(node.get_status())
+
+
+@contextmanager
+def _claim_worker_directory(data_directory: Path) -> Iterator[Path]:
+    """Lock data_directory and empty its workers' state, which may have missed commits while no agent ran."""
+    worker_directory = data_directory / "streamscale-workers"
+    try:
+        data_directory.mkdir(parents=True, exist_ok=True)
+        lock_file = (data_directory / "agent.lock").open("w")
+    except OSError as error:
+        raise InvalidInputError(f"cannot use data directory {data_directory}: {error}") from error
+    with lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInputError(f"another agent is using data directory {data_directory}") from None
+        shutil.rmtree(worker_directory, ignore_errors=True)
+        worker_directory.mkdir(mode=0o700, exist_ok=True)
+        try:
+            yield worker_directory
+        finally:
+            shutil.rmtree(worker_directory, ignore_errors=True)
+
+
+def _raise_open_file_limit() -> None:
+    """A worker has a connection to each of its peers, which can exceed the usual soft limit of 1,024."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

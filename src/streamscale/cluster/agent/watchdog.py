@@ -1,0 +1,67 @@
+"""Kills a worker that hangs or exhausts the node's memory, so that the other jobs keep running."""
+
+import asyncio
+import mmap
+import os
+import re
+from collections.abc import Callable
+from contextlib import suppress
+
+from streamscale.cluster.agent.node import Worker
+
+_INTERVAL_S = 0.25
+# The rest is the margin for what workers allocate between two checks.
+_USABLE_MEMORY_FRACTION = 0.9
+_PROPORTIONAL_ANONYMOUS_KIB = re.compile(rb"^Pss_Anon:\s+(\d+)", re.MULTILINE)
+
+
+async def watch_workers(
+    list_workers: Callable[[], list[Worker]], fork_server_pid: int, memory_bytes: int, hang_timeout_s: float
+) -> None:
+    while True:
+        await asyncio.sleep(_INTERVAL_S)
+        workers = {worker.process.pid: worker for worker in list_workers() if worker.process.pid}
+        for worker in workers.values():
+            _check_progress(worker, hang_timeout_s)
+        if workers:
+            await _check_memory(workers, fork_server_pid, memory_bytes)
+
+
+def _check_progress(worker: Worker, hang_timeout_s: float) -> None:
+    process = worker.process
+    if process.address and not worker.is_deployed:
+        return  # A worker sends nothing between its hello and its first Deploy.
+    process.silence_s += _INTERVAL_S
+    if process.silence_s > hang_timeout_s and not process.is_killed:
+        process.kill(f"made no progress for {hang_timeout_s:g} s", dumps_traceback=True)
+
+
+async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory_bytes: int) -> None:
+    limit_bytes = memory_bytes * _USABLE_MEMORY_FRACTION
+    sizes = {pid: _read_anonymous_bytes(pid) for pid in [os.getpid(), fork_server_pid, *workers]}
+    for pid, worker in workers.items():
+        worker.account.memory_bytes = max(0, sizes[pid] - sizes[fork_server_pid])
+    if sum(sizes.values()) <= limit_bytes or any(worker.process.is_killed for worker in workers.values()):
+        return
+    # That sum counts the pages shared with the fork server once per worker. The exact one is slower to read.
+    sizes = await asyncio.to_thread(lambda: {pid: _read_proportional_bytes(pid) for pid in sizes})
+    if sum(sizes.values()) > limit_bytes:
+        pid = max(workers, key=lambda pid: sizes[pid] - workers[pid].account.reservation.memory_bytes)
+        workers[pid].process.kill(
+            f"exhausted the node's memory: it used {sizes[pid] >> 20} of {memory_bytes >> 20} MiB", dumps_traceback=True
+        )
+
+
+def _read_anonymous_bytes(pid: int) -> int:
+    """Return the resident memory that the kernel cannot reclaim, or 0 if the process has exited."""
+    with suppress(OSError), open(f"/proc/{pid}/statm", "rb", buffering=0) as file:
+        _, resident_pages, file_pages, *_ = file.read(256).split()
+        return (int(resident_pages) - int(file_pages)) * mmap.PAGESIZE
+    return 0
+
+
+def _read_proportional_bytes(pid: int) -> int:
+    with suppress(OSError), open(f"/proc/{pid}/smaps_rollup", "rb") as file:
+        if match := _PROPORTIONAL_ANONYMOUS_KIB.search(file.read()):
+            return int(match[1]) << 10
+    return _read_anonymous_bytes(pid)
