@@ -25,7 +25,7 @@ class Consolidator:
 
     def record_growth(self, now_s: float) -> None:
         """Postpone consolidation: capacity that is free while nodes are being requested will soon be needed."""
-        self._next_run_s = now_s + self._get_duration_s(GROWTH_COOLDOWN_S)
+        self._next_run_s = now_s + self._settings.compress_duration(*GROWTH_COOLDOWN_S)
 
     def consolidate_nodes(self, cycle: Cycle, releasable_node_ids: set[str]) -> None:
         now_s = cycle.now_s
@@ -34,7 +34,7 @@ class Consolidator:
             return
         if now_s < self._next_run_s:
             return
-        self._next_run_s = now_s + self._get_duration_s(INTERVAL_S)
+        self._next_run_s = now_s + self._settings.compress_duration(*INTERVAL_S)
         self._node_retry_times_s = {key: time_s for key, time_s in self._node_retry_times_s.items() if time_s > now_s}
         nodes = [node for node in cycle.ledger.nodes.values() if node.is_in_use and node.is_ready]
         free_slots = sum(max(0.0, node.free_slots) for node in nodes)
@@ -50,7 +50,7 @@ class Consolidator:
                 free_slots -= node.capacity.slot_count
                 surplus_count -= 1
             else:
-                self._node_retry_times_s[node.node_id] = now_s + self._get_duration_s(NODE_RETRY_DELAY_S)
+                self._node_retry_times_s[node.node_id] = now_s + self._settings.compress_duration(*NODE_RETRY_DELAY_S)
                 failure_count += 1
 
     def _can_move(self, cycle: Cycle, job: ManagedJob) -> bool:
@@ -63,12 +63,8 @@ class Consolidator:
             and job.decision.deferral is None
             and job.view.settings.policy != "static"
             and not job.view.restarts_to_rescale
-            and cycle.now_s - job.moved_at_s >= self._get_duration_s(JOB_COOLDOWN_S)
+            and cycle.now_s - job.moved_at_s >= self._settings.compress_duration(*JOB_COOLDOWN_S)
         )
-
-    def _get_duration_s(self, duration: tuple[float, float]) -> float:
-        curve_s, minimum_s = duration
-        return max(curve_s / self._settings.time_scale, minimum_s)
 
 
 def _empty_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:

@@ -12,7 +12,10 @@ from streamscale.control.views import ClusterSettings
 from streamscale.graph.assignment import Placement
 from streamscale.scheduler.demand import JobDemand, get_footprints
 from streamscale.scheduler.ledger import Ledger, LedgerNode
+from streamscale.scheduler.overcommit import overcommit_job
 from streamscale.scheduler.placement import PlacementOptions, place_job
+
+REFUSAL_BACK_OFF_S = (60.0, 2.0)  # see ClusterSettings.compress_duration
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -58,6 +61,13 @@ class Cycle:
     def is_movable(self, job: ManagedJob) -> bool:
         return job.can_rescale(self.now_s) and job.view.name not in self.booked_jobs
 
+    def start_back_off(self, job: ManagedJob) -> None:
+        """Limit how often a job that does not fit is placed again; each attempt tries several sizes."""
+        job.refused_until_s = self.now_s + self.settings.compress_duration(*REFUSAL_BACK_OFF_S)
+
+    def is_backing_off(self, job: ManagedJob) -> bool:
+        return self.now_s < job.refused_until_s and all(node.footprints for node in self.ledger.nodes.values())
+
     def build_eviction(self, job: ManagedJob, cause: Cause, reason: str, node_id: str, limit_slots: float) -> Move:
         """Return a move of job off node_id, merged with the move that was accepted for it in this cycle."""
         accepted = self.accepted.get(job.view.name)
@@ -68,7 +78,7 @@ class Cycle:
         self, job: ManagedJob, move: Move, fill_limit: float = 1.0, use_empty_nodes: bool = True
     ) -> Placement | None:
         """Return a placement of move on ready nodes, or None."""
-        options = PlacementOptions(move.node_limits, fill_limit, use_empty_nodes)
+        options = PlacementOptions(move.node_limits, fill_limit, job.keep_limit, use_empty_nodes)
         return place_job(self.ledger, job.view.name, move.demand, job.view.placement, options)
 
     def accept_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:
@@ -89,14 +99,30 @@ class Cycle:
             self.accept_move(job, move, placement)
         return placement is not None
 
+    def find_future_placement(self, job: ManagedJob, move: Move, may_overcommit: bool = False) -> Placement | None:
+        """Return a placement of move on ready, starting and new nodes, or None if max_nodes is too low."""
+        options = PlacementOptions(
+            move.node_limits, keep_limit=job.keep_limit, use_starting_nodes=True, add_node=self._add_node
+        )
+        place = overcommit_job if may_overcommit else place_job
+        return place(self.ledger, job.view.name, move.demand, job.view.placement, options)
+
     def book_move(self, job: ManagedJob, move: Move) -> bool:
-        """Hold capacity for move on ready, starting and new nodes. Return False if max_nodes is too low."""
-        options = PlacementOptions(move.node_limits, use_starting_nodes=True, add_node=self._add_node)
-        placement = place_job(self.ledger, job.view.name, move.demand, job.view.placement, options)
+        placement = self.find_future_placement(job, move)
         if placement:
-            self.booked_jobs.add(job.view.name)
-            self._enter_footprints(job, move, placement)
+            self._enter_booking(job, move, placement)
         return placement is not None
+
+    def overcommit_move(self, job: ManagedJob, move: Move) -> bool:
+        """Accept or book move on fewer slots than it reserves."""
+        placement = self.find_future_placement(job, move, may_overcommit=True)
+        if placement is None:
+            return False
+        if all(self.ledger.nodes[slot.node_id].is_ready for slots in placement.values() for slot in slots):
+            self.accept_move(job, move, placement)
+        else:
+            self._enter_booking(job, move, placement)
+        return True
 
     def release_bookings(self) -> tuple[set[str], int]:
         """Return the IDs of the existing nodes that only bookings use, and the number of new nodes they use."""
@@ -118,6 +144,11 @@ class Cycle:
                 yield PlacementAction(
                     name, move.cause, move.reason, view.generation, placement, move.demand, loads, move.rebalance_groups
                 )
+
+    def _enter_booking(self, job: ManagedJob, move: Move, placement: Placement) -> None:
+        self.accepted.pop(job.view.name, None)  # move includes it
+        self.booked_jobs.add(job.view.name)
+        self._enter_footprints(job, move, placement)
 
     def _enter_footprints(self, job: ManagedJob, move: Move, placement: Placement) -> None:
         footprints = get_footprints(job.view.placement or placement, placement, move.demand)

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
-from streamscale.autoscaler.decision import Decision, Environment, Parallelism
+from streamscale.autoscaler.decision import Decision, Environment, Parallelism, RefusalReason
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.views import JobView
@@ -30,6 +30,10 @@ class ManagedJob:
         self.is_measured = False
         self.moved_at_s = -math.inf
         self.waiting_since_s: float | None = None
+        # A change that did not fit is not placed again before refused_until_s.
+        self.refusal: RefusalReason = "cluster_capacity"
+        self.refused_until_s = -math.inf
+        self.overcommitted_until_s = -math.inf  # the same, for relief of its workers
         self._retry_at_s = -math.inf
         self._failure_count = 0
 
@@ -41,6 +45,15 @@ class ManagedJob:
     def overload_limit(self) -> float:
         """The reserved fraction of a shared worker or node above which load is moved off it."""
         return 1 + min(0.1, (1 / self.view.settings.target_utilization - 1) / 2)
+
+    @property
+    def keep_limit(self) -> float:
+        """A rescale also relieves what is halfway to the overload limit."""
+        return (1 + self.overload_limit) / 2
+
+    @property
+    def lacks_metrics(self) -> bool:
+        return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 
     def can_rescale(self, now_s: float) -> bool:
         view = self.view
@@ -85,14 +98,11 @@ class ManagedJob:
             self.autoscaler.observe_metrics(metrics, parallelism)
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
-        is_static = self.view.settings.policy == "static"
-        if not decision.is_measured or is_rescaling or (is_static and self.view.initial_demand):
+        if not decision.is_measured or is_rescaling:
             return False
         demand, is_changed = {}, not self.is_measured
         for name, group in decision.groups.items():
-            previous = self.demand[name]
-            # A static job keeps the largest reservation that it has needed.
-            slots = max(group.reserved_slots, previous.reserved_slots if is_static else 0.0)
+            previous, slots = self.demand[name], group.reserved_slots
             demand[name] = GroupDemand(previous.parallelism, slots, group.state_bytes)
             is_changed |= not (
                 math.isclose(slots, previous.reserved_slots, rel_tol=DEMAND_RESOLUTION, abs_tol=0.002)

@@ -11,7 +11,7 @@ from streamscale.control.actions import Plan
 from streamscale.control.consolidation import Consolidator
 from streamscale.control.cycle import Cycle, isolate_errors
 from streamscale.control.job import ManagedJob
-from streamscale.control.relief import has_overloaded_worker, relieve_nodes, relieve_workers
+from streamscale.control.relief import book_replacement, has_overloaded_worker, relieve_nodes, relieve_workers
 from streamscale.control.resizing import book_forecast, has_drain_capacity, needs_resizing, plan_resize
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import get_total_slots
@@ -159,8 +159,13 @@ class ControlLoop:
                         refusals[job.view.name] = refusal
 
         resize_jobs(is_draining=False)
-        for name in sorted(self._overloaded_jobs):
-            relieve_workers(cycle, self.jobs[name])
+        for plan_move, names in (
+            (relieve_workers, self._overloaded_jobs),
+            (book_replacement, self._jobs_on_unknown_nodes),
+        ):
+            for name in sorted(names):
+                with isolate_errors(name, cycle.errors):
+                    plan_move(cycle, self.jobs[name])
         relieve_nodes(cycle)
         resize_jobs(is_draining=True)
         for job in jobs:

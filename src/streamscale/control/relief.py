@@ -8,6 +8,7 @@ from streamscale.scheduler.ledger import LedgerNode
 # An overloaded node is relieved to this reserved fraction, and its subtasks fill other nodes up to it.
 RELIEF_FILL_LIMIT = 0.97
 DISK_OVERLOAD_LIMIT = 0.92
+OVERCOMMIT_BACK_OFF_S = (120.0, 5.0)  # see ClusterSettings.compress_duration
 
 
 def has_overloaded_worker(job: ManagedJob) -> bool:
@@ -19,8 +20,18 @@ def has_overloaded_worker(job: ManagedJob) -> bool:
 
 
 def relieve_workers(cycle: Cycle, job: ManagedJob) -> None:
-    if cycle.is_movable(job) and job.view.name not in cycle.accepted:
-        _move_or_book(cycle, job, Move("overload", "Subtasks that share a slot need more than one.", job.demand))
+    if job.lacks_metrics or job.view.name in cycle.accepted or not cycle.is_movable(job):
+        return
+    move = Move("overload", "Subtasks that share a slot need more than one.", job.demand)
+    if cycle.now_s >= job.overcommitted_until_s and not _move_or_book(cycle, job, move):
+        cycle.overcommit_move(job, move)
+        job.overcommitted_until_s = cycle.now_s + cycle.settings.compress_duration(*OVERCOMMIT_BACK_OFF_S)
+
+
+def book_replacement(cycle: Cycle, job: ManagedJob) -> None:
+    """Request nodes for subtasks on lost nodes. The coordinator moves them, and may find no room elsewhere."""
+    if job.view.placement and not job.view.is_running:
+        cycle.book_move(job, Move("overload", "A node was lost.", job.demand))
 
 
 def relieve_nodes(cycle: Cycle) -> None:
@@ -53,7 +64,9 @@ def _relieve_slots(cycle: Cycle, node: LedgerNode) -> None:
         return
     target_slots = slot_count * RELIEF_FILL_LIMIT
     reason = f"Node {node.node_id} has {node.total.final_slots:.2f} of {slot_count} slots reserved."
-    candidates = [job for job in jobs if cycle.is_movable(job) and job_slots[job.view.name] > 0]
+    candidates = [
+        job for job in jobs if cycle.is_movable(job) and not job.lacks_metrics and job_slots[job.view.name] > 0
+    ]
 
     def get_cost(job: ManagedJob) -> tuple[bool, bool, float]:
         """Prefer a job that runs only on this node, and whose reservation is closest to the excess."""

@@ -1,6 +1,8 @@
 """Turns submissions, manual rescales and policy decisions into placements, or into bookings of new nodes."""
 
+import bisect
 import math
+from collections.abc import Callable
 
 import msgspec
 
@@ -8,12 +10,11 @@ from streamscale.autoscaler.decision import Decision, RefusalReason
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.cycle import Cycle, Move
 from streamscale.control.job import ManagedJob
+from streamscale.graph.assignment import Placement
 from streamscale.scheduler.demand import GroupDemand, JobDemand
 
-# Fractions of a change that are tried, in this order, when all of it does not fit.
-PARTIAL_FRACTIONS = (0.9, 0.75, 0.6, 0.45, 0.3, 0.15, 0.05)
-# Reservations tried for a new job that a full cluster has no room for. At 0 only disk and memory limit it.
-OVERCOMMIT_FRACTIONS = (1.0, 0.5, 0.25, 0.1, 0.0)
+# A change that does not fit is reduced in steps of one part in this many.
+PARTIAL_STEP_COUNT = 64
 # A move that has waited this many node start-ups proceeds with the nodes that are ready.
 MAX_WAIT_STARTUPS = 2.0
 MIN_WAIT_S = 10.0
@@ -38,32 +39,57 @@ def has_drain_capacity(job: ManagedJob) -> bool:
 def plan_resize(cycle: Cycle, job: ManagedJob, allow_drain: bool) -> RefusalReason | None:
     """Accept or book the change that job needs. Return the reason if some of it cannot be applied."""
     if not job.view.placement:
-        _plan_start(cycle, job)
+        start = Move("start", "The job was submitted.", job.demand)
+        if not (cycle.try_move(job, start) or cycle.book_move(job, start)):
+            cycle.overcommit_move(job, start)
         return None
     move = _get_requested_move(job, allow_drain) if job.can_rescale(cycle.now_s) else None
     if move is None:
         job.waiting_since_s = None
         return None
+    if move.cause == "policy" and cycle.is_backing_off(job):
+        return job.refusal
     if cycle.try_move(job, move):
         return None
-    partial_moves = _get_partial_moves(job, move) if move.cause == "policy" else []
-    is_overdue = _is_overdue(cycle, job) and job.decision is not None and job.decision.is_urgent
-    if is_overdue and any(cycle.try_move(job, partial) for partial in partial_moves):
+    is_overdue = _is_overdue(cycle, job) and move.cause == "policy" and job.decision and job.decision.is_urgent
+    if is_overdue and (partial := _find_partial_move(job, move, cycle.find_placement)):
+        cycle.try_move(job, partial)
         return "cluster_capacity"
     if cycle.book_move(job, move):
         return None
+    if (move.cause == "manual" or not _is_within_bounds(job)) and cycle.overcommit_move(job, move):
+        return None
+    return _plan_partial_move(cycle, job, move)
+
+
+def _plan_partial_move(cycle: Cycle, job: ManagedJob, move: Move) -> RefusalReason:
+    """Accept or book as much of a policy's move as fits, and return why move itself does not."""
     stateless = {name: GroupDemand(group.parallelism, group.reserved_slots) for name, group in move.demand.items()}
-    is_disk_bound = cycle.find_placement(job, msgspec.structs.replace(move, demand=stateless)) is not None
-    granted = next(
-        (partial for partial in partial_moves if cycle.try_move(job, partial) or cycle.book_move(job, partial)), None
-    )
-    if is_disk_bound:
-        return "state_fit"
-    if job.decision and move.cause == "policy":
-        demand = granted.demand if granted else job.demand
-        groups = job.decision.groups
-        cycle.is_short_of_capacity |= any(demand[name].parallelism < groups[name].steady_parallelism for name in groups)
-    return "cluster_capacity"
+    is_disk_bound = cycle.find_future_placement(job, msgspec.structs.replace(move, demand=stateless)) is not None
+    job.refusal = "state_fit" if is_disk_bound else "cluster_capacity"
+    if move.cause != "policy" or job.decision is None:
+        return job.refusal
+    partial = _find_partial_move(job, move, cycle.find_future_placement)
+    if partial is None:
+        cycle.start_back_off(job)
+    elif not cycle.try_move(job, partial):
+        cycle.book_move(job, partial)
+    demand, groups = partial.demand if partial else job.demand, job.decision.groups
+    cycle.is_short_of_capacity |= any(demand[name].parallelism < groups[name].steady_parallelism for name in groups)
+    return job.refusal
+
+
+def _find_partial_move(
+    job: ManagedJob, move: Move, find_placement: Callable[[ManagedJob, Move], Placement | None]
+) -> Move | None:
+    moves = _get_partial_moves(job, move)
+    index = bisect.bisect_left(moves, True, key=lambda partial: find_placement(job, partial) is not None)
+    return moves[index] if index < len(moves) else None
+
+
+def _is_within_bounds(job: ManagedJob) -> bool:
+    bounds = get_group_bounds(job.view.graph, job.view.settings)
+    return all(bounds[name][0] <= count <= bounds[name][1] for name, count in job.parallelism.items())
 
 
 def book_forecast(cycle: Cycle, job: ManagedJob) -> None:
@@ -89,17 +115,6 @@ def _is_overdue(cycle: Cycle, job: ManagedJob) -> bool:
     if job.waiting_since_s is None:
         job.waiting_since_s = cycle.now_s
     return cycle.now_s - job.waiting_since_s > MAX_WAIT_STARTUPS * cycle.settings.node_startup_s + MIN_WAIT_S
-
-
-def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
-    for fraction in OVERCOMMIT_FRACTIONS:
-        demand = {
-            name: GroupDemand(group.parallelism, group.subtask_slots * group.parallelism * fraction, group.state_bytes)
-            for name, group in job.demand.items()
-        }
-        move = Move("start", "The job was submitted.", demand)
-        if cycle.try_move(job, move) or cycle.book_move(job, move):
-            return
 
 
 def _get_requested_move(job: ManagedJob, allow_drain: bool) -> Move | None:
@@ -137,14 +152,15 @@ def _get_partial_moves(job: ManagedJob, move: Move) -> list[Move]:
     bounds = get_group_bounds(job.view.graph, job.view.settings)
     lowest_ratio = min(current[name] / group.parallelism for name, group in move.demand.items())
     moves, tried = [], [current]
-    for fraction in PARTIAL_FRACTIONS:
+    for step in reversed(range(PARTIAL_STEP_COUNT)):
+        fraction = step / PARTIAL_STEP_COUNT
         demand: JobDemand = {}
         for name, group in move.demand.items():
             if lowest_ratio >= 1:  # a scale-down whose copies in transit do not fit
                 count = current[name] - math.floor((current[name] - group.parallelism) * fraction)
             else:
                 ratio = lowest_ratio + (1 - lowest_ratio) * fraction
-                count = min(group.parallelism, max(current[name], math.ceil(group.parallelism * ratio)))
+                count = min(group.parallelism, max(current[name], math.ceil(group.parallelism * ratio - 1e-9)))
             count = min(max(count, bounds[name][0]), bounds[name][1])
             demand[name] = msgspec.structs.replace(group, parallelism=count)
         parallelism = {name: group.parallelism for name, group in demand.items()}

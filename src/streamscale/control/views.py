@@ -17,6 +17,10 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     min_billing_s: float = 0.0
     time_scale: float = 1.0  # curve seconds per wall-clock second
 
+    def compress_duration(self, curve_s: float, minimum_s: float) -> float:
+        """Return curve_s in wall-clock seconds, but at least minimum_s."""
+        return max(curve_s / self.time_scale, minimum_s)
+
 
 class NodeView(msgspec.Struct, frozen=True):
     """A node that is running or requested. Failed requests, lost nodes and released nodes are left out."""

@@ -11,8 +11,6 @@ from streamscale.scheduler.demand import JobDemand, get_transit_bytes
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.node_draft import EPSILON, NodeDraft, Subtask
 
-# A running subtask stays while its worker and its node are reserved up to this fraction.
-KEEP_LIMIT = 1.05
 MAX_EVACUATION_FAILURES = 3
 
 
@@ -20,6 +18,7 @@ class PlacementOptions(msgspec.Struct, frozen=True):
     # Node ID -> the total reserved slots above which the job's subtasks leave it. It accepts no new subtask.
     node_limits: Mapping[str, float] = {}
     fill_limit: float = 1.0  # the fraction of a shared worker or node up to which subtasks are added
+    keep_limit: float = 1.0  # the fraction of a worker or node up to which running subtasks stay
     use_empty_nodes: bool = True
     use_starting_nodes: bool = False
     # Adds a node to the ledger when no other has room, or returns None if the cluster cannot grow.
@@ -64,10 +63,12 @@ class _PlacementDraft:
                 if node is None or node.is_cordoned or slot.index >= node.capacity.slot_count:
                     continue
                 draft = self._get_draft(node)
-                limit = self._options.node_limits.get(slot.node_id, node.capacity.slot_count * KEEP_LIMIT)
+                limit = self._options.node_limits.get(
+                    slot.node_id, node.capacity.slot_count * self._options.keep_limit + EPSILON
+                )
                 if (
-                    draft.reserved_slots - draft.leaving_slots + subtask_slots + EPSILON < limit
-                    and draft.worker_slots[slot.index] + subtask_slots <= KEEP_LIMIT
+                    max(0.0, draft.reserved_slots - draft.leaving_slots) + subtask_slots < limit
+                    and draft.worker_slots[slot.index] + subtask_slots <= self._options.keep_limit + EPSILON
                     and not 0 < added_bytes > draft.free_bytes
                 ):
                     draft.add_subtask((name, slot.index, added_bytes))

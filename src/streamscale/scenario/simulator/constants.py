@@ -2,7 +2,9 @@
 
 # Busy time of one operator in one subtask for each epoch, whatever the epoch's size.
 EPOCH_COST_S = 0.0001
-MAX_EPOCHS_PER_CHECKPOINT = 5
+# The coordinator shortens epochs until one passes through all stages in this time, within EPOCH_RATE_RANGE.
+PIPELINE_LATENCY_S = 0.5
+EPOCH_RATE_RANGE = (1.0, 5.0)  # epochs per second
 # The busy fraction that the busiest worker reaches under backlog.
 MAX_BUSY_FRACTION = 0.98
 COMMIT_LATENCY_S = 0.05
@@ -17,8 +19,8 @@ MAX_PREFETCH_ROUNDS = 4.0
 RESTART_S = 0.7  # stopping and starting the workers, without loading state
 
 CRASH_DETECTION_S = 0.1
-SILENCE_DETECTION_S = 2.5
+SILENCE_DETECTION_S = 3.0
 RECOVERY_S = 0.3
 FAILOVER_S = 3.0  # of a coordinator or controller: lease expiry and takeover
 METADATA_ELECTION_S = 1.4
-LOST_NODE_RELEASE_S = 60.0
+LOST_NODE_RELEASE_S = 30.0

@@ -150,8 +150,9 @@ class Dataflow:
         """Adapt each job's epoch rate, and return the longest time from reading an event to its commit."""
         interval_s = self._table.checkpoint_interval_s
         pipeline_loads = self.topology.depths * busiest_fractions
-        epochs_per_checkpoint = np.minimum(np.floor(2 * pipeline_loads) + 1, constants.MAX_EPOCHS_PER_CHECKPOINT)
-        self._epoch_rates = epochs_per_checkpoint / interval_s
+        min_rate, max_rate = (max(rate, 1 / interval_s) for rate in constants.EPOCH_RATE_RANGE)
+        epoch_rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
+        self._epoch_rates = np.minimum(np.maximum(epoch_rates, min_rate), max_rate)
         return np.asarray(interval_s + pipeline_loads / self._epoch_rates + constants.COMMIT_LATENCY_S)
 
     def _close_windows(self, step: int, costs_s: Floats, shares: Floats) -> Floats | float:

@@ -1,0 +1,60 @@
+"""Places a job at a parallelism that a full cluster does not have the slots for."""
+
+import itertools
+
+from streamscale.graph.assignment import Placement, Slot
+from streamscale.scheduler.demand import DISK_FILL_LIMIT, WORKER_MEMORY_BYTES, GroupDemand, JobDemand
+from streamscale.scheduler.ledger import Ledger
+from streamscale.scheduler.placement import PlacementOptions, place_job
+from streamscale.scheduler.recovery import NodeHeadroom, find_state_overflow, place_lost_subtasks
+
+THREAD_FRACTIONS = (0.95, 0.85, 0.75, 0.6, 0.5, 0.33, 0.25)
+
+
+def overcommit_job(
+    ledger: Ledger, job: str, demand: JobDemand, current: Placement | None, options: PlacementOptions
+) -> Placement | None:
+    """Like place_job, but every group gets only the largest common fraction of its slots that fits.
+
+    If no fraction does, the missing subtasks go to the least loaded slots. Disk and memory always hold.
+    """
+    for fraction in THREAD_FRACTIONS:
+        reduced = {
+            name: GroupDemand(
+                max(1, int(group.parallelism * fraction)),
+                group.subtask_slots * group.parallelism * fraction,
+                group.state_bytes,
+            )
+            for name, group in demand.items()
+        }
+        if threads := place_job(ledger, job, reduced, current, options):
+            return {
+                name: _repeat_slots(slots, demand[name].parallelism, current[name] if current else ())
+                for name, slots in threads.items()
+            }
+    return _spread_subtasks(ledger, demand, current)
+
+
+def _repeat_slots(slots: tuple[Slot, ...], parallelism: int, current: tuple[Slot, ...]) -> tuple[Slot, ...]:
+    if len(current) == parallelism and set(slots) == set(current):
+        return current
+    return tuple(itertools.islice(itertools.cycle(slots), parallelism))
+
+
+def _spread_subtasks(ledger: Ledger, demand: JobDemand, current: Placement | None) -> Placement | None:
+    nodes = {
+        node_id: NodeHeadroom(
+            node.capacity.slot_count,
+            node.free_slots,
+            node.capacity.memory_bytes - node.total.worker_count * WORKER_MEMORY_BYTES,
+            int(node.capacity.disk_bytes * DISK_FILL_LIMIT) - node.total.state_bytes,
+        )
+        for node_id, node in ledger.nodes.items()
+        if not node.is_cordoned
+    }
+    placement = place_lost_subtasks(current or {}, demand, nodes)
+    state_bytes = {name: group.state_bytes for name, group in demand.items()}
+    free_bytes = {node_id: node.free_disk_bytes for node_id, node in nodes.items()}
+    if current and placement and find_state_overflow(current, placement, state_bytes, free_bytes):
+        return None
+    return placement

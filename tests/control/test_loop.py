@@ -1,0 +1,232 @@
+"""The control loop with scripted decisions. tests/scenario/simulator runs it with the real policy."""
+
+import pytest
+from msgspec.structs import replace
+
+from streamscale.autoscaler.decision import Decision, GroupDecision
+from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.control.loop import ControlLoop
+from streamscale.control.views import ClusterSettings, JobView, NodeView
+from streamscale.graph.spec import JobGraph, OperatorSpec
+from streamscale.scheduler.demand import GroupDemand, NodeCapacity
+
+CAPACITY = NodeCapacity(slot_count=2, memory_bytes=2**32, disk_bytes=1000)
+GRAPH = JobGraph((OperatorSpec("events", "source"),), 64)
+STARTUP_S = 10
+
+
+class FakeCluster:
+    """Applies plans: a node is ready after STARTUP_S, and a rescale completes in the next second."""
+
+    def __init__(self, max_nodes=10, **settings):
+        self.loop = ControlLoop(ClusterSettings(CAPACITY, max_nodes, node_startup_s=STARTUP_S, **settings))
+        self.now_s, self.request_count = 0, 0
+        self.nodes, self.views, self.decisions, self.errors = {}, {}, {}, {}
+        self.rescales, self.recorded = [], []
+        self.stuck_node_ids, self.aborts_rescales = set(), False
+
+    def submit_job(self, name, parallelism, reserved_slots, state_bytes=0):
+        demand = {"events": GroupDemand(parallelism, reserved_slots, state_bytes)}
+        self.set_view(JobView(name, GRAPH, JobSettings(), initial_demand=demand))
+        self.set_decision(name, parallelism, reserved_slots, state_bytes=state_bytes)
+
+        def make_decision(now_s, current, *_):
+            group, deferral = self.decisions[name]
+            action = "hold" if group.parallelism == current["events"] else "rescale"
+            return Decision(now_s, action, "scripted", {"events": group}, deferral=deferral)
+
+        self.loop.jobs[name].autoscaler.make_decision = make_decision
+
+    def set_view(self, view, **changes):
+        self.views[view.name] = replace(view, **changes)
+        self.loop.update_job(self.views[view.name], self.now_s)
+
+    def set_decision(self, name, count, slots, deferral=None, **fields):
+        group = GroupDecision(count, count, count, slots * 0.75, slots, 0.0, count, slots, 0, 0.75)
+        self.decisions[name] = (replace(group, **fields), deferral)
+
+    def get_slots(self, name):
+        return self.views[name].placement["events"]
+
+    def run_cycles(self, count):
+        for _ in range(count):
+            self.now_s += 1
+            for node in self.nodes.values():
+                if self.now_s >= node.requested_at_s + STARTUP_S and node.node_id not in self.stuck_node_ids:
+                    self.nodes[node.node_id] = replace(node, is_ready=True)
+            for name in self.views:
+                self.loop.evaluate_job(name, None, self.now_s)
+            self._apply_plan(self.loop.plan_cycle(list(self.nodes.values()), self.now_s))
+
+    def _apply_plan(self, plan):
+        used_ids = {
+            slot.node_id for name, view in self.views.items() if view.placement for slot in self.get_slots(name)
+        }
+        assert used_ids.isdisjoint(plan.released_node_ids)
+        for node_id in plan.released_node_ids:
+            del self.nodes[node_id]
+        for action in plan.starts + plan.rescales:
+            assert all(self.nodes[slot.node_id].is_ready for slot in action.placement["events"])
+            changes = {"placement": action.placement, "generation": action.generation + 1}
+            self.set_view(self.views[action.job], **({} if self.aborts_rescales else changes))
+        for _ in range(plan.node_request_count):
+            self.nodes[f"n{self.request_count}"] = NodeView(f"n{self.request_count}", CAPACITY, False, self.now_s)
+            self.request_count += 1
+        assert len(self.nodes) <= self.loop.settings.max_nodes
+        self.rescales += plan.rescales
+        self.recorded += plan.decisions
+        self.errors |= plan.errors
+
+
+def start_cluster(jobs, **settings):
+    cluster = FakeCluster(**settings)
+    for name, demand in jobs.items():
+        cluster.submit_job(name, *demand)
+    cluster.run_cycles(3 * STARTUP_S)
+    return cluster
+
+
+def test_nodes_follow_a_job_up_and_down():
+    cluster = start_cluster({"job": (4, 3.6)})
+    cluster.set_decision("job", 8, 7.2)
+    cluster.run_cycles(STARTUP_S + 1)
+    assert (len(cluster.get_slots("job")), cluster.request_count) == (8, 4)
+    cluster.set_decision("job", 2, 1.8)
+    cluster.run_cycles(STARTUP_S + 1)
+    assert (len(cluster.nodes), len(cluster.rescales)) == (1, 2)
+
+
+def test_forecast_requests_nodes_ahead_and_keeps_them():
+    cluster = start_cluster({"job": (2, 1.8)})
+    cluster.set_decision("job", 2, 1.8, forecast_parallelism=4, forecast_reserved_slots=3.6)
+    cluster.run_cycles(100)
+    cluster.set_decision("job", 4, 3.6)
+    cluster.run_cycles(1)
+    assert (len(cluster.get_slots("job")), cluster.request_count) == (4, 2)
+
+
+def test_failed_and_stuck_requests_are_replaced():
+    cluster = FakeCluster()
+    cluster.stuck_node_ids = {"n1"}
+    cluster.submit_job("job", 2, 1.8)
+    cluster.run_cycles(2)
+    del cluster.nodes["n0"]
+    cluster.run_cycles(120)
+    assert list(cluster.nodes) == ["n2"]
+    assert cluster.get_slots("job")[0].node_id == "n2"
+
+
+def test_empty_node_is_kept_for_its_minimum_billing_time():
+    cluster = start_cluster({"job": (4, 3.6)}, min_billing_s=100)
+    cluster.set_decision("job", 1, 0.5)
+    cluster.run_cycles(60)
+    assert len(cluster.nodes) == 2
+    cluster.run_cycles(20)
+    assert len(cluster.nodes) == 1
+
+
+def test_small_jobs_are_spread_and_consolidated_without_moving_back():
+    names = [f"job{index}" for index in range(20)]
+    cluster = start_cluster(dict.fromkeys(names, (1, 0.1)))
+    for reserved_slots, expected_node_count in ((0.1, 1), (0.38, 4), (0.09, 1)):
+        for name in names:
+            cluster.set_decision(name, 1, reserved_slots)
+        cluster.run_cycles(1000)
+        assert len(cluster.nodes) == expected_node_count
+    assert len(cluster.rescales) == 30
+
+
+def test_job_with_incomplete_metrics_is_not_moved():
+    cluster = start_cluster({"first": (2, 1.9), "second": (2, 1.9)})
+    for name in cluster.views:
+        cluster.set_decision(name, 2, 0.2, deferral="incomplete_metrics")
+    cluster.run_cycles(1000)
+    assert not cluster.rescales
+    assert [decision.deferral for _, decision in cluster.recorded] == ["incomplete_metrics"] * 2
+
+
+def test_draining_node_is_replaced_and_released():
+    cluster = start_cluster({"first": (1, 0.5), "second": (1, 0.0)})
+    cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_draining=True)
+    cluster.run_cycles(STARTUP_S + 3)
+    assert list(cluster.nodes) == ["n1"]
+
+
+def test_growing_state_is_moved_before_the_disk_is_full():
+    cluster = start_cluster({"first": (1, 0.1, 300), "second": (1, 0.1, 300)})
+    cluster.set_decision("first", 1, 0.1, state_bytes=640)
+    cluster.run_cycles(STARTUP_S + 2)
+    assert [action.job for action in cluster.rescales] == ["second"]
+
+
+def test_full_cluster_applies_what_fits_and_reports_the_rest():
+    cluster = start_cluster({"job": (2, 1.8)}, max_nodes=3)
+    cluster.set_decision("job", 12, 11.0)
+    cluster.run_cycles(100)
+    assert (len(cluster.get_slots("job")), len(cluster.rescales)) == (6, 1)
+    outcomes = [(decision.action, decision.refusal) for _, decision in cluster.recorded]
+    assert sorted(outcomes) == [("refuse", "cluster_capacity"), ("rescale", "cluster_capacity")]
+
+
+def test_backlog_gives_up_capacity_that_another_job_needs_to_stay_fresh():
+    cluster = start_cluster({"lagging": (2, 1.8), "fresh": (2, 1.8)}, max_nodes=4)
+    cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
+    cluster.run_cycles(STARTUP_S + 2)
+    assert len(cluster.get_slots("lagging")) == 6
+    cluster.set_decision("fresh", 5, 4.5)
+    cluster.run_cycles(10)
+    assert (len(cluster.get_slots("lagging")), len(cluster.get_slots("fresh"))) == (2, 5)
+
+
+def test_job_larger_than_the_cluster_runs_on_every_slot_and_follows_new_bounds():
+    cluster = start_cluster({"job": (5, 5.0)}, max_nodes=2)
+    assert len(set(cluster.get_slots("job"))) == 4
+    cluster.set_view(cluster.views["job"], settings=JobSettings(bounds={"events": Bounds(min_parallelism=8)}))
+    cluster.set_decision("job", 8, 5.0)
+    cluster.run_cycles(100)
+    assert (len(cluster.get_slots("job")), len(set(cluster.get_slots("job"))), len(cluster.rescales)) == (8, 4, 1)
+
+
+@pytest.mark.parametrize(("requested", "expected"), [(3, 3), (1000, 64)])
+def test_manual_rescale_is_applied_within_bounds(requested, expected):
+    cluster = start_cluster({"job": (2, 1.0)})
+    cluster.set_view(cluster.views["job"], manual_parallelism={"events": requested})
+    cluster.run_cycles(1)
+    assert (cluster.rescales[0].cause, len(cluster.get_slots("job"))) == ("manual", expected)
+
+
+def test_no_second_rescale_while_one_is_in_flight():
+    cluster = start_cluster({"job": (4, 3.6)})
+    cluster.set_decision("job", 1, 0.9)
+    plans = []
+    for now_s in range(100, 110):
+        cluster.loop.evaluate_job("job", None, now_s)
+        plans.append(cluster.loop.plan_cycle(list(cluster.nodes.values()), now_s))
+    assert [len(plan.rescales) for plan in plans] == [1] + [0] * 9
+    assert not any(plan.released_node_ids for plan in plans)
+
+
+def test_aborted_rescales_are_retried_with_back_off():
+    cluster = start_cluster({"job": (2, 1.8)})
+    cluster.aborts_rescales = True
+    cluster.set_decision("job", 1, 0.9)
+    cluster.run_cycles(100)
+    assert 3 <= len(cluster.rescales) <= 7
+
+
+def test_job_without_any_live_node_gets_a_new_one():
+    cluster = start_cluster({"job": (2, 1.8)})
+    cluster.nodes.clear()
+    cluster.set_view(cluster.views["job"], is_running=False)
+    cluster.run_cycles(50)
+    assert list(cluster.nodes) == ["n1"]
+
+
+def test_exception_in_one_job_does_not_affect_another():
+    cluster = start_cluster({"broken": (1, 0.5), "healthy": (1, 0.5)})
+    del cluster.decisions["broken"]
+    cluster.set_decision("healthy", 2, 1.2)
+    cluster.run_cycles(1)
+    assert len(cluster.get_slots("healthy")) == 2
+    assert list(cluster.errors) == ["broken"]
+    assert "KeyError" in cluster.errors["broken"]
