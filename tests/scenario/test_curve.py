@@ -15,6 +15,8 @@ def create_curve(tmp_path, text, encoding="utf-8"):
         "time_s,value\n0,10\n60,40\n120,20\n",
         "\ufefftime_s,value\r\n0,10\r\n\r\n60,40\r\n120,20\r\n,\r\n",
         "Traffic export\n\nValue; Time_S\n10;0\n4e1;60\n20.0;120",
+        "Time (s);Value\n0;0,5\n60;2,000\n120,0;1",
+        "timestamp,value\n2024/03/14 10:00,1\n2024/03/14 10:01,4\n2024/03/14 10:02,2",
         "time_s\tvalue\n120\t20\n60\t40\n0\t10\n",
         'TimeStamp,Value,Label\n"2024-01-01T00:00:00Z",10,0\n2024-01-01 00:01,40,1\n2024-01-01T01:02:00+01:00,20,0\n',
     ],

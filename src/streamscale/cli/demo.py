@@ -3,8 +3,8 @@
 import argparse
 import tempfile
 from pathlib import Path
-from typing import Any
 
+from streamscale.cli.arguments import Subparsers
 from streamscale.cli.scenario_arguments import create_output_directory, publish_report
 
 DEMO_SCENARIO_PATH = Path(__file__).parent.parent / "scenario" / "demo" / "demo.toml"
@@ -14,7 +14,7 @@ peak. Each node is a set of processes on this machine, which the autoscaler requ
 """
 
 
-def add_parser(subparsers: Any) -> None:
+def add_parser(subparsers: Subparsers) -> None:
     parser = subparsers.add_parser("demo", help="autoscale a job through a day of traffic, in two minutes")
     parser.add_argument("--output", type=Path, metavar="DIR", help="gets the report (default: a temporary directory)")
     parser.set_defaults(run=run_demo)

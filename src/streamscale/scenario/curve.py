@@ -18,6 +18,8 @@ Floats = NDArray[np.float64]
 MAX_FILE_BYTES = 64 * 2**20
 TIME_COLUMNS = ("time_s", "timestamp")
 DELIMITERS = ",;\t|"
+DECIMAL_COMMA_PATTERN = re.compile(r"\d,(\d{1,2}|\d{4,})\b")
+SWAPPED_SEPARATORS = str.maketrans(",.", ".,")
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,7 +79,7 @@ def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:
     for index, line in enumerate(lines[:100]):
         for delimiter in DELIMITERS:
             cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            columns = [cell.strip().lower() for cell in cells]
+            columns = ["_".join(re.findall(r"[^\W_]+", cell.lower())) for cell in cells]
             if "value" in columns and any(name in columns for name in TIME_COLUMNS):
                 if repeated := [name for name in ("value", *TIME_COLUMNS) if columns.count(name) > 1]:
                     raise ValueError(f"line {index + 1}: column {repeated[0]!r} appears twice")
@@ -90,11 +92,15 @@ def _parse_rows(
 ) -> Iterator[tuple[int, float, float]]:
     """Yield (line number, time in seconds, value) for each non-empty row."""
     reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
+    # A spreadsheet that separates cells by ';' writes decimal commas. "1,234" alone could also be digit grouping.
+    has_decimal_commas = delimiter == ";" and any(map(DECIMAL_COMMA_PATTERN.search, lines[header_index + 1 :]))
     for cells in reader:
         line_number = header_index + 1 + reader.line_num
         if not "".join(cells).strip():
             continue
         row = dict(zip(columns, map(str.strip, cells), strict=False))
+        if has_decimal_commas:
+            row = {column: cell.translate(SWAPPED_SEPARATORS) for column, cell in row.items()}
         try:
             if "".join(cells[len(columns) :]).strip():
                 raise ValueError(f"the row has {len(cells)} cells, but the header has {len(columns)}")
@@ -108,14 +114,12 @@ def _parse_number(row: dict[str, str], column: str) -> float:
     text = row.get(column, "")
     if re.fullmatch(r"\+?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?", text) and math.isfinite(float(text)):
         return float(text)
-    raise ValueError(
-        f"{column} is {text!r}; expected a number >= 0 with '.' as the decimal separator and no digit grouping"
-    )
+    raise ValueError(f"{column} is {text!r}; expected a number >= 0 without digit grouping or a unit")
 
 
 def _parse_timestamp(text: str) -> float:
     try:
-        moment = datetime.fromisoformat(text)
+        moment = datetime.fromisoformat(text.replace("/", "-"))
     except ValueError:
         raise ValueError(f"timestamp is {text!r}; expected ISO 8601, such as 2024-02-01T18:30:00Z") from None
     return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()

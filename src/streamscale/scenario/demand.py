@@ -9,7 +9,7 @@ from streamscale.scenario.curve import Floats
 from streamscale.scenario.format import JobTable
 from streamscale.scenario.model import ScenarioJob
 
-# The engine's own busy time per input record, by kind of operator. docs/scenarios.md says how it was measured.
+# The engine's own busy time per input record in large batches, by kind of operator.
 ENGINE_COSTS_US = {"source": 0.3, "map": 0.1, "keyed": 1.0, "window": 1.0, "sink": 0.3}
 # The stored size of a key's identity and counters, in addition to its payload.
 KEY_OVERHEAD_BYTES = 40

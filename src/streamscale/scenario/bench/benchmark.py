@@ -14,6 +14,7 @@ from streamscale.checkpoint.manifest import RescaleMode
 from streamscale.cluster.processes import ClusterDirectory
 from streamscale.cluster.records import DEFAULT_RESCALE_MODE
 from streamscale.errors import InvalidInputError
+from streamscale.logs import configure_logging
 from streamscale.scenario.bench.cluster import BenchCluster, start_local_cluster
 from streamscale.scenario.bench.faults import needs_local_cluster
 from streamscale.scenario.bench.progress import ProgressDisplay
@@ -70,6 +71,7 @@ def _execute_run(
     jobs = [resample_long_curves(job, scenario.table.duration_s) for job in scenario.jobs]
     rescale_mode = options.rescale_mode or DEFAULT_RESCALE_MODE
     run = BenchRun(dataclasses.replace(scenario, jobs=jobs), cluster, options.policy, rescale_mode, display)
+    configure_logging("bench")
     uvloop.run(run.execute())
     return run
 

@@ -3,7 +3,7 @@
 import math
 import shutil
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,7 +24,7 @@ STORE_WRITE_LOG_NAME = "store-writes"
 @dataclass(frozen=True)
 class BenchCluster:
     access: ClusterAccess
-    create_client: Callable[[float], ClusterClient]  # takes the client's timeout_s
+    client: ClusterClient
     # None for a cluster that was already running: bench cannot signal or measure its processes.
     local: LocalCluster | None = None
     etcd: LocalEtcdCluster | None = None
@@ -66,4 +66,4 @@ def start_local_cluster(
             seed=table.seed,
         )
         local = stack.enter_context(LocalCluster(directory, options))
-        yield BenchCluster(local.access, local.create_client, local, etcd)
+        yield BenchCluster(local.access, local.create_client(), local, etcd)

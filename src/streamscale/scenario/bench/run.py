@@ -19,7 +19,7 @@ from streamscale.scenario.bench.faults import EventDriver
 from streamscale.scenario.bench.observer import ClusterObserver
 from streamscale.scenario.bench.progress import ProgressDisplay, ProgressSample
 from streamscale.scenario.bench.resources import ResourceMonitor
-from streamscale.scenario.bench.submission import REQUEST_TIMEOUT_S, JobSubmitter
+from streamscale.scenario.bench.submission import JobSubmitter
 from streamscale.scenario.bench.timer import RunTimer
 from streamscale.scenario.bench.trace import JobTrace
 from streamscale.scenario.measurements import FaultMeasurement
@@ -91,7 +91,7 @@ class BenchRun:
                 tasks.create_task(asyncio.to_thread(follower.follow_commits))
                 await self._run_traffic(observer)
                 await self._drain_sources()
-                self.nodes = await asyncio.to_thread(self.cluster.create_client(REQUEST_TIMEOUT_S).get_node_ledger)
+                self.nodes = await asyncio.to_thread(self.cluster.client.get_node_ledger)
         except ExceptionGroup as group:
             raise group.exceptions[0] from None
         self.busy_slot_s = observer.estimate_busy_slot_s()
@@ -121,8 +121,8 @@ class BenchRun:
     async def _get_status_at(self, time_s: float) -> ClusterStatus:
         """Return the first status from time_s on. While no controller runs, its counts do not change."""
         await self.timer.sleep_until(time_s)
-        client = self.cluster.create_client(2.0)
-        while self.timer.get_time_s() < self.scenario.table.duration_s + REQUEST_TIMEOUT_S:
+        client = self.cluster.client
+        while self.timer.get_time_s() < self.scenario.table.duration_s:
             with suppress(ClusterUnavailableError):
                 return await asyncio.to_thread(client.get_cluster_status)
         return await asyncio.to_thread(client.get_cluster_status)

@@ -18,7 +18,6 @@ from streamscale.scenario.sizing import size_for_start
 from streamscale.scenario.synthetic.clock import START_TIME_VARIABLE
 from streamscale.scenario.synthetic.definition import RunParameters, build_program
 
-REQUEST_TIMEOUT_S = 60.0
 MIN_STARTUP_TIMEOUT_S = 180.0
 # The start-up timeout grows with the state to preload, at this rate.
 MIN_PRELOAD_BYTES_PER_S = 5e6
@@ -29,7 +28,7 @@ class JobSubmitter:
         self, scenario: Scenario, cluster: BenchCluster, policy: PolicyName, rescale_mode: RescaleMode
     ) -> None:
         self._scenario = scenario
-        self._client = cluster.create_client(REQUEST_TIMEOUT_S)
+        self._client = cluster.client
         self._policy = policy
         self._rescale_mode = rescale_mode
         self._demands = {job.name: size_for_start(scenario, job, policy) for job in scenario.jobs}
