@@ -1,0 +1,1 @@
+"""Autoscales Apache Flink jobs through the REST API."""

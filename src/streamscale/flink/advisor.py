@@ -1,0 +1,123 @@
+"""Runs the shared policy on snapshots of one Flink job. No I/O."""
+
+from msgspec.structs import replace
+
+from streamscale.autoscaler.autoscaler import JobAutoscaler
+from streamscale.autoscaler.decision import Decision, Environment, Parallelism
+from streamscale.autoscaler.settings import JobSettings, get_group_bounds
+from streamscale.flink.diagnostics import Diagnosis, diagnose_job
+from streamscale.flink.fitting import Limits, fit_decision
+from streamscale.flink.metrics import MetricsConverter
+from streamscale.flink.options import FlinkOptions
+from streamscale.flink.snapshot import JobSnapshot
+from streamscale.flink.topology import Topology
+from streamscale.graph.spec import JobGraph
+
+# Used until a restart of the job has been measured.
+ASSUMED_RESTART_PAUSE_CURVE_S = 15.0
+ASSUMED_RESCALE_DURATION_CURVE_S = 45.0
+# Three times Flink's default metrics.fetcher.update-interval.
+MAX_METRICS_AGE_S = 30.0
+
+
+class JobAdvisor:
+    def __init__(
+        self,
+        topology: Topology,
+        settings: JobSettings,
+        options: FlinkOptions,
+        slots_per_taskmanager: int,
+        saved_state: bytes | None,
+    ) -> None:
+        self.topology = topology
+        self.settings = _restrict_settings(settings, topology.graph)
+        self.diagnosis = Diagnosis()
+        self.backlog: int | None = None
+        self._converter = MetricsConverter()
+        self._is_apply_enabled = options.apply
+        self._disk_per_slot_bytes = options.taskmanager_disk_bytes / slots_per_taskmanager
+        environment = Environment(
+            time_scale=options.time_scale,
+            disk_per_node_bytes=self._disk_per_slot_bytes,
+            rescale_duration_s=ASSUMED_RESCALE_DURATION_CURVE_S / options.time_scale + options.interval_s,
+            rescale_pause_s=ASSUMED_RESTART_PAUSE_CURVE_S / options.time_scale,
+            max_metrics_age_s=max(MAX_METRICS_AGE_S, 3 * options.interval_s),
+            has_partial_edges=True,
+            can_rebalance=False,
+        )
+        self.autoscaler = JobAutoscaler(topology.graph, self.settings, environment, saved_state)
+
+    @property
+    def is_advisory(self) -> bool:
+        return self.settings.advisory or self.diagnosis.is_advisory or not self._is_apply_enabled
+
+    def get_minimums(self) -> Parallelism:
+        return {name: bounds[0] for name, bounds in get_group_bounds(self.topology.graph, self.settings).items()}
+
+    def observe_snapshot(self, snapshot: JobSnapshot, topology: Topology, settings: JobSettings, now_s: float) -> None:
+        self.topology, self.settings, self.backlog = topology, _restrict_settings(settings, topology.graph), None
+        if snapshot.is_running:
+            self.diagnosis = diagnose_job(snapshot, topology, settings)
+        self.autoscaler.update_settings(replace(self.settings, advisory=self.is_advisory))
+        if snapshot.is_running:
+            metrics = self._converter.convert_snapshot(snapshot, topology, now_s)
+            self.autoscaler.observe_metrics(metrics, topology.get_parallelism())
+            if self.diagnosis.has_backlog_metrics and all(name in metrics.operators for name in topology.graph.sources):
+                self.backlog = sum(operator.backlog for operator in metrics.operators.values())
+
+    def make_decision(
+        self,
+        snapshot: JobSnapshot,
+        free_slot_count: float,
+        is_rescaling: bool,
+        manual_parallelism: Parallelism | None,
+        now_s: float,
+    ) -> Decision:
+        topology, current = self.topology, self.topology.get_parallelism()
+        decision = self.autoscaler.make_decision(now_s, current, is_rescaling or not snapshot.is_running)
+        if is_rescaling:
+            return decision
+        if not snapshot.is_running:
+            reason = f"Rescales are deferred: not all subtasks run (the job is {snapshot.details.state})."
+            return replace(decision, action="defer", deferral="incomplete_metrics", reason=reason, is_measured=False)
+        bounds = get_group_bounds(topology.graph, self.settings)
+        is_mandatory = any(not lower <= current[name] <= upper for name, (lower, upper) in bounds.items())
+        if manual_parallelism or topology.has_forward_mismatch():
+            largest = {
+                name: max(topology.vertices[operator].parallelism for operator in group.operators)
+                for name, group in topology.graph.groups.items()
+            }
+            requested = largest | (manual_parallelism or {})
+            target = {name: min(max(requested[name], lower), upper) for name, (lower, upper) in bounds.items()}
+            reason = "A manual rescale." if manual_parallelism else "Forward-linked vertices differ in parallelism."
+            decision, is_mandatory = _override_decision(decision, target, reason), True
+        return fit_decision(decision, topology, self._build_limits(snapshot, free_slot_count), is_mandatory)
+
+    def _build_limits(self, snapshot: JobSnapshot, free_slot_count: float) -> Limits:
+        slot_count = self.topology.count_held_slots() + free_slot_count
+        quota = self.settings.slot_quota or slot_count
+        return Limits(
+            min(slot_count, quota),
+            "slot_quota" if quota < slot_count else "cluster_capacity",
+            self._disk_per_slot_bytes,
+            snapshot.state_bytes,
+            self.diagnosis.unmeasured_groups,
+            self.diagnosis.is_demand_known,
+        )
+
+
+def _restrict_settings(settings: JobSettings, graph: JobGraph) -> JobSettings:
+    """Drop bounds and schedules of vertices that graph lacks: one command line configures several jobs."""
+    return replace(
+        settings,
+        bounds={name: bounds for name, bounds in settings.bounds.items() if name in graph.operators_by_name},
+        schedules=tuple(schedule for schedule in settings.schedules if schedule.source in graph.sources),
+    )
+
+
+def _override_decision(decision: Decision, target: Parallelism, reason: str) -> Decision:
+    groups = {
+        name: replace(group, parallelism=target[name], recommended_parallelism=target[name])
+        for name, group in decision.groups.items()
+    }
+    return replace(decision, action="rescale", reason=reason, groups=groups, deferral=None, refusal=None)

@@ -1,0 +1,44 @@
+"""Publishes one Flink job to a streamscale controller, for its API, commands and dashboard."""
+
+import asyncio
+from collections import deque
+from itertools import islice
+
+import structlog
+
+from streamscale.cluster.api import ExternalJobControls, ExternalJobReport, HistoryEntry
+from streamscale.cluster.client import ClusterClient
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.flink.report import JobReport
+
+MAX_UNSENT_ENTRY_COUNT = 1000
+MAX_ENTRIES_PER_REPORT = 20
+
+log = structlog.get_logger()
+
+
+class ControllerLink:
+    def __init__(self, client: ClusterClient) -> None:
+        self._client = client
+        self._unsent_entries: deque[HistoryEntry] = deque(maxlen=MAX_UNSENT_ENTRY_COUNT)
+        self._task: asyncio.Task[ExternalJobControls | None] | None = None
+
+    def exchange_report(self, report: JobReport) -> ExternalJobControls | None:
+        """Send report in the background, unless one is in flight, and return the reply to the previous one."""
+        self._unsent_entries.extend(report.history)
+        if report.detail is None or (self._task and not self._task.done()):
+            return None
+        controls = self._task.result() if self._task else None
+        entries = list(islice(self._unsent_entries, MAX_ENTRIES_PER_REPORT))
+        self._task = asyncio.create_task(self._send_report(ExternalJobReport(detail=report.detail, history=entries)))
+        return controls
+
+    async def _send_report(self, report: ExternalJobReport) -> ExternalJobControls | None:
+        try:
+            controls = await asyncio.to_thread(self._client.report_external_job, report)
+        except (ClusterUnavailableError, InvalidInputError) as error:
+            log.warning("report not delivered", job=report.detail.status.name, error=str(error))
+            return None
+        while self._unsent_entries and self._unsent_entries[0] in report.history:
+            self._unsent_entries.popleft()
+        return controls

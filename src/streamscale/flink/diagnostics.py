@@ -1,0 +1,54 @@
+"""Finds what a Flink job lacks for autoscaling, and describes it to the user."""
+
+from dataclasses import dataclass, field
+
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.flink.metrics import BACKPRESSURE_THRESHOLD, lacks_busy_time
+from streamscale.flink.snapshot import BACKLOG, BACKPRESSURED_TIME, JobSnapshot
+from streamscale.flink.topology import Topology
+
+
+@dataclass
+class Diagnosis:
+    messages: list[str] = field(default_factory=list)
+    is_advisory: bool = False  # the job can only get recommendations
+    is_demand_known: bool = True
+    has_backlog_metrics: bool = True
+    unmeasured_groups: set[str] = field(default_factory=set)
+
+
+def diagnose_job(snapshot: JobSnapshot, topology: Topology, settings: JobSettings) -> Diagnosis:
+    diagnosis = Diagnosis()
+    if snapshot.requirements is None:
+        diagnosis.is_advisory = True
+        diagnosis.messages.append(
+            "Advice only: the job does not use the adaptive scheduler; set `jobmanager.scheduler: adaptive`."
+        )
+    if not snapshot.has_checkpoint:
+        diagnosis.is_advisory = True
+        diagnosis.messages.append(
+            "Advice only: the job has no completed checkpoint, so a restart would lose its state; "
+            "check `execution.checkpointing.interval`."
+        )
+    for name, vertex in topology.vertices.items():
+        sample = snapshot.samples[vertex.id]
+        if vertex.is_finished:
+            diagnosis.unmeasured_groups.add(topology.graph.group_names[name])
+            continue
+        if lacks_busy_time(sample):
+            diagnosis.unmeasured_groups.add(topology.graph.group_names[name])
+            diagnosis.messages.append(f"{name} keeps its parallelism: a legacy SourceFunction reports no busy time.")
+        backpressured = sample.metrics.get(BACKPRESSURED_TIME)
+        if name in topology.graph.sources and backpressured and sample.get_operator_sum(BACKLOG) is None:
+            diagnosis.is_advisory, diagnosis.has_backlog_metrics = True, False
+            if backpressured.avg > BACKPRESSURE_THRESHOLD * (snapshot.now_ms - vertex.start_ms):
+                diagnosis.is_demand_known = False
+            diagnosis.messages.append(
+                f"Advice only: {name} has no `{BACKLOG}` metric, so its consumption rate stands in for its demand, "
+                "which is too low under backpressure."
+            )
+    unknown_names = [name for name in settings.bounds if name not in topology.vertices]
+    unknown_names += [entry.source for entry in settings.schedules if entry.source not in topology.graph.sources]
+    if unknown_names:
+        diagnosis.messages.append(f"Settings for {', '.join(unknown_names)} are ignored: the job has no such vertex.")
+    return diagnosis

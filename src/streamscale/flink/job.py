@@ -1,0 +1,160 @@
+"""The control cycle of one Flink job: observe, follow the rescale in flight, decide, act, report."""
+
+import math
+import operator
+import time
+
+import xxhash
+from msgspec.structs import replace
+
+from streamscale.autoscaler.decision import Decision, OperatorExplanation, Parallelism
+from streamscale.cluster.api import ExternalJobControls
+from streamscale.cluster.controller.history import create_entry, describe_decision
+from streamscale.flink.advisor import JobAdvisor
+from streamscale.flink.options import FlinkOptions
+from streamscale.flink.report import JobReport, build_job_detail
+from streamscale.flink.rescaler import Rescaler, is_settled
+from streamscale.flink.responses import ClusterOverview, JobSummary
+from streamscale.flink.rest import FlinkClient
+from streamscale.flink.slots import SlotLedger
+from streamscale.flink.snapshot import JobSnapshot, fetch_restart_pause_s, fetch_snapshot
+from streamscale.flink.store import JobStore
+from streamscale.flink.topology import Topology, build_topology, find_forward_edges, sanitize_name
+
+SAVE_INTERVAL_S = 60.0
+
+
+class JobController:
+    def __init__(self, client: FlinkClient, summary: JobSummary, options: FlinkOptions, slots: SlotLedger) -> None:
+        # Flink job names are not unique, and clusters in application mode can share one job ID.
+        suffix = xxhash.xxh32_hexdigest(f"{client.url}/{summary.job_id}".encode())
+        self._name = f"{sanitize_name(summary.name)}-{suffix}"
+        self._client = client
+        self._summary = summary
+        self._options = options
+        self._slots = slots
+        self._settings = options.settings
+        self._store = JobStore(options.state_directory, self._name)
+        self._rescaler = Rescaler(client, summary.job_id, self._store, options.rescale_timeout_s)
+        self._advisor: JobAdvisor | None = None
+        self._manual_parallelism: Parallelism | None = None
+        self._measured_execution: tuple[object, object] = ((), ())
+        self._restart_pause_s = 0.0
+        self._recorded_decision: object = None
+        self._save_time_s = 0.0
+
+    def apply_controls(self, controls: ExternalJobControls) -> None:
+        self._settings = controls.settings
+        self._manual_parallelism = controls.manual_parallelism or self._manual_parallelism
+
+    async def run_cycle(self) -> JobReport:
+        summary = self._summary
+        report = JobReport(url=self._client.url, job_id=summary.job_id, job_name=summary.name)
+        snapshot = await fetch_snapshot(self._client, summary.job_id)
+        now_s = time.time()
+        if snapshot.plan.type == "BATCH":
+            return replace(report, messages=["Not autoscaled: it is a batch job."], is_conclusive=True)
+        topology = self._update_topology(snapshot)
+        if topology is None:
+            return replace(report, messages=[f"Waiting for the job to run; it is {snapshot.details.state}."])
+        overview = await self._client.get("/overview", ClusterOverview)
+        if self._advisor is None or self._advisor.topology.graph != topology.graph:
+            # What was learned about one set of forward groups does not apply to another.
+            state = None if self._advisor else self._store.saved.autoscaler_state
+            self._advisor = JobAdvisor(topology, self._settings, self._options, overview.slots_per_taskmanager, state)
+        advisor = self._advisor
+        advisor.observe_snapshot(snapshot, topology, self._settings, now_s)
+        await self._measure_restart(snapshot, advisor, now_s)
+
+        can_write = self._options.apply and snapshot.requirements is not None and snapshot.has_checkpoint
+        is_rescaling = can_write and await self._follow_rescale(snapshot, advisor, now_s)
+        free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
+        manual_parallelism = None
+        if snapshot.is_running and not is_rescaling:
+            manual_parallelism, self._manual_parallelism = self._manual_parallelism, None
+        decision = advisor.make_decision(snapshot, free_slot_count, is_rescaling, manual_parallelism, now_s)
+        if decision.action == "rescale" and not can_write:
+            decision.action = "recommend"
+        elif decision.action == "rescale" and now_s < self._rescaler.retry_time_s and not manual_parallelism:
+            decision.action, decision.reason = (
+                "defer",
+                f"{decision.reason} The last rescale failed; it is retried later.",
+            )
+        explanation = advisor.autoscaler.explain_decision(decision)
+        await self._execute_decision(snapshot, advisor, decision, explanation)
+        if can_write and not advisor.is_advisory and not self._rescaler.pending and is_settled(snapshot):
+            await self._raise_lower_bounds(snapshot, advisor, now_s)
+        if now_s >= self._save_time_s:
+            self._save_time_s = now_s + SAVE_INTERVAL_S
+            self._store.saved.autoscaler_state = advisor.autoscaler.export_state()
+            self._store.write_state()
+
+        state_name = "rescaling" if is_rescaling else "running" if snapshot.is_running else "recovering"
+        recommended = {name: group.recommended_parallelism for name, group in decision.groups.items()}
+        return replace(
+            report,
+            detail=build_job_detail(self._name, state_name, advisor, decision, explanation),
+            is_conclusive=decision.is_measured,
+            slot_count=topology.count_held_slots(),
+            recommended_slot_count=topology.count_slots(recommended),
+            restart_pause_s=self._restart_pause_s or None,
+            messages=advisor.diagnosis.messages,
+            history=self._store.take_new_entries(),
+        )
+
+    def _update_topology(self, snapshot: JobSnapshot) -> Topology | None:
+        """Return the topology that the job was last deployed with."""
+        if not snapshot.has_graph:
+            return self._advisor.topology if self._advisor else None
+        forward_edges = self._store.saved.forward_edges
+        forward_edges.update(find_forward_edges(snapshot.plan))
+        return build_topology(snapshot.details.vertices, snapshot.plan, forward_edges)
+
+    async def _measure_restart(self, snapshot: JobSnapshot, advisor: JobAdvisor, now_s: float) -> None:
+        """Measure each restart once, whether a rescale or a failure caused it, also one before this process began."""
+        # While one part of the key is unchanged, Flink may serve it from its cache.
+        if not snapshot.is_running or any(map(operator.eq, snapshot.execution_key, self._measured_execution)):
+            return
+        self._restart_pause_s = pause_s = await fetch_restart_pause_s(self._client, self._summary.job_id, snapshot)
+        self._measured_execution = snapshot.execution_key
+        if pause_s:
+            pending = self._rescaler.pending if self._options.apply else None
+            duration_s = min(now_s - pending.entry.time_s, self._options.rescale_timeout_s) if pending else 0.0
+            advisor.autoscaler.record_rescale(max(duration_s, pause_s + self._options.interval_s), pause_s)
+
+    async def _follow_rescale(self, snapshot: JobSnapshot, advisor: JobAdvisor, now_s: float) -> bool:
+        """Return whether a rescale is in flight."""
+        rescaler, topology = self._rescaler, advisor.topology
+        pause_s = self._restart_pause_s if snapshot.execution_key == self._measured_execution else None
+        await rescaler.follow_rescale(snapshot, topology, advisor.get_minimums(), pause_s, now_s)
+        if snapshot.has_graph and not (advisor.is_advisory or advisor.settings.paused):
+            rescaler.adopt_rescale(snapshot, topology, now_s)
+        if rescaler.pending is None:
+            self._slots.claims.pop(self._summary.job_id, None)
+        return rescaler.pending is not None
+
+    async def _execute_decision(
+        self, snapshot: JobSnapshot, advisor: JobAdvisor, decision: Decision, explanation: list[OperatorExplanation]
+    ) -> None:
+        topology, current = advisor.topology, advisor.topology.get_parallelism()
+        entry = describe_decision(decision, current, explanation)
+        summary = (entry.action, entry.outcome_reason, entry.changes)
+        if decision.action == "rescale":
+            target = decision.get_parallelism()
+            added_slot_count = topology.count_slots(target) - topology.count_held_slots()
+            self._slots.claims[self._summary.job_id] = max(0, added_slot_count)
+            requirements = topology.build_requirements(target, advisor.get_minimums())
+            await self._rescaler.request_rescale(snapshot, current, requirements, entry)
+        elif decision.action != "hold" and summary != self._recorded_decision:
+            self._store.append_history(entry)
+        self._recorded_decision = summary
+
+    async def _raise_lower_bounds(self, snapshot: JobSnapshot, advisor: JobAdvisor, now_s: float) -> None:
+        """A job starts with lower bounds of 1, which let a lost TaskManager break a forward edge."""
+        actual = snapshot.requirements or {}
+        expected = advisor.topology.build_requirements(advisor.topology.get_parallelism(), advisor.get_minimums())
+        is_too_low = any(actual[key].parallelism.lower_bound < expected[key].parallelism.lower_bound for key in actual)
+        is_restart_free = not advisor.topology.has_forward_mismatch()
+        if is_too_low and is_restart_free and await self._rescaler.replace_requirements(snapshot, expected):
+            reason = "Raised Flink's lower bounds, so that a slot shortage cannot break a forward edge or a bound."
+            self._store.append_history(create_entry(now_s, "configure", reason))

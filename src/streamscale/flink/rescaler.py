@@ -1,0 +1,111 @@
+"""Writes a job's resource requirements, and follows each write until Flink applies it or its deadline passes.
+
+A rescale is in flight whenever Flink's upper bounds differ from the running parallelism. That is read from Flink
+in every cycle, so it also covers a write whose response was lost, and another client's write.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from streamscale.autoscaler.decision import Parallelism
+from streamscale.cluster.api import HistoryEntry
+from streamscale.cluster.controller.history import create_entry
+from streamscale.flink.responses import Requirements
+from streamscale.flink.rest import FlinkClient, FlinkRequestError
+from streamscale.flink.snapshot import JobSnapshot, fetch_requirements
+from streamscale.flink.store import JobStore, PendingRescale
+from streamscale.flink.topology import Topology
+
+
+def get_upper_bounds(requirements: Requirements | None) -> dict[str, int]:
+    return {vertex_id: vertex.parallelism.upper_bound for vertex_id, vertex in (requirements or {}).items()}
+
+
+class Rescaler:
+    def __init__(self, client: FlinkClient, job_id: str, store: JobStore, timeout_s: float) -> None:
+        self._client = client
+        self._job_id = job_id
+        self._store = store
+        self._timeout_s = timeout_s
+        self._path = f"/jobs/{job_id}/resource-requirements"
+        self.retry_time_s = -math.inf  # after a failure, no new rescale is requested before this time
+
+    @property
+    def pending(self) -> PendingRescale | None:
+        return self._store.saved.pending
+
+    async def request_rescale(
+        self, snapshot: JobSnapshot, previous: Parallelism, requirements: Requirements, entry: HistoryEntry
+    ) -> None:
+        self._begin_rescale(entry, previous, requirements)
+        try:
+            if not await self.replace_requirements(snapshot, requirements):
+                self._abort_rescale(entry, "another client changed the resource requirements first")
+        except FlinkRequestError as error:
+            if not error.is_rejection:
+                raise
+            self._abort_rescale(entry, str(error))
+            self.retry_time_s = entry.time_s + self._timeout_s
+
+    async def replace_requirements(self, snapshot: JobSnapshot, requirements: Requirements) -> bool:
+        """Write requirements unless Flink's have changed since snapshot. The check and the write are not atomic."""
+        if await fetch_requirements(self._client, self._job_id) != snapshot.requirements:
+            return False
+        await self._client.put(self._path, requirements)
+        snapshot.requirements = requirements
+        return True
+
+    def adopt_rescale(self, snapshot: JobSnapshot, topology: Topology, now_s: float) -> None:
+        """Start to follow requirements that this process did not write, if the job does not run at them."""
+        if self.pending is None and snapshot.requirements and not is_settled(snapshot):
+            reason = "Another client changed the resource requirements, or slots are short of them."
+            entry = create_entry(now_s, "rescale", reason)
+            upper_bounds = get_upper_bounds(snapshot.requirements)
+            for name, vertex in topology.vertices.items():
+                if upper_bounds[vertex.id] != vertex.parallelism:
+                    entry.changes[topology.graph.group_names[name]] = (vertex.parallelism, upper_bounds[vertex.id])
+            self._begin_rescale(entry, topology.get_parallelism(), snapshot.requirements)
+
+    async def follow_rescale(
+        self, snapshot: JobSnapshot, topology: Topology, minimums: Parallelism, pause_s: float | None, now_s: float
+    ) -> None:
+        """End the pending rescale if its outcome is known. pause_s is the cost of the job's latest restart."""
+        pending = self.pending
+        if pending is None:
+            return
+        duration_s = now_s - pending.entry.time_s
+        if snapshot.has_graph and _get_running_parallelism(snapshot) == pending.upper_bounds:
+            # A restore has no deadline: withdrawing the request now would cause a second restart.
+            if snapshot.is_running:
+                self._end_rescale(replace(pending.entry, outcome="committed", duration_s=duration_s, pause_s=pause_s))
+        elif get_upper_bounds(snapshot.requirements) != pending.upper_bounds:
+            self._abort_rescale(pending.entry, "the request did not reach Flink, or another client replaced it")
+        elif duration_s > self._timeout_s:
+            previous_requirements = topology.build_requirements(pending.previous, minimums)
+            if await self.replace_requirements(snapshot, previous_requirements):
+                self._abort_rescale(pending.entry, f"withdrawn: Flink did not apply it within {self._timeout_s:g} s")
+                self.retry_time_s = now_s + self._timeout_s
+
+    def _begin_rescale(self, entry: HistoryEntry, previous: Parallelism, requirements: Requirements) -> None:
+        entry = replace(entry, outcome="requested")
+        self._store.saved.pending = PendingRescale(entry, previous, get_upper_bounds(requirements))
+        self._store.write_state()
+        self._store.append_history(entry)
+
+    def _abort_rescale(self, entry: HistoryEntry, reason: str) -> None:
+        self._end_rescale(replace(entry, outcome="aborted", outcome_reason=reason))
+
+    def _end_rescale(self, entry: HistoryEntry) -> None:
+        self._store.append_history(entry)
+        self._store.saved.pending = None
+        self._store.write_state()
+
+
+def is_settled(snapshot: JobSnapshot) -> bool:
+    """Return whether the job is deployed at the upper bounds of its resource requirements."""
+    return snapshot.has_graph and get_upper_bounds(snapshot.requirements) == _get_running_parallelism(snapshot)
+
+
+def _get_running_parallelism(snapshot: JobSnapshot) -> dict[str, int]:
+    return {vertex.id: vertex.parallelism for vertex in snapshot.details.vertices}

@@ -1,0 +1,312 @@
+import contextlib
+import json
+import math
+from types import SimpleNamespace
+
+import pytest
+from aiohttp.test_utils import TestServer
+
+from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.cluster.api import ExternalJobControls
+from streamscale.errors import InvalidInputError
+from streamscale.flink.access import FlinkAccess
+from streamscale.flink.job import JobController
+from streamscale.flink.options import FlinkOptions
+from streamscale.flink.responses import JobSummary
+from streamscale.flink.rest import FlinkClient, FlinkRequestError
+from streamscale.flink.slots import SlotLedger
+from tests.flink.mock_cluster import JOB_ID, MockCluster, MockVertex
+
+INTERVAL_S = 10
+GIB = 2**30
+
+
+class AttachedJob:
+    def __init__(self, cluster, client, options):
+        self.cluster, self.client, self.options = cluster, client, options
+        self.history = []
+        self.restart_controller()
+
+    def restart_controller(self):
+        summary = JobSummary(JOB_ID, self.cluster.job_name, "RUNNING")
+        self.controller = JobController(self.client, summary, self.options, SlotLedger(self.options.max_slot_count))
+
+    async def run_for(self, duration_s, until=lambda: False):
+        for _ in range(duration_s // INTERVAL_S):
+            self.cluster.advance_time(INTERVAL_S)
+            report = await self.controller.run_cycle()
+            self.history += report.history
+            if until():
+                break
+        return report
+
+    def get_outcomes(self):
+        return [entry.outcome for entry in self.history if entry.action == "rescale"]
+
+
+@pytest.fixture
+def attach_job(tmp_path, monkeypatch):
+    monkeypatch.setattr("streamscale.flink.snapshot.METRICS_FETCH_DELAY_S", 0)
+
+    @contextlib.asynccontextmanager
+    async def attach(cluster, apply=True, **options):
+        monkeypatch.setattr("streamscale.flink.job.time", SimpleNamespace(time=lambda: cluster.now_s))
+        async with TestServer(cluster.build_application()) as server:
+            client = FlinkClient(str(server.make_url("")), FlinkAccess())
+            options = FlinkOptions(state_directory=tmp_path, apply=apply, interval_s=INTERVAL_S, **options)
+            try:
+                yield AttachedJob(cluster, client, options)
+            finally:
+                await client.close()
+
+    return attach
+
+
+def build_cluster(parallelism=2, rate=1000, slot_count=32, **vertex_fields):
+    """At the default rate, `work` has a load of 2.8 slots and needs 4 subtasks."""
+    vertices = [MockVertex("events", 1, 1e-5), MockVertex("work", parallelism, 0.0028, **vertex_fields)]
+    return MockCluster(vertices, rate, slot_count)
+
+
+def build_forward_cluster(rate=1000, slot_count=32):
+    cluster = build_cluster(rate=rate, slot_count=slot_count)
+    sink = MockVertex("store", 2, 1e-5, "FORWARD", sharing_group="store")
+    return MockCluster([*cluster.vertices, sink], rate, slot_count)
+
+
+def get_row(report, name):
+    return next(row for row in report.detail.operators if row.operator == name)
+
+
+async def test_advice_comes_from_counters_and_never_writes(attach_job):
+    cluster = build_cluster(parallelism=12)
+    async with attach_job(cluster, apply=False) as job:
+        report = await job.run_for(30)
+    row = get_row(report, "work")
+    assert (row.demand_rate, row.true_rate) == pytest.approx((1000, 1 / 0.0028), rel=0.01)
+    assert report.detail.decision_action == "recommend"
+    assert report.slot_count == 12
+    assert 4 <= report.recommended_slot_count == row.recommended_parallelism <= 6
+    assert cluster.count_puts() == 0
+
+
+async def test_rescale_is_followed_through_the_cooldown_and_the_restore(attach_job, tmp_path):
+    cluster = build_cluster()
+    cluster.cooldown_until_s, cluster.restart_pause_s = cluster.now_s + 60, 25
+    async with attach_job(cluster) as job:
+        report = await job.run_for(80)
+        assert (report.detail.status.state, job.get_outcomes(), len(cluster.restarts)) == (
+            "rescaling",
+            ["requested"],
+            1,
+        )
+        report = await job.run_for(10)
+    assert job.get_outcomes() == ["requested", "committed"]
+    assert (cluster.count_puts(), report.restart_pause_s) == (1, 25)
+    lines = [json.loads(line) for line in next(tmp_path.glob("*.history.jsonl")).read_text().splitlines()]
+    assert [line["pause_s"] for line in lines if line["outcome"] == "committed"] == [25]
+
+
+async def test_previous_execution_metrics_are_ignored(attach_job):
+    cluster = build_cluster()
+    async with attach_job(cluster) as job:
+        await job.run_for(60, until=cluster.count_puts)
+        cluster.metrics_frozen_until_s = cluster.now_s + 15
+        assert (await job.run_for(10)).detail.decision_action == "defer"
+        report = await job.run_for(30)
+    assert get_row(report, "work").demand_rate == pytest.approx(1000, rel=0.01)
+    assert len(cluster.restarts) == 1
+
+
+async def test_request_that_flink_never_applies_is_withdrawn(attach_job):
+    cluster = build_forward_cluster(slot_count=5)
+    async with attach_job(cluster, max_slot_count=100, rescale_timeout_s=100) as job:
+        await job.run_for(200)
+    assert job.get_outcomes() == ["requested", "aborted"]
+    assert (list(cluster.bounds.values()), cluster.restarts) == ([(1, 1), (2, 2), (2, 2)], [])
+
+
+async def test_slot_shortage_applies_what_fits_and_keeps_the_forward_pair_equal(attach_job):
+    cluster = build_forward_cluster(slot_count=7)
+    async with attach_job(cluster) as job:
+        report = await job.run_for(100)
+    assert cluster.restarts == [[1, 3, 3]]
+    assert report.detail.decision_action == "refuse"
+    assert get_row(report, "work").constraint == "cluster_capacity"
+
+
+async def test_lost_slot_cannot_break_a_forward_edge_of_a_job_that_was_never_rescaled(attach_job):
+    cluster = build_forward_cluster(rate=500, slot_count=4)
+    async with attach_job(cluster) as job:
+        await job.run_for(10)
+        cluster.slot_count = 3
+        await job.run_for(30)
+    assert (cluster.restarts, cluster.count_puts()) == ([], 1)
+
+
+async def test_forward_edge_that_another_client_broke_is_repaired_after_a_restart(attach_job):
+    cluster = build_forward_cluster(rate=500)
+    async with attach_job(cluster) as job:
+        await job.run_for(10)
+        cluster.bounds[cluster.vertices[1].id] = (1, 3)
+        job.restart_controller()
+        await job.run_for(30)
+    assert cluster.restarts == [[1, 3, 2], [1, 3, 3]]
+
+
+@pytest.mark.parametrize(
+    ("is_applied", "outcomes"),
+    [(True, ["requested", "committed"]), (False, ["requested", "aborted", "requested", "committed"])],
+)
+async def test_write_with_unknown_outcome_is_read_back(attach_job, is_applied, outcomes):
+    cluster = build_cluster()
+    cluster.put_error = (504, is_applied)
+    async with attach_job(cluster) as job:
+        with pytest.raises(FlinkRequestError, match="HTTP 504"):
+            await job.run_for(60)
+        cluster.put_error = None
+        await job.run_for(30)
+    assert (job.get_outcomes(), len(cluster.restarts)) == (outcomes, 1)
+
+
+async def test_rejected_write_is_recorded_and_not_repeated(attach_job):
+    cluster = build_cluster()
+    cluster.put_error = (400, False)
+    async with attach_job(cluster) as job:
+        await job.run_for(100)
+    (entry,) = [entry for entry in job.history if entry.outcome == "aborted"]
+    assert entry.outcome_reason.endswith("HTTP 400: RestHandlerException: Injected failure.")
+    assert cluster.count_puts() == 1
+
+
+@pytest.mark.parametrize("has_saved_state", [True, False])
+async def test_second_controller_waits_for_the_rescale_in_flight(attach_job, tmp_path, has_saved_state):
+    cluster = build_cluster()
+    cluster.cooldown_until_s = cluster.now_s + 120
+    async with attach_job(cluster) as job:
+        await job.run_for(60, until=cluster.count_puts)
+        if not has_saved_state:
+            next(tmp_path.glob("*.state.json")).unlink()
+        job.restart_controller()
+        cluster.rate *= 2
+        await job.run_for(200, until=lambda: cluster.restarts)
+    assert (cluster.count_puts(), job.get_outcomes()[-1]) == (1, "committed")
+
+
+async def test_scale_down_stops_where_the_state_of_a_shared_slot_fits(attach_job):
+    vertices = [MockVertex("events", 1, 1e-5)] + [MockVertex(name, 12, 1e-4, state_bytes=30 * GIB) for name in "ab"]
+    cluster = MockCluster(vertices)
+    async with attach_job(cluster, taskmanager_disk_bytes=10 * GIB, time_scale=240) as job:
+        await job.run_for(600)
+    assert cluster.restarts == [[1, 6, 6]]
+    assert any(entry.action == "refuse" and entry.outcome_reason == "state fit" for entry in job.history)
+
+
+async def test_scale_down_that_frees_no_slot_causes_no_restart(attach_job):
+    cluster = MockCluster([MockVertex("events", 4, 1e-5), MockVertex("work", 4, 0.0028)])
+    async with attach_job(cluster, time_scale=240) as job:
+        report = await job.run_for(300)
+    assert "would free no slot" in report.detail.decision_reason
+    assert cluster.count_puts() == 0
+
+
+async def test_measured_restart_cost_delays_the_scale_down(attach_job):
+    async def measure_scale_down_delay_s(restart_pause_s):
+        cluster = build_cluster(parallelism=4)
+        cluster.restart_pause_s = restart_pause_s
+        cluster.bounds[cluster.vertices[1].id] = (1, 20)
+        cluster.advance_time(200)
+        start_s = cluster.now_s
+        async with attach_job(cluster, time_scale=24) as job:
+            await job.run_for(1500, until=cluster.count_puts)
+        return cluster.now_s - start_s
+
+    assert await measure_scale_down_delay_s(60) > 3 * await measure_scale_down_delay_s(1)
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value", "message"),
+    [
+        ("scheduler_type", "Default", "jobmanager.scheduler: adaptive"),
+        ("scheduler_type", None, "jobmanager.scheduler: adaptive"),
+        ("has_backlog_metric", False, "events has no `pendingRecords` metric"),
+        ("has_checkpoints", False, "no completed checkpoint"),
+    ],
+)
+async def test_job_with_a_missing_feature_gets_advice_and_a_message(attach_job, attribute, value, message):
+    cluster = build_cluster()
+    setattr(cluster, attribute, value)
+    async with attach_job(cluster) as job:
+        report = await job.run_for(40)
+    assert [message in text for text in report.messages] == [True]
+    assert get_row(report, "work").recommended_parallelism > 2
+    assert cluster.count_puts() == 0
+
+
+async def test_source_without_busy_time_keeps_its_parallelism(attach_job):
+    cluster = MockCluster([MockVertex("events", 3, 1e-5), MockVertex("work", 2, 0.0028)])
+    cluster.is_legacy_source = True
+    async with attach_job(cluster) as job:
+        await job.run_for(50)
+    source_parallelism, work_parallelism = cluster.get_parallelism()
+    assert source_parallelism == 3
+    assert work_parallelism >= 4
+
+
+async def test_partial_metrics_defer(attach_job):
+    cluster = build_cluster(parallelism=10, rate=9000)
+    cluster.silent_subtask_count = 4
+    async with attach_job(cluster) as job:
+        report = await job.run_for(60)
+    assert "6 of 10 subtasks" in report.detail.decision_reason
+    assert cluster.count_puts() == 0
+
+
+async def test_stale_metrics_defer(attach_job):
+    cluster = build_cluster(parallelism=4)
+    async with attach_job(cluster) as job:
+        await job.run_for(30)
+        cluster.metrics_frozen_until_s = math.inf
+        await job.run_for(50)
+    assert (job.history[-1].action, job.history[-1].outcome_reason) == ("defer", "stale metrics")
+
+
+async def test_created_job_and_empty_metrics_are_waited_for(attach_job):
+    cluster = build_cluster()
+    cluster.state, cluster.metrics_frozen_until_s = "CREATED", math.inf
+    async with attach_job(cluster) as job:
+        assert (await job.run_for(10)).detail is None
+        cluster.state = "RUNNING"
+        assert (await job.run_for(20)).detail.decision_action == "defer"
+    assert cluster.count_puts() == 0
+
+
+async def test_request_count_is_independent_of_the_subtask_count(attach_job):
+    clusters = [build_cluster(parallelism, slot_count=4000, max_parallelism=4000) for parallelism in (2, 2000)]
+    for cluster in clusters:
+        async with attach_job(cluster, apply=False) as job:
+            await job.run_for(30)
+    assert len(clusters[0].requests) == len(clusters[1].requests) == 3 * 10
+
+
+async def test_controls_pause_rescale_manually_and_change_bounds(attach_job):
+    cluster = build_cluster()
+    async with attach_job(cluster) as job:
+        job.controller.apply_controls(ExternalJobControls(settings=JobSettings(paused=True)))
+        await job.run_for(40)
+        controls = ExternalJobControls(settings=JobSettings(paused=True), manual_parallelism={"work": 9})
+        job.controller.apply_controls(controls)
+        await job.run_for(30)
+        settings = JobSettings(paused=True, bounds={"work": Bounds(3, 7)})
+        job.controller.apply_controls(ExternalJobControls(settings=settings))
+        await job.run_for(30)
+    assert cluster.restarts == [[1, 9], [1, 7]]
+    assert cluster.bounds[cluster.vertices[1].id] == (3, 7)
+
+
+async def test_unknown_state_version_is_an_error(attach_job, tmp_path):
+    async with attach_job(build_cluster()) as job:
+        await job.run_for(10)
+        next(tmp_path.glob("*.state.json")).write_text('{"version": 2}')
+        with pytest.raises(InvalidInputError, match="version"):
+            job.restart_controller()
