@@ -1,0 +1,99 @@
+"""The entries of a shard's manifest log. Creating the next entry is the commit point of everything in it."""
+
+from typing import Literal
+
+import msgspec
+
+from streamscale.checkpoint.references import OutputRef, SegmentRef
+from streamscale.graph.assignment import Assignment
+
+RescaleMode = Literal["live", "restart"]
+# A live rescale passes through reserve, prefetch, switch and commit; a restart through reserve, stop and restore.
+RescalePhase = Literal["reserve", "prefetch", "switch", "commit", "stop", "restore"]
+RescaleOutcome = Literal["in_flight", "completed", "aborted", "refused"]
+
+# Operator name -> (min_parallelism, max_parallelism).
+Bounds = dict[str, tuple[int, int | None]]
+
+
+class SubtaskLoad(msgspec.Struct, frozen=True, array_like=True):
+    """What each subtask of a forward group needs. cpu is a fraction of a slot."""
+
+    cpu: float = 0.0
+    state_bytes: int = 0
+
+
+class RescaleRecord(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A rescale. It is logged when it starts and when it ends; a later record replaces one with the same ID."""
+
+    rescale_id: str
+    mode: RescaleMode
+    reason: str
+    generation: int  # the generation that it creates; 0 if it was refused before it started
+    # By forward group. old_parallelism is empty when the request places a job that had no placement.
+    old_parallelism: dict[str, int]
+    new_parallelism: dict[str, int]
+    requested_at_s: float
+    started_at_s: float
+    outcome: RescaleOutcome = "in_flight"
+    failure: str = ""  # why it was aborted or refused
+    phases: tuple[tuple[RescalePhase, float], ...] = ()  # each phase entered so far, with its Unix start time
+    ended_at_s: float | None = None
+    pause_s: float = 0.0  # the longest gap between commits, minus the checkpoint interval
+    handover_wait_s: float = 0.0  # the longest time for which a new owner's input waited for its key groups
+    lag_window_s: float = 0.0  # how long the freshness estimate was over the job's target
+    bytes_moved: int = 0
+
+
+class EpochCut(msgspec.Struct, frozen=True, array_like=True):
+    """Epochs that read nothing and do not advance the watermark are left out of the log."""
+
+    epoch: int
+    watermark_ms: int  # windows and timers up to it fired after the epoch's records
+    # Source name -> partition index -> the next offset to read, for the partitions that advanced.
+    offsets: dict[str, dict[int, int]]
+
+
+class Checkpoint(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a job did since its previous logged checkpoint."""
+
+    epoch: int
+    generation: int
+    cut_time_s: float  # Unix time at which the epoch started
+    cuts: list[EpochCut] = []
+    # Source name -> names appended to its partition list. A partition's index is its position in that list.
+    new_partitions: dict[str, list[str]] = {}
+    outputs: list[OutputRef] = []  # ordered by (sink, part_index)
+    segments: list[SegmentRef] = []  # dropped when the entry is folded into history
+    state_bytes: dict[str, int] = {}  # by forward group, as last reported
+
+
+class Deployment(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How a job runs from this commit on. The placement is empty while it is cancelled or waits for one."""
+
+    assignment: Assignment
+    bounds: Bounds = {}
+    loads: dict[str, SubtaskLoad] = {}
+    publishing_sinks: tuple[str, ...] = ()
+    stateful_operators: tuple[str, ...] = ()
+
+
+class JobCommit(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One atomic change to one job. An attempt above that of the job's previous commit is a rollback."""
+
+    job: str
+    attempt: int
+    time_s: float  # Unix time at which the coordinator submitted it to the log
+    checkpoint: Checkpoint | None = None
+    deployment: Deployment | None = None
+    rescale: RescaleRecord | None = None
+    published_epoch: int = 0  # external sinks have published all output up to this epoch
+    record_revision: int = 0  # of the job record that the coordinator acted on
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """A group commit. One without commits is a new coordinator's fence."""
+
+    sequence: int
+    writer_id: str  # unique to one coordinator's tenure of the shard
+    commits: list[JobCommit]

@@ -1,0 +1,251 @@
+"""A running attempt: deploys its workers, starts epochs, commits checkpoints and orders their publication."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from streamscale.checkpoint.manifest import Checkpoint, Deployment, RescaleRecord
+from streamscale.checkpoint.references import OutputRef
+from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.epochs import CheckpointDraft, EpochTracker
+from streamscale.cluster.coordinator.publication import (
+    MAX_UNPUBLISHED_CHECKPOINT_COUNT,
+    PublicationQueue,
+    distribute_parts,
+)
+from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
+from streamscale.engine.protocol import Commit, Deploy, EpochDone, StartEpoch
+from streamscale.graph.assignment import Assignment, Slot
+
+STALL_REPORT_DELAY_S = 10.0
+
+
+class Switch(NamedTuple):
+    """A prefetched generation that takes over after the next checkpoint epoch."""
+
+    assignment: Assignment
+    handover_since_epoch: int
+    # Called with the generation's first checkpoint and the time; the result is committed together with it.
+    complete_rescale: Callable[[CheckpointDraft, float], tuple[Deployment, RescaleRecord]]
+
+
+class Attempt:
+    """Create it once the attempt is committed and all of its workers listen."""
+
+    def __init__(self, context: JobContext, lazy_restore: bool, now_s: float) -> None:
+        committed = context.committed
+        self.assignment = context.deployment.assignment  # of the latest epoch
+        self.epochs = EpochTracker(committed, now_s)
+        self.started_at_s = now_s
+        self.restored_epoch = committed.epoch
+        # The latest checkpoint that is committed, or that needed no commit because nothing changed.
+        self.durable_epoch = committed.epoch
+        self.last_checkpoint_epoch = committed.epoch  # the latest that was started
+        self.is_rescaling = False  # suspends compaction and the admission of partitions
+        self.is_stopping = False  # no epoch starts after the next checkpoint
+        self.switch: Switch | None = None
+        self.stall_reasons: dict[Slot, str] = {}
+        self._context = context
+        self._publications = PublicationQueue()
+        self._logged_published_epoch = 0
+        self._committed_generation = self._submitted_generation = self.assignment.generation
+        self._committed_epoch = committed.epoch
+        self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
+        self._uncommitted_checkpoint_count = 0
+        self._has_leaving_workers = False
+        self._adopt_assignment(self.assignment)
+        self._committed_slots = self.slots
+
+        parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
+        for slot in sorted(self.slots):
+            self.deploy_worker(slot, [output for holder, output in parts if holder == slot], lazy_restore)
+        if parts:
+            self._publications.add_parts(parts)
+            self._announce_commit()
+
+    @property
+    def has_checkpoint(self) -> bool:
+        return self.durable_epoch > self.restored_epoch
+
+    def is_stopped(self) -> bool:
+        return self.is_stopping and self.durable_epoch == self.epochs.started_epoch
+
+    def has_unpublished_output(self) -> bool:
+        return bool(self._publications)
+
+    def is_ready_for_rescale(self) -> bool:
+        return self.has_checkpoint and not self._has_leaving_workers
+
+    def deploy_worker(self, slot: Slot, unpublished: list[OutputRef], lazy_restore: bool = True) -> None:
+        context = self._context
+        deploy = Deploy(
+            attempt=context.attempt,
+            assignment=self.assignment,
+            addresses=self._addresses,
+            epoch=context.committed.epoch,
+            watermark_ms=self.epochs.watermark_ms,
+            partitions={source: list(names) for source, names in self.epochs.partitions.items()},
+            offsets={source: dict(offsets) for source, offsets in context.committed.offsets.items()},
+            segments=context.select_segments(self.assignment, slot),
+            unpublished=unpublished,
+            variables=context.record.variables,
+            lazy_restore=lazy_restore,
+        )
+        context.workers.send_command(slot, deploy)
+
+    def start_epochs(self, now_s: float) -> float:
+        """Start the epochs that are due. Return when the next is due, or infinity if that depends on an event."""
+        while (start_s := self._get_next_start_s()) <= now_s:
+            self._start_epoch(now_s)
+        return start_s
+
+    def handle_epoch_done(self, slot: Slot, report: EpochDone, now_s: float) -> None:
+        epoch = self.epochs.add_report(slot, report, now_s)
+        if epoch is None:
+            return
+        reports = epoch.reports.values()
+        is_limited = any(each.is_limited for each in reports)
+        if report.epoch == self.restored_epoch + 1:
+            # Its work includes loading state, so it says nothing about the cost of records.
+            self._context.pacer.is_backlogged = is_limited
+        elif epoch.start.generation == self.assignment.generation:
+            records_read, work_s = max(each.records_read for each in reports), max(each.work_s for each in reports)
+            self._context.pacer.record_epoch(records_read, work_s, epoch.span_s, is_limited)
+        while draft := self.epochs.take_checkpoint():
+            self._unconfirmed.append((self._submit_checkpoint(draft, now_s), draft))
+
+    def take_durable_checkpoint(self) -> CheckpointDraft | None:
+        """Announce the next checkpoint that the log has confirmed, and return it."""
+        if not self._unconfirmed or not self._context.is_confirmed(self._unconfirmed[0][0] or 0):
+            return None
+        commit_number, draft = self._unconfirmed.popleft()
+        self.durable_epoch = draft.epoch
+        self._uncommitted_checkpoint_count -= 1
+        if commit_number is not None:
+            self._has_leaving_workers |= draft.generation != self._committed_generation
+            self._committed_epoch, self._committed_generation = draft.epoch, draft.generation
+            self._committed_slots = draft.slots
+            if sinks := self._context.deployment.publishing_sinks:
+                self._publications.add_parts(part for part in draft.outputs if part[1].info.sink in sinks)
+            self._announce_commit()
+            self._release_leaving_workers()
+        return draft
+
+    def handle_published(self, slot: Slot, epoch: int) -> None:
+        if self._publications.record_published(slot, epoch):
+            if self._publications:
+                self._announce_commit()
+            self._release_leaving_workers()
+
+    def describe_stall(self, now_s: float) -> str:
+        """Return why the attempt makes no progress, or an empty string if it does."""
+        for slot, reason in self.stall_reasons.items():
+            return f"node {slot.node_id}: {reason}"
+        if now_s - self.epochs.progress_at_s < STALL_REPORT_DELAY_S or not self.has_checkpoint:
+            return ""
+        if epoch := self.epochs.get_oldest_epoch():
+            node_ids = sorted({slot.node_id for slot in epoch.slots - epoch.reports.keys()})
+            return f"epoch {epoch.start.epoch} waits for workers on {', '.join(node_ids[:5])}"
+        return "a sink is still publishing earlier output" if self._publications else ""
+
+    def _adopt_assignment(self, assignment: Assignment) -> None:
+        context, graph = self._context, self._context.record.graph
+        self.assignment = assignment
+        self.slots = frozenset(assignment.get_slots())
+        self._recipients = group_by_node(self.slots)
+        self._addresses = context.workers.list_addresses(self.slots)
+        source_subtask_count = sum(len(assignment.placement[graph.group_names[source]]) for source in graph.sources)
+        interval_s = context.record.checkpoint_interval_s
+        context.pacer.configure(interval_s, graph.depth, source_subtask_count, len(self.slots))
+
+    def _get_pending_switch(self) -> Switch | None:
+        return self.switch if self.switch and self.switch.assignment is not self.assignment else None
+
+    def _get_next_start_s(self) -> float:
+        epochs, pacer = self.epochs, self._context.pacer
+        running_count = epochs.started_epoch - epochs.processed_epoch
+        if (
+            (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
+            or (running_count and epochs.processed_epoch == 0)  # epoch 1 loads the initial state
+            or len(self._publications) > MAX_UNPUBLISHED_CHECKPOINT_COUNT
+            or not pacer.has_room(running_count, self._uncommitted_checkpoint_count)
+        ):
+            return math.inf
+        return -math.inf if self._needs_checkpoint() else pacer.get_next_start_s(running_count)
+
+    def _needs_checkpoint(self) -> bool:
+        is_first_epoch = self.epochs.started_epoch == self.restored_epoch
+        return is_first_epoch or self.is_stopping or self._get_pending_switch() is not None
+
+    def _start_epoch(self, now_s: float) -> None:
+        context, epoch = self._context, self.epochs.started_epoch + 1
+        is_checkpoint = context.pacer.start_epoch(now_s) or self._needs_checkpoint()
+        recipients, handover_since_epoch = self._recipients, 0
+        if (switch := self._get_pending_switch()) and self.last_checkpoint_epoch == epoch - 1:
+            recipients = group_by_node(self.slots | switch.assignment.get_slots())
+            handover_since_epoch = switch.handover_since_epoch
+            self._adopt_assignment(switch.assignment)
+        start = StartEpoch(
+            attempt=context.attempt,
+            epoch=epoch,
+            generation=self.assignment.generation,
+            is_checkpoint=is_checkpoint,
+            watermark_ms=self.epochs.watermark_ms,
+            record_limit=context.pacer.get_record_limit(epoch),
+            new_partitions={} if self.is_rescaling else self.epochs.admit_partitions(),
+            allow_compaction=not self.is_rescaling,
+            handover_since_epoch=handover_since_epoch,
+        )
+        if is_checkpoint:
+            self.last_checkpoint_epoch = epoch
+            self._uncommitted_checkpoint_count += 1
+        self.epochs.open_epoch(start, self.slots, now_s)
+        context.workers.broadcast_command(recipients, start)
+
+    def _submit_checkpoint(self, draft: CheckpointDraft, now_s: float) -> int | None:
+        """Return the commit's number, or None if the checkpoint needs no commit."""
+        deployment = rescale = None
+        if self.switch and draft.generation != self._submitted_generation:
+            deployment, rescale = self.switch.complete_rescale(draft, now_s)
+            self._submitted_generation, self.switch = draft.generation, None
+        published_epoch = self._publications.published_epoch
+        if not (draft.has_changes() or rescale or draft.epoch == 1 or published_epoch > self._logged_published_epoch):
+            self.epochs.carry_over(draft)
+            return None
+        self._logged_published_epoch = published_epoch
+        outputs = sorted((part[1] for part in draft.outputs), key=lambda each: (each.info.sink, each.info.part_index))
+        checkpoint = Checkpoint(
+            epoch=draft.epoch,
+            generation=draft.generation,
+            cut_time_s=draft.cut_time_s,
+            cuts=draft.cuts,
+            new_partitions=draft.new_partitions,
+            outputs=outputs,
+            segments=draft.segments,
+            state_bytes=self._context.measurements.state_bytes,
+        )
+        return self._context.submit_commit(
+            now_s, checkpoint=checkpoint, deployment=deployment, rescale=rescale, published_epoch=published_epoch
+        )
+
+    def _announce_commit(self) -> None:
+        recipients = self._recipients
+        if self._committed_slots is not self.slots or self._has_leaving_workers:
+            recipients = group_by_node(self._committed_slots | self._publications.get_holders())
+        publish_epoch = self._publications.get_publish_epoch(self._committed_epoch)
+        commit = Commit(self._context.attempt, self._committed_epoch, self._committed_generation, publish_epoch)
+        self._context.workers.broadcast_command(recipients, commit)
+
+    def _release_leaving_workers(self) -> None:
+        """Stop the workers that a committed rescale removed, except those that still have output to publish."""
+        if not self._has_leaving_workers:
+            return
+        workers = self._context.workers
+        reservations = compute_reservations(self.assignment.placement, self._context.loads)
+        publishers = self._publications.get_holders() - self.slots
+        for slot in publishers:
+            reservations.setdefault(slot.node_id, {})[slot.index] = workers.reservations[slot.node_id][slot.index]
+        workers.retain_workers(self._context.attempt, reservations)
+        self.stall_reasons = {slot: reason for slot, reason in self.stall_reasons.items() if slot in workers}
+        self._has_leaving_workers = bool(publishers)

@@ -1,0 +1,89 @@
+"""The coordinator's side of the node protocol: connections from agents and from summary subscribers."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+import structlog
+
+from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.node_protocol import (
+    PROTOCOL_VERSION,
+    AgentHello,
+    Hello,
+    NodeCommands,
+    NodeReport,
+    SummaryBatch,
+)
+from streamscale.transport.connection import Connection
+
+# A subscriber with this much unsent data, such as a paused controller, is disconnected.
+_MAX_SUBSCRIBER_BUFFER_BYTES = 64 << 20
+
+_encoder = msgspec.msgpack.Encoder()
+_hello_decoder: msgspec.msgpack.Decoder[Hello] = msgspec.msgpack.Decoder(Hello)
+_report_decoder = msgspec.msgpack.Decoder(NodeReport)
+
+logger = structlog.get_logger()
+
+
+class PeerConnections:
+    """Passes what agents send to core, and then calls on_event."""
+
+    def __init__(self, core: CoordinatorCore, get_time_s: Callable[[], float], on_event: Callable[[], None]) -> None:
+        self.subscribers: set[Connection] = set()
+        self._core = core
+        self._get_time_s = get_time_s
+        self._on_event = on_event
+        self._agents: dict[str, Connection] = {}
+
+    def handle_hello(self, connection: Connection, frame: bytearray) -> None:
+        hello = _hello_decoder.decode(frame)
+        if hello.protocol_version != PROTOCOL_VERSION:
+            logger.error("refused a peer", protocol_version=hello.protocol_version, expected=PROTOCOL_VERSION)
+            connection.close()
+        elif isinstance(hello, AgentHello):
+            self.drop_agent(hello.node_id, "the agent connected again")
+            self._agents[hello.node_id] = connection
+            connection.on_frame = partial(self._handle_report, hello.node_id)
+            connection.on_close = partial(self._handle_agent_close, hello.node_id)
+            self._core.add_node(hello.node_id, hello.status, self._get_time_s())
+            self._on_event()
+        else:
+            self.subscribers.add(connection)
+
+    def drop_agent(self, node_id: str, reason: str) -> None:
+        if connection := self._agents.pop(node_id, None):
+            logger.info("node disconnected", node=node_id, reason=reason)
+            connection.abort(reason)
+            self._core.remove_node(node_id, self._get_time_s())
+            self._on_event()
+
+    def send_commands(self) -> None:
+        pending = self._core.instructions.commands
+        for node_id, commands in pending.items():
+            self._agents[node_id].send([_encoder.encode(NodeCommands(commands))])
+        pending.clear()
+
+    def send_keepalives(self) -> None:
+        frame = [_encoder.encode(NodeCommands([]))]
+        for connection in self._agents.values():
+            connection.send(frame)
+
+    def send_summaries(self, batch: SummaryBatch) -> None:
+        frame = [_encoder.encode(batch)]
+        for connection in list(self.subscribers):
+            if connection.get_buffered_bytes() > _MAX_SUBSCRIBER_BUFFER_BYTES:
+                connection.abort("the subscriber does not read")
+            else:
+                connection.send(frame)
+
+    def _handle_report(self, node_id: str, _connection: Connection, frame: bytearray) -> None:
+        report = _report_decoder.decode(frame)
+        self._core.handle_report(node_id, report, self._get_time_s())
+        if report.events or report.status:
+            self._on_event()
+
+    def _handle_agent_close(self, node_id: str, connection: Connection) -> None:
+        if self._agents.get(node_id) is connection:
+            self.drop_agent(node_id, connection.close_reason)

@@ -1,0 +1,104 @@
+"""What the parts of one job's state machine share, and the only way in which they write to the manifest log."""
+
+from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, RescaleRecord, SubtaskLoad
+from streamscale.checkpoint.references import SegmentRef
+from streamscale.checkpoint.shard_state import ShardState
+from streamscale.cluster.coordinator.instructions import Instructions
+from streamscale.cluster.coordinator.measurements import JobMeasurements
+from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.workers import WorkerSet
+from streamscale.cluster.records import JobRecord, get_bounds
+from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.spec import JobGraph
+
+
+class JobContext:
+    """committed is what the log has confirmed. attempt, deployment and rescale include submitted commits too.
+
+    Submitted commits are applied in order or, once the coordinator is fenced, not at all. Further commits can
+    therefore build on them, but no command may depend on one before it is confirmed.
+    """
+
+    def __init__(
+        self, record: JobRecord, revision: int, shard: ShardState, nodes: NodeTable, instructions: Instructions
+    ) -> None:
+        self.name = record.name
+        self.record = record
+        self.revision = revision
+        self.nodes = nodes
+        self.instructions = instructions
+        self.committed = shard.get_job(record.name)
+        self.attempt = self.committed.attempt
+        self.deployment = self.committed.deployment
+        self.rescale = self.committed.rescale
+        self.loads = self.deployment.loads  # updated from measurements
+        self.workers = WorkerSet(record.name, nodes, instructions)
+        self.pacer = EpochPacer()
+        self.measurements = JobMeasurements(self.committed.state_bytes, self.committed.checkpoint_time_s)
+        self._shard = shard
+        self._inherited_attempt = self.attempt
+        self._max_generation = self.committed.max_generation
+        self._submitted_count = 0
+        self._confirmed_count = 0
+
+    def submit_commit(
+        self,
+        now_s: float,
+        *,
+        starts_attempt: bool = False,
+        checkpoint: Checkpoint | None = None,
+        deployment: Deployment | None = None,
+        rescale: RescaleRecord | None = None,
+        published_epoch: int = 0,
+    ) -> int:
+        """Return a number for is_confirmed. A coordinator's first commit always starts an attempt of its own."""
+        if starts_attempt or self.attempt == self._inherited_attempt:
+            self.attempt += 1
+        if deployment is not None:
+            self.deployment, self.loads = deployment, deployment.loads
+        self.rescale = rescale or self.rescale
+        self.instructions.commits[self.record.shard].append(
+            JobCommit(self.name, self.attempt, now_s, checkpoint, deployment, rescale, published_epoch, self.revision)
+        )
+        self._submitted_count += 1
+        return self._submitted_count
+
+    def confirm_commit(self) -> None:
+        self._confirmed_count += 1
+
+    def is_confirmed(self, commit_number: int) -> bool:
+        return commit_number <= self._confirmed_count
+
+    def allocate_generation(self) -> int:
+        self._max_generation += 1
+        return self._max_generation
+
+    def select_segments(
+        self, assignment: Assignment, slot: Slot, previous: Assignment | None = None, after_epoch: int = 0
+    ) -> list[SegmentRef]:
+        """Return the live segments of the key groups that slot owns in assignment and not in previous."""
+        graph, catalog = self.record.graph, self._shard.catalogs[self.name]
+        segments = []
+        for operator in graph.operators:
+            group = graph.group_names[operator.name]
+            if operator.is_stateful and slot in assignment.placement[group]:
+                mask = assignment.get_owned_mask(group, slot)
+                if previous is not None:
+                    mask &= ~previous.get_owned_mask(group, slot)
+                segments += catalog.select_segments(operator.name, mask, after_epoch)
+        return segments
+
+    def log_message(self, message: str) -> None:
+        self.instructions.log_messages.append((self.name, message))
+        self.instructions.changed_jobs.add(self.name)
+
+
+def build_deployment(graph: JobGraph, assignment: Assignment, loads: dict[str, SubtaskLoad]) -> Deployment:
+    return Deployment(
+        assignment,
+        get_bounds(graph),
+        loads,
+        publishing_sinks=tuple(operator.name for operator in graph.operators if operator.publishes),
+        stateful_operators=tuple(operator.name for operator in graph.operators if operator.is_stateful),
+    )

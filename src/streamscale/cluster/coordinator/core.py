@@ -1,0 +1,130 @@
+"""A whole coordinator without I/O: routes events to the jobs of its shards, and keeps their timers.
+
+The driver calls the event methods, then advance_jobs, and then carries out `instructions`.
+"""
+
+import heapq
+import math
+from collections.abc import Iterable
+
+from streamscale.checkpoint.manifest import Manifest
+from streamscale.checkpoint.shard_state import ShardState
+from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.instructions import Instructions
+from streamscale.cluster.coordinator.job import JobMachine
+from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.node_protocol import NodeReport, NodeStatus, WorkersSet
+from streamscale.cluster.records import JobRecord, JobSummary
+from streamscale.engine.protocol import LoadReport, MetricsReport
+from streamscale.graph.assignment import Slot
+
+
+class CoordinatorCore:
+    def __init__(self, now_s: float) -> None:
+        self.instructions = Instructions()
+        self.nodes = NodeTable(now_s)
+        self.records: dict[str, tuple[JobRecord, int]] = {}  # of all shards, with their revisions
+        self.job_names: dict[str, list[str]] = {}  # of all shards, by shard
+        self.jobs: dict[str, JobMachine] = {}
+        self.store_errors: dict[str, str] = {}  # by shard: why its log cannot be written
+        self._shards: dict[str, ShardState] = {}
+        self._due_jobs: dict[str, None] = {}  # an ordered set
+        self._timers: list[tuple[float, str]] = []  # a heap; an item counts only if it matches _timer_times_s
+        self._timer_times_s: dict[str, float] = {}
+
+    def update_record(self, record: JobRecord, revision: int, now_s: float) -> None:
+        if record.name not in self.records:
+            self.job_names.setdefault(record.shard, []).append(record.name)
+        elif revision <= self.records[record.name][1]:
+            return
+        self.records[record.name] = (record, revision)
+        if record.name in self.jobs:
+            self.jobs[record.name].handle_record(record, revision, now_s)
+            self._due_jobs[record.name] = None
+        elif record.shard in self._shards:
+            self._add_job(record.name, now_s)
+
+    def find_stale_records(self, state: ShardState) -> list[str]:
+        """Return the jobs whose previous coordinator saw a later record. Read those again before add_shard."""
+        jobs = state.jobs.items()
+        return [name for name, job in jobs if name not in self.records or self.records[name][1] < job.record_revision]
+
+    def add_shard(self, shard: str, state: ShardState, now_s: float) -> None:
+        """Start coordinating a shard whose log has been taken over. The driver applies each entry to state."""
+        self._shards[shard] = state
+        for name in self.job_names.get(shard, ()):
+            self._add_job(name, now_s)
+
+    def remove_shard(self, shard: str) -> None:
+        """Forget a shard. Its workers keep their state for the next coordinator."""
+        self._shards.pop(shard, None)
+        self.store_errors.pop(shard, None)
+        self.instructions.commits.pop(shard, None)
+        for name in self.job_names.get(shard, ()):
+            self.jobs.pop(name, None)
+
+    def handle_entry(self, entry: Manifest) -> None:
+        """The log has committed entry, and it has been applied to the shard's state."""
+        for commit in entry.commits:
+            self.jobs[commit.job].handle_commit(commit)
+            self._due_jobs[commit.job] = None
+
+    def add_node(self, node_id: str, status: NodeStatus, now_s: float) -> None:
+        self.nodes.add_node(node_id, status, now_s)
+        self._check_hosted_jobs(node_id, status)
+
+    def remove_node(self, node_id: str, now_s: float) -> None:
+        self.nodes.remove_node(node_id)
+        self.instructions.commands.pop(node_id, None)
+        for name, job in self.jobs.items():
+            if job.handle_node_lost(node_id, now_s):
+                self._due_jobs[name] = None
+
+    def handle_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
+        self.nodes.record_heartbeat(node_id, now_s)
+        if report.status is not None:
+            self.nodes.update_status(node_id, report.status)
+            self._check_hosted_jobs(node_id, report.status)
+        for event in report.events:
+            job = self.jobs.get(event.job)
+            if job is None:
+                continue
+            if isinstance(event, WorkersSet):
+                job.handle_workers_set(node_id, event)
+            else:
+                job.handle_worker_event(Slot(node_id, event.slot_index), event.event, now_s)
+                if isinstance(event.event, MetricsReport | LoadReport):
+                    continue
+            self._due_jobs[event.job] = None
+
+    def advance_jobs(self, now_s: float) -> float:
+        """Advance the jobs that had an event or whose timer expired. Return the time of the next timer."""
+        while self._timers and self._timers[0][0] <= now_s:
+            time_s, name = heapq.heappop(self._timers)
+            if self._timer_times_s.get(name) == time_s:
+                del self._timer_times_s[name]
+                self._due_jobs[name] = None
+        due_jobs, self._due_jobs = self._due_jobs, {}
+        for name in due_jobs:
+            if job := self.jobs.get(name):
+                time_s = job.advance(now_s)
+                if time_s < self._timer_times_s.get(name, math.inf):
+                    self._timer_times_s[name] = time_s
+                    heapq.heappush(self._timers, (time_s, name))
+        return self._timers[0][0] if self._timers else math.inf
+
+    def build_summaries(self, names: Iterable[str], now_s: float) -> list[JobSummary]:
+        jobs = (self.jobs[name] for name in names if name in self.jobs)
+        return [job.build_summary(self.store_errors.get(job.context.record.shard, ""), now_s) for job in jobs]
+
+    def _add_job(self, name: str, now_s: float) -> None:
+        record, revision = self.records[name]
+        context = JobContext(record, revision, self._shards[record.shard], self.nodes, self.instructions)
+        self.jobs[name] = JobMachine(context, now_s)
+        self._due_jobs[name] = None
+        self.instructions.changed_jobs.add(name)
+
+    def _check_hosted_jobs(self, node_id: str, status: NodeStatus) -> None:
+        for name in status.jobs:
+            if job := self.jobs.get(name):
+                job.handle_hosted_workers(node_id)

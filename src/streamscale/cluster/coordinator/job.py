@@ -1,0 +1,348 @@
+"""One job's state machine. Events go in through the handle_ methods, and advance then emits the instructions.
+
+The job is always in one of three conditions: running an Attempt, in the Launch of one, or waiting (for a
+placement, a back-off or room for lost subtasks). At most one Rescale runs beside that.
+"""
+
+import math
+import zlib
+
+import msgspec
+
+from streamscale.checkpoint.manifest import JobCommit, RescaleRecord, SubtaskLoad
+from streamscale.cluster.coordinator.attempt import Attempt
+from streamscale.cluster.coordinator.context import JobContext, build_deployment
+from streamscale.cluster.coordinator.epochs import CheckpointDraft
+from streamscale.cluster.coordinator.recovery import LAUNCH_TIMEOUT_S, STABLE_ATTEMPT_S, Backoff, Launch, plan_recovery
+from streamscale.cluster.coordinator.requests import (
+    clear_request,
+    find_bounds_violation,
+    find_request_error,
+    get_node_ids,
+)
+from streamscale.cluster.coordinator.rescale import Rescale, create_rescale_record, resolve_inherited_rescale
+from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
+from streamscale.cluster.node_protocol import WorkersSet
+from streamscale.cluster.records import JobRecord, JobState, JobSummary
+from streamscale.engine import protocol
+from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.spec import JobGraph
+
+POLL_INTERVAL_S = 0.25
+RESERVATION_UPDATE_INTERVAL_S = 3.0
+# A cancelled job gets this long to commit and publish what it has read.
+CANCEL_TIMEOUT_S = 5.0
+# Agents detect hung workers. This catches what they cannot see, such as a partition between two nodes.
+PROGRESS_TIMEOUT_S = 300.0
+
+
+class JobMachine:
+    def __init__(self, context: JobContext, now_s: float) -> None:
+        self.context = context
+        self._attempt: Attempt | None = None
+        self._launch: Launch | None = None
+        self._rescale: Rescale | None = None
+        self._backoff = Backoff()
+        self._refusing_nodes: set[str] = set()
+        self._lost_nodes: tuple[str, ...] = ()
+        self._cancel_deadline_s = math.inf
+        # Spread over the interval, so that thousands of jobs do not all update their reservations at once.
+        self._update_reservations_at_s = now_s + zlib.crc32(context.name.encode()) % RESERVATION_UPDATE_INTERVAL_S
+        self._last_rescale: RescaleRecord | None = None
+        self._is_lag_window_open = False
+        resolve_inherited_rescale(context, now_s)
+        self._report_rescale(context.committed.rescale)
+
+    def handle_record(self, record: JobRecord, revision: int, now_s: float) -> None:
+        context = self.context
+        previous, previous_graph = context.record, self._get_graph()
+        context.record, context.revision = record, revision
+        if record.desired_state != previous.desired_state:
+            self._backoff = Backoff()
+            self._cancel_deadline_s = now_s + CANCEL_TIMEOUT_S
+            if record.desired_state == "running":
+                self._end_attempt("the job was submitted again", now_s)
+        is_changed = (record.program, record.checkpoint_interval_s) != (
+            previous.program,
+            previous.checkpoint_interval_s,
+        )
+        if is_changed or self._get_graph() != previous_graph:
+            self._backoff = Backoff()
+            self._end_attempt("the job's code or configuration changed", now_s)
+        if record.variables != previous.variables and self._attempt:
+            command = protocol.SetVariables(context.attempt, record.variables)
+            context.workers.broadcast_command(group_by_node(context.workers.addresses), command)
+        self._request_clearing()
+
+    def handle_commit(self, commit: JobCommit) -> None:
+        """The log has confirmed the job's next commit."""
+        context = self.context
+        context.confirm_commit()
+        if commit.deployment is not None:
+            context.instructions.changed_jobs.add(context.name)
+            if not commit.deployment.assignment.placement:
+                context.workers.retain_workers(commit.attempt, {})
+        if (rescale := commit.rescale) and self._report_rescale(rescale):
+            self._is_lag_window_open = rescale.outcome == "completed" and bool(rescale.old_parallelism)
+            context.log_message(f"rescale to {rescale.new_parallelism} {rescale.outcome} {rescale.failure}".strip())
+
+    def handle_workers_set(self, node_id: str, reply: WorkersSet) -> None:
+        if self._is_current_attempt(reply.attempt):
+            self.context.workers.handle_reply(node_id, reply)
+
+    def handle_worker_event(self, slot: Slot, event: protocol.WorkerEvent, now_s: float) -> None:
+        context, attempt = self.context, self._attempt
+        if not self._is_current_attempt(event.attempt):
+            return
+        match event:
+            case protocol.EpochDone() if attempt:
+                attempt.handle_epoch_done(slot, event, now_s)
+            case protocol.MetricsReport():
+                context.measurements.add_metrics(slot, event, now_s)
+            case protocol.LoadReport() if attempt and event.generation == attempt.assignment.generation:
+                context.measurements.add_loads(event, context.record.graph.key_group_count)
+            case protocol.Published() if attempt:
+                attempt.handle_published(slot, event.epoch)
+            case protocol.Prefetched() if self._rescale and self._rescale.prefetch:
+                self._rescale.prefetch.handle_reply(slot, event, now_s)
+            case protocol.Stalled() if attempt and event.reason and slot in context.workers:
+                attempt.stall_reasons[slot] = event.reason
+            case protocol.Stalled() if attempt:
+                attempt.stall_reasons.pop(slot, None)
+            case protocol.Failed() if slot in context.workers:
+                if self._handle_lost_workers({slot}, event.reason, now_s):
+                    self._backoff.record_failure(event.reason, event.is_persistent, now_s)
+                elif event.is_persistent and not attempt:
+                    # Its peers' failures arrived first, but this one is the cause.
+                    self._backoff.reason = event.reason
+
+    def handle_node_lost(self, node_id: str, now_s: float) -> bool:
+        """Return whether the job had workers on the node."""
+        slots = {Slot(node_id, index) for index in self.context.workers.reservations.get(node_id, ())}
+        if self._launch:
+            slots = {slot for slot in self.context.deployment.assignment.get_slots() if slot.node_id == node_id}
+        if slots:
+            self._handle_lost_workers(slots, f"node {node_id} was lost", now_s)
+        return bool(slots)
+
+    def handle_hosted_workers(self, node_id: str) -> None:
+        """A node reports workers of the job, which it may have kept through a pause or a partition."""
+        context = self.context
+        if node_id not in context.workers.reservations and node_id not in self._get_node_ids():
+            context.workers.stop_stray_workers(context.committed.attempt, node_id)
+
+    def advance(self, now_s: float) -> float:
+        """Do everything that is possible now. Return the time of the next call, unless an event comes first."""
+        context = self.context
+        while self._attempt and (draft := self._attempt.take_durable_checkpoint()):
+            self._record_checkpoint(self._attempt, draft, now_s)
+        if context.record.desired_state == "cancelled":
+            self._advance_cancellation(now_s)
+        if self._attempt:
+            self._check_progress(self._attempt, now_s)
+        if self._rescale:
+            self._advance_rescale(self._rescale, now_s)
+        if self._launch:
+            self._advance_launch(self._launch, now_s)
+        if not (self._attempt or self._launch or self._rescale) and context.deployment.assignment.placement:
+            self._start_recovery(now_s)
+        if context.record.rescale and not self._rescale:
+            self._admit_request(now_s)
+        next_call_s = self._attempt.start_epochs(now_s) if self._attempt else math.inf
+        if self._attempt and not self._rescale and not self._attempt.is_stopping:
+            if now_s >= self._update_reservations_at_s:
+                self._update_reservations(self._attempt, now_s)
+            return min(next_call_s, now_s + RESERVATION_UPDATE_INTERVAL_S)
+        is_idle = not self._rescale and not context.deployment.assignment.placement
+        return math.inf if is_idle else min(next_call_s, now_s + POLL_INTERVAL_S)
+
+    def build_summary(self, store_error: str, now_s: float) -> JobSummary:
+        """store_error is why the shard's log cannot be written, or empty."""
+        context, committed = self.context, self.context.committed
+        assignment = committed.deployment.assignment
+        state, reason = self._describe_state(store_error, now_s)
+        rescale = self._rescale.record if self._rescale else context.rescale
+        if rescale and self._last_rescale and rescale.rescale_id == self._last_rescale.rescale_id:
+            rescale = None
+        return JobSummary(
+            name=context.name,
+            time_s=now_s,
+            state=state,
+            attempt=committed.attempt,
+            generation=assignment.generation,
+            placement=assignment.placement,
+            reason=reason,
+            metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),
+            state_bytes=context.measurements.state_bytes,
+            committed_epoch=committed.epoch,
+            last_commit_time_s=context.measurements.last_commit_time_s,
+            freshness_s=None if state == "cancelled" else context.measurements.estimate_freshness_s(now_s),
+            lost_nodes=self._lost_nodes,
+            rescale=rescale and msgspec.structs.replace(rescale, outcome="in_flight"),
+            last_rescale=self._last_rescale,
+        )
+
+    def _describe_state(self, store_error: str, now_s: float) -> tuple[JobState, str]:
+        if store_error:
+            return "stalled", store_error
+        if not self.context.committed.deployment.assignment.placement:
+            return "cancelled" if self.context.record.desired_state == "cancelled" else "pending", ""
+        if self._lost_nodes:
+            return "stalled", f"no node has room for the subtasks of lost node {', '.join(self._lost_nodes)}"
+        if self._attempt and (reason := self._attempt.describe_stall(now_s)):
+            return "stalled", reason
+        if self._backoff.reason:
+            return "failing", self._backoff.reason
+        return "running" if self._attempt and self._attempt.has_checkpoint else "starting", ""
+
+    def _is_current_attempt(self, attempt: int) -> bool:
+        return attempt == self.context.attempt
+
+    def _get_node_ids(self) -> set[str]:
+        return get_node_ids(self.context.deployment.assignment.placement)
+
+    def _get_graph(self) -> JobGraph:
+        """Return the graph with the bounds in effect, which the record shows only once a request is cleared."""
+        record, rescale = self.context.record, self.context.rescale
+        return ((rescale and clear_request(record, rescale)) or record).graph
+
+    def _handle_lost_workers(self, slots: set[Slot], reason: str, now_s: float) -> bool:
+        """Return whether the loss ended an attempt."""
+        if self._rescale and self._rescale.is_preparing() and not (self._attempt and slots & self._attempt.slots):
+            self._rescale.interrupt(reason, now_s)
+            return False
+        was_active = bool(self._attempt or self._launch)
+        self._end_attempt(reason, now_s)
+        return was_active
+
+    def _end_attempt(self, reason: str, now_s: float) -> None:
+        """Abandon the attempt and any rescale. Checkpoints that are already submitted still commit."""
+        if self._rescale:
+            self._rescale.interrupt(reason, now_s)
+        if self._attempt or self._launch:
+            self.context.log_message(f"attempt {self.context.attempt} ended: {reason}")
+        self._attempt = self._launch = self._rescale = None
+
+    def _check_progress(self, attempt: Attempt, now_s: float) -> None:
+        is_overdue = now_s - attempt.epochs.progress_at_s > PROGRESS_TIMEOUT_S
+        if is_overdue and attempt.has_checkpoint and attempt.epochs.get_oldest_epoch() and not attempt.stall_reasons:
+            self._end_attempt(f"after {PROGRESS_TIMEOUT_S:g} s, {attempt.describe_stall(now_s)}", now_s)
+
+    def _advance_cancellation(self, now_s: float) -> None:
+        if (attempt := self._attempt) and not self._rescale and now_s < self._cancel_deadline_s:
+            attempt.is_stopping = True
+            if not attempt.is_stopped() or attempt.has_unpublished_output():
+                return
+        self._end_attempt("the job was cancelled", now_s)
+
+    def _advance_rescale(self, rescale: Rescale, now_s: float) -> None:
+        match rescale.advance_phases(now_s):
+            case "restart":
+                self._attempt, self._lost_nodes = None, ()
+                self._launch = Launch(self.context, rescale.deployment, now_s, rescale.record)
+            case "roll_back":
+                self._end_attempt(rescale.record.failure, now_s)
+        if rescale.record.outcome != "in_flight":
+            self._rescale = None
+
+    def _advance_launch(self, launch: Launch, now_s: float) -> None:
+        workers = self.context.workers
+        if not launch.request_workers(now_s) and now_s < launch.deadline_s:
+            return
+        if failed_nodes := workers.unanswered_nodes | workers.refusals.keys():
+            reason = workers.describe_refusals() or f"workers did not start within {LAUNCH_TIMEOUT_S:g} s"
+            self._refusing_nodes |= failed_nodes
+            self._backoff.record_failure(reason, False, now_s)
+            self._end_attempt(reason, now_s)
+        else:
+            self._refusing_nodes.clear()
+            self._attempt, self._launch = Attempt(self.context, not launch.is_restart, now_s), None
+
+    def _start_recovery(self, now_s: float) -> None:
+        context, graph = self.context, self._get_graph()
+        self._lost_nodes = ()
+        placement = context.deployment.assignment.placement
+        if context.record.desired_state == "cancelled" or find_bounds_violation(placement, graph):
+            unplaced = Assignment(context.allocate_generation(), {}, {})
+            deployment = msgspec.structs.replace(context.deployment, assignment=unplaced)
+            context.submit_commit(now_s, starts_attempt=True, deployment=deployment)
+            return
+        missing_nodes = sorted(node_id for node_id in self._get_node_ids() if node_id not in context.nodes)
+        if now_s < self._backoff.retry_at_s or (missing_nodes and context.nodes.is_in_grace_period(now_s)):
+            return
+        if assignment := plan_recovery(context, self._refusing_nodes, now_s):
+            self._launch = Launch(context, build_deployment(graph, assignment, context.loads), now_s)
+        else:
+            self._lost_nodes = tuple(missing_nodes)
+            self._refusing_nodes.clear()
+
+    def _admit_request(self, now_s: float) -> None:
+        context, request = self.context, self.context.record.rescale
+        if request is None or (context.rescale and context.rescale.rescale_id == request.rescale_id):
+            return
+        if error := find_request_error(request, context.record, context.deployment.assignment.generation):
+            record = create_rescale_record(context, request, now_s)
+            refusal = msgspec.structs.replace(record, outcome="refused", failure=error, ended_at_s=now_s)
+            self._close_lag_window(now_s)
+            context.submit_commit(now_s, rescale=refusal)
+        elif not self._launch and (self._attempt is None or self._attempt.is_ready_for_rescale()):
+            self._close_lag_window(now_s)
+            self._rescale = Rescale(context, self._attempt, request, now_s)
+
+    def _record_checkpoint(self, attempt: Attempt, draft: CheckpointDraft, now_s: float) -> None:
+        context, measurements = self.context, self.context.measurements
+        if self._rescale or self._is_lag_window_open:
+            gap_s = now_s - (measurements.last_commit_time_s or now_s)
+            excess_s = (measurements.estimate_freshness_s(now_s) or 0.0) - context.record.settings.freshness_target_s
+            self._record_rescale_cost(gap_s, max(0.0, min(gap_s, excess_s)), now_s)
+        measurements.record_checkpoint(draft.cut_time_s, draft.caught_up_at_s, now_s)
+        if draft.epoch == attempt.restored_epoch + 1:
+            context.log_message(f"attempt {context.attempt} is running from epoch {attempt.restored_epoch}")
+        if now_s - attempt.started_at_s > STABLE_ATTEMPT_S:
+            self._backoff = Backoff()
+
+    def _record_rescale_cost(self, gap_s: float, lag_s: float, now_s: float) -> None:
+        if self._rescale:
+            self._rescale.record_checkpoint(gap_s - self.context.record.checkpoint_interval_s, lag_s, now_s)
+        elif lag_s and self._last_rescale:
+            lag_window_s = self._last_rescale.lag_window_s + lag_s
+            self._last_rescale = msgspec.structs.replace(self._last_rescale, lag_window_s=lag_window_s)
+        else:
+            self._close_lag_window(now_s)
+
+    def _close_lag_window(self, now_s: float) -> None:
+        """Log the last rescale again if its lag window went on after it completed."""
+        if self._is_lag_window_open and self._last_rescale != self.context.rescale:
+            self.context.submit_commit(now_s, rescale=self._last_rescale)
+        self._is_lag_window_open = False
+
+    def _report_rescale(self, rescale: RescaleRecord | None) -> bool:
+        """Report a committed record if it is the first to give its rescale an outcome, and return whether it is."""
+        if rescale is None or rescale.outcome == "in_flight":
+            return False
+        if self._last_rescale and self._last_rescale.rescale_id == rescale.rescale_id:
+            return False
+        self._last_rescale = rescale
+        self._request_clearing()
+        return True
+
+    def _request_clearing(self) -> None:
+        if self._last_rescale and clear_request(self.context.record, self._last_rescale):
+            self.context.instructions.ended_rescales[self.context.name] = self._last_rescale
+
+    def _update_reservations(self, attempt: Attempt, now_s: float) -> None:
+        """Make the reservations follow the measured load, which changes with traffic even without a rescale."""
+        context, assignment = self.context, attempt.assignment
+        self._update_reservations_at_s = now_s + RESERVATION_UPDATE_INTERVAL_S
+        metrics = context.measurements.merge_metrics(context.attempt, assignment.generation, now_s)
+        if metrics is None or not attempt.is_ready_for_rescale():
+            return
+        loads = context.measurements.sample_loads(metrics, context.record.graph, assignment.get_parallelism())
+        if any(_differs_much(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
+            context.loads = context.loads | loads
+            context.workers.retain_workers(context.attempt, compute_reservations(assignment.placement, context.loads))
+
+
+def _differs_much(first: SubtaskLoad, second: SubtaskLoad) -> bool:
+    is_cpu_close = math.isclose(first.cpu, second.cpu, rel_tol=0.1, abs_tol=0.005)
+    return not is_cpu_close or not math.isclose(first.state_bytes, second.state_bytes, rel_tol=0.02, abs_tol=1 << 20)

@@ -1,0 +1,143 @@
+"""Decides which shards this coordinator runs. Leases serve liveness only: the manifest log fences.
+
+A coordinator therefore keeps running its shards while it cannot reach the metadata store, and stops only
+when it sees another coordinator's lease or manifest.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+
+import structlog
+
+from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataStore, MetadataUnavailableError
+from streamscale.cluster.metadata.lease import Lease
+from streamscale.cluster.metadata.mirror import PrefixMirror
+from streamscale.cluster.records import COORDINATOR_PREFIX, SHARD_PREFIX, CoordinatorRecord, ShardLease, encode_record
+
+LEASE_TTL_S = 3.0
+# A coordinator that already has its share leaves a free shard to the others for this long.
+CLAIM_DELAY_S = 1.0
+# Moving a shard rolls its jobs back, so it happens at most this often, and only while membership is stable.
+REBALANCE_INTERVAL_S = 5.0
+_POLL_INTERVAL_S = 0.25
+
+logger = structlog.get_logger()
+
+
+class ShardLeases:
+    """shards is a live view of all shards. on_change is called with the set of shards to run."""
+
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        coordinator_id: str,
+        shards: Collection[str],
+        on_change: Callable[[set[str]], None],
+    ) -> None:
+        self._metadata = metadata
+        self._coordinator_id = coordinator_id
+        self._lease_value = encode_record(ShardLease(coordinator_id))
+        self._shards = shards
+        self._on_change = on_change
+        self._changed = asyncio.Event()
+        self._coordinators = PrefixMirror(metadata, COORDINATOR_PREFIX, self._handle_membership_change)
+        self._leases = PrefixMirror(metadata, SHARD_PREFIX, lambda _key, _entry: self._changed.set())
+        self._running: set[str] = set()
+        self._revisions: dict[str, int] = {}  # of the keys written under the current lease
+        self._free_since_s: dict[str, float] = {}
+        self._rebalance_at_s = 0.0
+
+    def notify_new_shard(self) -> None:
+        self._changed.set()
+
+    def stop_shard(self, shard: str) -> None:
+        """Run shard again only after a write has confirmed that its lease is still this coordinator's."""
+        self._running.discard(shard)
+        self._revisions.pop(shard, None)
+        self._on_change(self._running)
+
+    async def run(self, address: str) -> None:
+        """Register this coordinator at address, and hold its share of the shards."""
+        record = CoordinatorRecord(self._coordinator_id, address)
+        try:
+            await self._coordinators.start()
+            await self._leases.start()
+            claim_after_s = 0.0
+            while True:
+                try:
+                    await self._hold_lease(await Lease.grant(self._metadata, LEASE_TTL_S), record, claim_after_s)
+                except MetadataUnavailableError as error:
+                    logger.warning("cannot obtain a coordinator lease", error=str(error))
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+                # The other leases may have expired too: let their coordinators claim the same shards again.
+                claim_after_s = 2 * CLAIM_DELAY_S
+        finally:
+            self._coordinators.close()
+            self._leases.close()
+
+    async def _hold_lease(self, lease: Lease, record: CoordinatorRecord, claim_after_s: float) -> None:
+        claim_at_s = time.monotonic() + claim_after_s
+        try:
+            key = COORDINATOR_PREFIX + record.coordinator_id
+            await self._metadata.put(key, encode_record(record), lease_id=lease.id)
+            while not lease.lost.is_set():
+                self._changed.clear()
+                self._stop_lost_shards()
+                with suppress(MetadataUnavailableError):
+                    await self._claim_shards(lease, time.monotonic() >= claim_at_s)
+                    await self._release_excess_shard()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_POLL_INTERVAL_S):
+                        await self._changed.wait()
+            logger.warning("the coordinator lease expired", shards=sorted(self._running))
+        finally:
+            self._revisions.clear()
+            await lease.revoke()
+
+    def _handle_membership_change(self, _key: str, _entry: Entry | None) -> None:
+        self._rebalance_at_s = time.monotonic() + REBALANCE_INTERVAL_S
+        self._changed.set()
+
+    def _get_fair_share(self) -> int:
+        return math.ceil(len(self._shards) / max(1, len(self._coordinators.entries)))
+
+    def _stop_lost_shards(self) -> None:
+        for shard in list(self._running):
+            entry = self._leases.entries.get(SHARD_PREFIX + shard)
+            if entry and entry.value != self._lease_value and entry.revision > self._revisions.get(shard, 0):
+                logger.warning("another coordinator holds the shard's lease", shard=shard)
+                self.stop_shard(shard)
+
+    async def _claim_shards(self, lease: Lease, may_add_shards: bool) -> None:
+        for shard in sorted(set(self._shards) - self._revisions.keys()):
+            entry = self._leases.entries.get(SHARD_PREFIX + shard)
+            if entry is not None:
+                self._free_since_s.pop(shard, None)
+                # It is this coordinator's after a restart, or after a write that timed out and applied.
+                should_claim = entry.value == self._lease_value
+            else:
+                free_s = time.monotonic() - self._free_since_s.setdefault(shard, time.monotonic())
+                has_room = len(self._running) < self._get_fair_share() or free_s > CLAIM_DELAY_S
+                should_claim = shard in self._running or (may_add_shards and has_room)
+            if not should_claim:
+                continue
+            revision = await self._metadata.compare_and_swap(
+                SHARD_PREFIX + shard, entry.revision if entry else ABSENT_REVISION, self._lease_value, lease_id=lease.id
+            )
+            if revision is not None:
+                self._revisions[shard] = revision
+                self._free_since_s.pop(shard, None)
+                self._running.add(shard)
+                self._on_change(self._running)
+
+    async def _release_excess_shard(self) -> None:
+        if len(self._revisions) <= self._get_fair_share() or time.monotonic() < self._rebalance_at_s:
+            return
+        self._rebalance_at_s = time.monotonic() + REBALANCE_INTERVAL_S
+        shard, revision = max(self._revisions.items())
+        await self._metadata.delete(SHARD_PREFIX + shard, revision)
+        logger.info("released a shard to another coordinator", shard=shard)
+        self.stop_shard(shard)

@@ -1,0 +1,107 @@
+"""What a job's workers report: operator metrics, the load of each key group, and the resulting freshness."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
+from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.engine.protocol import LoadReport, MetricsReport, PartitionNames
+from streamscale.graph.assignment import Slot
+from streamscale.graph.balancing import KeyGroupStats
+from streamscale.graph.key_groups import get_partition_key_group
+from streamscale.graph.spec import JobGraph
+
+# The load, in records/s, that a partition has in addition to its traffic, so that idle partitions are spread too.
+_IDLE_PARTITION_LOAD = 1e-3
+
+
+class JobMeasurements:
+    def __init__(self, state_bytes: dict[str, int], last_commit_time_s: float | None) -> None:
+        self.state_bytes = state_bytes  # by forward group; replaced, never modified
+        self.last_commit_time_s = last_commit_time_s
+        self._cut_time_s = self._caught_up_at_s = last_commit_time_s
+        self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
+        self._key_groups: dict[str, KeyGroupStats] = {}
+        self._unreported: dict[str, NDArray[np.bool_]] = {}  # only for groups that have an unreported key group
+        self._rate_sample: JobMetrics | None = None
+        self._backlog_s = 0.0
+
+    def add_metrics(self, slot: Slot, report: MetricsReport, now_s: float) -> None:
+        self._reports[slot] = (now_s, report)
+
+    def add_loads(self, report: LoadReport, key_group_count: int) -> None:
+        for group, load in report.groups.items():
+            if group not in self._key_groups:
+                zeros = np.zeros(key_group_count, np.int64)
+                self._key_groups[group] = KeyGroupStats(zeros.astype(np.float32), zeros)
+                self._unreported[group] = np.ones(key_group_count, bool)
+            stats, key_groups = self._key_groups[group], np.frombuffer(load.key_groups, "<u2")
+            stats.loads[key_groups] = np.frombuffer(load.record_rates, "<f4")
+            stats.state_bytes[key_groups] = np.frombuffer(load.state_bytes, "<i8")
+            if group in self._unreported:
+                self._unreported[group][key_groups] = False
+                if self._unreported[group].any():
+                    continue
+                del self._unreported[group]
+            self.state_bytes = {**self.state_bytes, group: int(stats.state_bytes.sum())}
+
+    def get_key_group_stats(self, graph: JobGraph, partitions: PartitionNames) -> dict[str, KeyGroupStats]:
+        """A forward group that has not been reported in full is assumed to be uniform."""
+        count = graph.key_group_count
+        result = {}
+        for name, group in graph.groups.items():
+            loads: NDArray[Any] = np.zeros(count)
+            for operator in group.operators:
+                for index in range(len(partitions.get(operator, ()))):
+                    loads[get_partition_key_group(index, count)] += _IDLE_PARTITION_LOAD
+            sizes: NDArray[Any] = np.full(count, self.state_bytes.get(name, 0) // count)
+            if name in self._key_groups and name not in self._unreported:
+                loads, sizes = loads + self._key_groups[name].loads, self._key_groups[name].state_bytes
+            result[name] = KeyGroupStats(loads, sizes)
+        return result
+
+    def merge_metrics(self, attempt: int, generation: int, now_s: float) -> JobMetrics | None:
+        operators: dict[str, OperatorMetrics] = {}
+        for slot, (received_at_s, report) in list(self._reports.items()):
+            if (report.attempt, report.generation) < (attempt, generation):
+                del self._reports[slot]
+            elif report.generation == generation:
+                for name, part in report.operators.items():
+                    total = operators.setdefault(name, OperatorMetrics())
+                    merge_operator_metrics(total, part)
+                    total.age_s = max(total.age_s, part.age_s + now_s - received_at_s)
+        return JobMetrics(now_s, attempt, generation, operators) if operators else None
+
+    def sample_loads(self, metrics: JobMetrics, graph: JobGraph, parallelism: dict[str, int]) -> dict[str, SubtaskLoad]:
+        """Return the mean subtask load since the previous call, for the groups with complete metrics in both."""
+        previous, self._rate_sample = self._rate_sample, metrics
+        if previous is None or (previous.attempt, previous.generation) != (metrics.attempt, metrics.generation):
+            return {}
+        busy_fractions = dict.fromkeys(parallelism, 0.0)
+        self._backlog_s = 0.0
+        for name, group in graph.group_names.items():
+            old, new = previous.operators.get(name), metrics.operators.get(name)
+            is_complete = old and new and old.subtask_count == new.subtask_count == parallelism[group]
+            if old is None or new is None or not is_complete or new.elapsed_s <= old.elapsed_s:
+                busy_fractions.pop(group, None)
+                continue
+            if group in busy_fractions:
+                busy_fractions[group] += (new.busy_s - old.busy_s) / (new.elapsed_s - old.elapsed_s)
+            arrival_rate = (new.records_arrived - old.records_arrived) / (metrics.time_s - previous.time_s)
+            self._backlog_s = max(self._backlog_s, new.backlog / max(arrival_rate, 1e-6))
+        return {
+            group: SubtaskLoad(busy_fraction, self.state_bytes.get(group, 0) // parallelism[group])
+            for group, busy_fraction in busy_fractions.items()
+        }
+
+    def record_checkpoint(self, cut_time_s: float, caught_up_at_s: float | None, now_s: float) -> None:
+        self.last_commit_time_s, self._cut_time_s = now_s, cut_time_s
+        self._caught_up_at_s = caught_up_at_s or self._caught_up_at_s or cut_time_s
+
+    def estimate_freshness_s(self, now_s: float) -> float | None:
+        """Input that a checkpoint left unread is assumed to have arrived at the current rate."""
+        if self._cut_time_s is None or self._caught_up_at_s is None:
+            return None
+        return now_s - max(self._caught_up_at_s, self._cut_time_s - self._backlog_s)

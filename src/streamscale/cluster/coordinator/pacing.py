@@ -1,0 +1,132 @@
+"""Epoch admission: when a job's next epoch starts, whether it is a checkpoint, and how much it may read.
+
+This is the job's only backpressure. See journal/epoch-admission.md.
+"""
+
+import math
+import statistics
+from collections import deque
+
+INITIAL_RECORD_LIMIT = 64
+MAX_RECORD_LIMIT = 500_000
+_MAX_EPOCH_LENGTH_S = 1.0
+# Epochs are shortened until one passes through all stages in about this time.
+_TARGET_PIPELINE_LATENCY_S = 0.5
+# How long a stage can stall before the stages above it run out of epochs.
+_STALL_ALLOWANCE_S = 1.0
+# Epochs are lengthened until their fixed cost is at most this fraction of their length.
+_MAX_FIXED_COST_FRACTION = 0.3
+# An epoch may hold this many epoch lengths of work. Under backlog the two values alternate, which reveals the
+# fixed cost; their mean is below 1, so that completions and not the timer admit epochs, and queues stay short.
+_STEADY_WORK_FACTOR = 1.5
+_BACKLOG_WORK_FACTORS = (0.7, 1.1)
+_RATE_HORIZON_S = 3.0
+_MIN_FIXED_COST_SAMPLE_COUNT = 9
+
+
+class EpochPacer:
+    """One per job. Its estimates outlive rollbacks and rescales."""
+
+    def __init__(self) -> None:
+        self.is_backlogged = False
+        self._interval_s = 1.0
+        self._depth = 1
+        self._source_subtask_count = 1
+        self._min_length_s = 0.1
+        self._epochs_per_checkpoint = 1
+        self._last_start_s = 0.0
+        self._next_checkpoint_s = 0.0
+        self._utilization = 0.0  # of the busiest worker
+        # Decayed sums, whose ratio is the number of source records per second of the busiest worker's time.
+        self._record_sum = 0.0
+        self._work_sum_s = 0.0
+        self._fixed_cost_s = 0.0
+        self._fixed_cost_samples_s: deque[float] = deque(maxlen=21)
+        self._previous_limited_epoch: tuple[int, float] | None = None
+
+    def configure(self, interval_s: float, depth: int, source_subtask_count: int, worker_count: int) -> None:
+        """Adopt a new attempt or generation. Earlier measurements keep their ratio but lose most of their weight."""
+        self._interval_s, self._depth, self._source_subtask_count = interval_s, depth, source_subtask_count
+        # Every pair of workers exchanges a message per epoch.
+        self._min_length_s = min(0.25, max(0.1, 0.005 * worker_count))
+        self._record_sum *= 0.2
+        self._work_sum_s *= 0.2
+        self._previous_limited_epoch = None
+        self._adapt_epoch_length()
+
+    @property
+    def epoch_length_s(self) -> float:
+        return self._interval_s / self._epochs_per_checkpoint
+
+    def has_room(self, running_epoch_count: int, uncommitted_checkpoint_count: int) -> bool:
+        if not self._record_sum and running_epoch_count > 1:
+            return False
+        max_epoch_count = self._depth + max(2, math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s))
+        max_checkpoint_count = 3 + max_epoch_count // self._epochs_per_checkpoint
+        return running_epoch_count < max_epoch_count and uncommitted_checkpoint_count < max_checkpoint_count
+
+    def get_next_start_s(self, running_epoch_count: int) -> float:
+        """Epochs start at multiples of their length, so that the checkpoints of all jobs share their writes."""
+        scheduled_s = _get_next_multiple(self._last_start_s, self.epoch_length_s)
+        if self.is_backlogged and running_epoch_count <= self._depth:
+            return min(scheduled_s, self._last_start_s + self._min_length_s / 4)
+        return scheduled_s
+
+    def start_epoch(self, now_s: float) -> bool:
+        """Record the start of an epoch, and return whether a checkpoint is due."""
+        self._last_start_s = now_s
+        if now_s < self._next_checkpoint_s - 1e-4:
+            return False
+        self._next_checkpoint_s = _get_next_multiple(now_s, self._interval_s)
+        self._adapt_epoch_length()
+        return True
+
+    def get_record_limit(self, epoch: int) -> int:
+        """Return the number of records that each source subtask may read in epoch."""
+        if not self._record_sum:
+            return INITIAL_RECORD_LIMIT
+        factor = _BACKLOG_WORK_FACTORS[epoch % 2] if self.is_backlogged else _STEADY_WORK_FACTOR
+        work_s = factor * max(self.epoch_length_s, self._fixed_cost_s / _MAX_FIXED_COST_FRACTION)
+        record_count = work_s * self._record_sum / self._work_sum_s / self._source_subtask_count
+        return min(MAX_RECORD_LIMIT, math.ceil(record_count))
+
+    def record_epoch(self, records_read: int, work_s: float, span_s: float, is_limited: bool) -> None:
+        """Learn from a completed epoch. span_s is the time from the previous epoch's start to its own."""
+        self.is_backlogged = is_limited
+        weight = min(1.0, max(span_s, work_s) / 2.0)
+        utilization = 1.0 if is_limited else min(1.0, work_s / max(span_s, 1e-3))
+        self._utilization += weight * (utilization - self._utilization)
+        self._estimate_fixed_cost(records_read, work_s, is_limited)
+        if records_read:
+            decay = 0.95 * math.exp(-work_s / _RATE_HORIZON_S)
+            self._record_sum = self._record_sum * decay + records_read * self._source_subtask_count
+            self._work_sum_s = self._work_sum_s * decay + max(work_s, 1e-4)
+
+    def _estimate_fixed_cost(self, records_read: int, work_s: float, is_limited: bool) -> None:
+        previous, self._previous_limited_epoch = self._previous_limited_epoch, None
+        if is_limited:
+            self._previous_limited_epoch = (records_read, work_s)
+            if previous and abs(records_read - previous[0]) > 0.2 * max(records_read, previous[0]):
+                record_cost_s = (work_s - previous[1]) / (records_read - previous[0])
+                self._fixed_cost_samples_s.append(work_s - record_cost_s * records_read)
+                if len(self._fixed_cost_samples_s) >= _MIN_FIXED_COST_SAMPLE_COUNT:
+                    # The samples are noisy, and an overestimate adds latency, so use the lower quartile.
+                    self._fixed_cost_s = max(0.0, statistics.quantiles(self._fixed_cost_samples_s)[0])
+            elif previous and records_read <= 2:
+                # The limit cannot shrink further, so all of the work is independent of it.
+                self._fixed_cost_s = min(work_s, previous[1])
+        if records_read:
+            self._fixed_cost_s = min(self._fixed_cost_s, work_s)
+
+    def _adapt_epoch_length(self) -> None:
+        ideal_count = self._depth * self._utilization * self._interval_s / _TARGET_PIPELINE_LATENCY_S
+        count = self._epochs_per_checkpoint
+        if not 0.8 * (count - 1) <= ideal_count <= count:
+            count = math.ceil(ideal_count)
+        min_length_s = max(self._min_length_s, self._fixed_cost_s / _MAX_FIXED_COST_FRACTION)
+        count = max(count, math.ceil(self._interval_s / _MAX_EPOCH_LENGTH_S))
+        self._epochs_per_checkpoint = max(1, min(count, int(self._interval_s / min_length_s + 1e-9)))
+
+
+def _get_next_multiple(time_s: float, period_s: float) -> float:
+    return (math.floor((time_s + 1e-4) / period_s) + 1) * period_s

@@ -1,0 +1,50 @@
+"""Publishes committed output to external sinks one checkpoint at a time, which keeps each key's output in order."""
+
+from collections.abc import Iterable
+
+from streamscale.checkpoint.references import OutputRef
+from streamscale.graph.assignment import Placement, Slot
+from streamscale.graph.spec import JobGraph
+
+MAX_UNPUBLISHED_CHECKPOINT_COUNT = 2
+
+
+class PublicationQueue:
+    """The committed checkpoints of one attempt that workers have yet to publish."""
+
+    def __init__(self) -> None:
+        self.published_epoch = 0
+        self._holders: dict[int, set[Slot]] = {}  # by epoch, oldest first
+
+    def __len__(self) -> int:
+        return len(self._holders)
+
+    def add_parts(self, parts: Iterable[tuple[Slot, OutputRef]]) -> None:
+        for slot, output in parts:
+            self._holders.setdefault(output.info.epoch, set()).add(slot)
+
+    def get_publish_epoch(self, committed_epoch: int) -> int:
+        return next(iter(self._holders), committed_epoch)
+
+    def get_holders(self) -> set[Slot]:
+        return {slot for slots in self._holders.values() for slot in slots}
+
+    def record_published(self, slot: Slot, epoch: int) -> bool:
+        """Return whether that completes the oldest checkpoint."""
+        if epoch != next(iter(self._holders), None):
+            return False
+        self._holders[epoch].discard(slot)
+        if self._holders[epoch]:
+            return False
+        del self._holders[epoch]
+        self.published_epoch = epoch
+        return True
+
+
+def distribute_parts(outputs: list[OutputRef], graph: JobGraph, placement: Placement) -> list[tuple[Slot, OutputRef]]:
+    """Spread the parts that an earlier attempt left unpublished over the workers of their sinks."""
+    parts = []
+    for index, output in enumerate(outputs):
+        slots = placement[graph.group_names[output.info.sink]]
+        parts.append((slots[index % len(slots)], output))
+    return parts

@@ -1,0 +1,126 @@
+"""Starts a job's next attempt: waits out the back-off, moves lost subtasks, commits the attempt, starts workers."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from streamscale.checkpoint.manifest import Deployment, RescaleRecord, SubtaskLoad
+from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.requests import get_node_ids
+from streamscale.cluster.coordinator.workers import compute_reservations
+from streamscale.cluster.node_protocol import HostedJob
+from streamscale.graph.assignment import Assignment, Placement, Slot
+from streamscale.graph.balancing import build_assignment
+from streamscale.scheduler.demand import GroupDemand
+from streamscale.scheduler.recovery import NodeHeadroom, place_lost_subtasks
+
+LAUNCH_TIMEOUT_S = 60.0
+MAX_BACKOFF_S = 30.0
+# An attempt that commits after running for this long resets the back-off.
+STABLE_ATTEMPT_S = 5.0
+# One fault often fails several attempts in a row, because workers notice it before the coordinator does.
+_IMMEDIATE_RETRY_COUNT = 3
+_NO_SLOT = Slot("", 0)
+
+
+class Backoff:
+    def __init__(self) -> None:
+        self.retry_at_s = 0.0
+        self.reason = ""  # of the latest failure that delayed a retry
+        self._failure_count = 0
+
+    def record_failure(self, reason: str, is_persistent: bool, now_s: float) -> None:
+        self._failure_count = max(self._failure_count, _IMMEDIATE_RETRY_COUNT if is_persistent else 0) + 1
+        exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT
+        if exponent > 0:
+            self.retry_at_s, self.reason = now_s + min(MAX_BACKOFF_S, 0.25 * 2 ** min(exponent, 16)), reason
+
+
+class Launch:
+    """An attempt from its manifest until all of its workers listen. Its nodes must be connected."""
+
+    def __init__(
+        self, context: JobContext, deployment: Deployment, now_s: float, rescale: RescaleRecord | None = None
+    ) -> None:
+        # A restart rescale is the baseline for live ones: new processes load all state before the first record.
+        self.is_restart = rescale is not None and rescale.outcome == "in_flight"
+        self.deadline_s = float("inf")
+        self._context = context
+        self._has_requested_workers = False
+        self._reservations = compute_reservations(deployment.assignment.placement, deployment.loads)
+        changed_deployment = None if deployment == context.deployment else deployment
+        self._commit_number = context.submit_commit(
+            now_s, starts_attempt=True, deployment=changed_deployment, rescale=rescale
+        )
+        for node_id, reservations in self._reservations.items():
+            context.nodes.assume_hosted(node_id, context.name, HostedJob(context.attempt, reservations))
+
+    def request_workers(self, now_s: float) -> bool:
+        """Return whether every agent has answered."""
+        context = self._context
+        if not self._has_requested_workers and context.is_confirmed(self._commit_number):
+            self._has_requested_workers, self.deadline_s = True, now_s + LAUNCH_TIMEOUT_S
+            min_attempts = {slot: self._get_min_attempt(slot) for slot in context.deployment.assignment.get_slots()}
+            program = context.record.program
+            context.workers.start_workers(context.attempt, program, self._reservations, min_attempts, True)
+            context.workers.retain_workers(context.attempt, self._reservations)
+        return self._has_requested_workers and not context.workers.unanswered_nodes
+
+    def _get_min_attempt(self, slot: Slot) -> int:
+        """Only a worker that took part in the latest checkpoint may keep its local state."""
+        committed = self._context.committed
+        return committed.attempt if self.is_restart or slot in committed.cold_slots else committed.checkpoint_attempt
+
+
+def plan_recovery(context: JobContext, refusing_nodes: Collection[str], now_s: float) -> Assignment | None:
+    """Return an assignment on connected nodes at unchanged parallelism, or None if there is no room for one.
+
+    refusing_nodes keep the workers that took part in the latest checkpoint, and get nothing else.
+    """
+    current, nodes = context.deployment.assignment, context.nodes
+    cold_slots = context.committed.cold_slots
+    lost_slots = {
+        slot
+        for slot in current.get_slots()
+        if slot.node_id not in nodes or (slot.node_id in refusing_nodes and slot in cold_slots)
+    }
+    if not lost_slots:
+        return current
+    survivors = {
+        group: tuple(_NO_SLOT if slot in lost_slots else slot for slot in slots)
+        for group, slots in current.placement.items()
+    }
+    node_ids = get_node_ids(survivors) | nodes.select_candidates(8 + 2 * len(lost_slots), refusing_nodes, now_s)
+    headrooms = {
+        node_id: NodeHeadroom(0, 0, 0, 0) if node_id in refusing_nodes else nodes.get_headroom(node_id)
+        for node_id in sorted(node_ids - {_NO_SLOT.node_id})
+    }
+    state_bytes = context.measurements.state_bytes
+    demand = {
+        group: GroupDemand(count, count * context.loads.get(group, SubtaskLoad()).cpu, state_bytes.get(group, 0))
+        for group, count in current.get_parallelism().items()
+    }
+    placement = place_lost_subtasks(survivors, demand, headrooms)
+    return None if placement is None else _spread_key_groups(context, placement)
+
+
+def _spread_key_groups(context: JobContext, placement: Placement) -> Assignment:
+    """Balance each changed forward group over its distinct slots: subtasks on one slot share one thread."""
+    current, graph = context.deployment.assignment, context.record.graph
+    changed = [group for group in placement if placement[group] != current.placement[group]]
+    old_distinct = {group: tuple(dict.fromkeys(current.placement[group])) for group in changed}
+    new_distinct = {group: tuple(dict.fromkeys(placement[group])) for group in changed}
+    previous = Assignment(0, old_distinct, _reindex_owners(current, old_distinct))
+    stats = context.measurements.get_key_group_stats(graph, context.committed.partitions)
+    balanced = build_assignment(0, new_distinct, graph.key_group_count, previous, stats)
+    owners = current.owners | _reindex_owners(balanced, {group: placement[group] for group in changed})
+    return Assignment(context.allocate_generation(), placement, owners)
+
+
+def _reindex_owners(assignment: Assignment, placement: Placement) -> dict[str, bytes]:
+    """Give each key group to the first subtask of placement that runs on its slot in assignment."""
+    owners = {}
+    for group, slots in placement.items():
+        indexes = np.array([slots.index(slot) for slot in assignment.placement[group]], "<u2")
+        owners[group] = indexes[assignment.get_owners(group)].tobytes()
+    return owners

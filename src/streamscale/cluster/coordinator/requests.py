@@ -1,0 +1,62 @@
+"""The checks of a rescale request against P3 and P5, and its removal from the job record."""
+
+import msgspec
+
+from streamscale.checkpoint.manifest import RescaleRecord
+from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.records import JobRecord, RescaleRequest, apply_bounds, get_bounds
+from streamscale.errors import InvalidInputError
+from streamscale.graph.assignment import Placement
+from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.recovery import find_state_overflow
+
+
+def get_node_ids(placement: Placement) -> set[str]:
+    return {slot.node_id for slots in placement.values() for slot in slots}
+
+
+def find_bounds_violation(placement: Placement, graph: JobGraph) -> str | None:
+    if placement.keys() != graph.groups.keys():
+        return f"the placement has forward groups {sorted(placement)}; expected {sorted(graph.groups)}"
+    for name, group in graph.groups.items():
+        if not group.min_parallelism <= len(placement[name]) <= group.max_parallelism:
+            bounds = f"{group.min_parallelism} to {group.max_parallelism}"
+            return f"parallelism {len(placement[name])} of {name!r} is outside its bounds of {bounds}"
+    return None
+
+
+def find_request_error(request: RescaleRequest, record: JobRecord, generation: int) -> str | None:
+    """Return why request must be refused for a job whose assignment has generation, if it must."""
+    if record.desired_state == "cancelled":
+        return "the job is cancelled"
+    if request.expected_generation != generation:
+        return f"the request expects generation {request.expected_generation}, but the job is at {generation}"
+    if request.bounds != get_bounds(record.graph):
+        return "the parallelism bounds changed after the decision"
+    try:
+        return find_bounds_violation(request.placement, apply_bounds(record.graph, request.new_bounds))
+    except InvalidInputError as error:
+        return str(error)
+
+
+def find_capacity_error(context: JobContext, placement: Placement) -> str | None:
+    """Return why the nodes of placement, which must be connected, cannot hold it, if they cannot."""
+    headrooms = {node_id: context.nodes.get_headroom(node_id) for node_id in get_node_ids(placement)}
+    for slots in placement.values():
+        for slot in slots:
+            if not 0 <= slot.index < headrooms[slot.node_id].slot_count:
+                return f"node {slot.node_id} has no slot {slot.index}"
+    free_bytes = {node_id: headroom.free_disk_bytes for node_id, headroom in headrooms.items()}
+    state_bytes = {group: context.measurements.state_bytes.get(group, 0) for group in placement}
+    full_node_id = find_state_overflow(context.deployment.assignment.placement, placement, state_bytes, free_bytes)
+    return None if full_node_id is None else f"the state would not fit on the disk of node {full_node_id}"
+
+
+def clear_request(record: JobRecord, rescale: RescaleRecord) -> JobRecord | None:
+    """Return record without the request that rescale ended, or None if record no longer holds that request."""
+    request, graph = record.rescale, record.graph
+    if request is None or request.rescale_id != rescale.rescale_id:
+        return None
+    if rescale.outcome == "completed" and request.new_bounds and request.bounds == get_bounds(graph):
+        graph = apply_bounds(graph, request.new_bounds)
+    return msgspec.structs.replace(record, graph=graph, rescale=None)

@@ -1,0 +1,161 @@
+"""The coordinator process: drives CoordinatorCore with sockets, timers and the two stores."""
+
+import asyncio
+import itertools
+import time
+from pathlib import Path
+
+import structlog
+
+from streamscale.checkpoint.garbage import GarbageCollector
+from streamscale.checkpoint.versioning import StoredFormatError
+from streamscale.cluster.config import CoordinatorConfig
+from streamscale.cluster.coordinator.connections import PeerConnections
+from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.job_records import JobRecords
+from streamscale.cluster.coordinator.leases import ShardLeases
+from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
+from streamscale.cluster.metadata.base import MetadataStore
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.node_protocol import KEEPALIVE_INTERVAL_S, SummaryBatch
+from streamscale.cluster.records import JobRecord
+from streamscale.storage.base import ObjectStore, StoreError, StoreUnavailableError
+from streamscale.storage.factory import open_store
+from streamscale.transport.credentials import Credentials, load_credentials
+from streamscale.transport.endpoints import format_address, listen
+
+GARBAGE_COLLECTION_INTERVAL_S = 10.0
+_TICKS_PER_S = 10
+
+logger = structlog.get_logger()
+
+
+async def run_coordinator(config: CoordinatorConfig) -> None:
+    """Run until cancelled."""
+    credentials = load_credentials(Path(config.access.credentials_directory))
+    store = open_store(config.access.store_url)
+    await _verify_store(store)
+    metadata = open_metadata_store(config.access.metadata_url, credentials)
+    try:
+        await _Service(config, store, metadata).run(credentials)
+    finally:
+        await metadata.close()
+
+
+async def _verify_store(store: ObjectStore) -> None:
+    while True:
+        try:
+            return await asyncio.to_thread(store.verify_preconditions)
+        except StoreUnavailableError as error:
+            logger.warning("waiting for the checkpoint store", error=str(error))
+            await asyncio.sleep(1.0)
+
+
+class _Service:
+    def __init__(self, config: CoordinatorConfig, store: ObjectStore, metadata: MetadataStore) -> None:
+        self._config = config
+        self._store = store
+        self._metadata = metadata
+        self._clock_offset_s = time.time() - time.monotonic()
+        self._core = CoordinatorCore(self._get_time_s())
+        self._has_events = asyncio.Event()
+        self._peers = PeerConnections(self._core, self._get_time_s, self._has_events.set)
+        self._records = JobRecords(metadata, self._handle_record)
+        self._environment = ShardEnvironment(
+            config.coordinator_id, self._core, store, self._records, self._get_time_s, self._has_events.set
+        )
+        self._leases = ShardLeases(metadata, config.coordinator_id, self._core.job_names, self._set_shards)
+        self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self, credentials: Credentials) -> None:
+        access, peers = self._config.access, self._peers
+        listener = await listen(
+            credentials, peers.handle_hello, peers.subscribers.discard, host=access.bind_host, port=self._config.port
+        )
+        try:
+            await self._records.mirror.start()
+            async with self._tasks as tasks:
+                tasks.create_task(self._leases.run(format_address(access.advertise_host, listener.port)))
+                tasks.create_task(self._run_ticks())
+                tasks.create_task(self._collect_garbage())
+                await self._drive_core()
+        finally:
+            self._records.mirror.close()
+            listener.close()
+
+    def _get_time_s(self) -> float:
+        """Return Unix time that never steps."""
+        return time.monotonic() + self._clock_offset_s
+
+    def _handle_record(self, record: JobRecord, revision: int) -> None:
+        if record.shard not in self._core.job_names:
+            self._leases.notify_new_shard()
+        self._core.update_record(record, revision, self._get_time_s())
+        self._has_events.set()
+
+    def _set_shards(self, shards: set[str]) -> None:
+        for shard in self._runners.keys() - shards:
+            self._runners.pop(shard)[1].cancel()
+            self._core.remove_shard(shard)
+        for shard in shards - self._runners.keys():
+            runner = ShardRunner(self._environment, shard)
+            self._runners[shard] = (runner, self._tasks.create_task(self._run_shard(shard, runner)))
+
+    async def _run_shard(self, shard: str, runner: ShardRunner) -> None:
+        await runner.run()
+        self._leases.stop_shard(shard)
+
+    async def _drive_core(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            self._has_events.clear()
+            next_timer_s = self._core.advance_jobs(self._get_time_s())
+            self._execute_instructions()
+            # The event loop's timers have a resolution of 1 ms and can fire that much early.
+            timer = loop.call_later(min(1.0, next_timer_s - self._get_time_s() + 0.001), self._has_events.set)
+            await self._has_events.wait()
+            timer.cancel()
+
+    def _execute_instructions(self) -> None:
+        instructions = self._core.instructions
+        self._peers.send_commands()
+        for shard in instructions.commits:
+            self._runners[shard][0].has_commits.set()
+        while instructions.ended_rescales:
+            self._tasks.create_task(self._records.clear_rescale(*instructions.ended_rescales.popitem()))
+        if instructions.changed_jobs:
+            self._send_summaries(sorted(instructions.changed_jobs))
+            instructions.changed_jobs.clear()
+        for job, message in instructions.log_messages:
+            logger.info(message, job=job)
+        instructions.log_messages.clear()
+
+    def _send_summaries(self, names: list[str]) -> None:
+        if self._peers.subscribers:
+            summaries = self._core.build_summaries(names, self._get_time_s())
+            self._peers.send_summaries(SummaryBatch(self._config.coordinator_id, summaries))
+
+    async def _run_ticks(self) -> None:
+        for tick in itertools.count():
+            await asyncio.sleep(1 / _TICKS_PER_S - (time.monotonic() + 0.002) % (1 / _TICKS_PER_S) + 0.002)
+            for node_id in self._core.nodes.find_silent_nodes(self._get_time_s()):
+                self._peers.drop_agent(node_id, "no heartbeat")
+            if tick % round(KEEPALIVE_INTERVAL_S * _TICKS_PER_S) == 0:
+                self._peers.send_keepalives()
+            shard_jobs = (self._core.job_names[shard] for shard in self._runners)
+            self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])
+
+    async def _collect_garbage(self) -> None:
+        """The owner of the first shard collects for all, because shards share bundles. Two at once would be safe."""
+        collector = None
+        while True:
+            await asyncio.sleep(GARBAGE_COLLECTION_INTERVAL_S)
+            if min(self._core.job_names, default=None) not in self._runners:
+                collector = None
+                continue
+            collector = collector or GarbageCollector(self._store)
+            try:
+                await asyncio.to_thread(collector.collect)
+            except (StoreError, StoredFormatError) as error:
+                logger.warning("garbage collection failed", error=str(error))

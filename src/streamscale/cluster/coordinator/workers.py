@@ -1,0 +1,106 @@
+"""The worker processes and reservations that one job holds at the agents."""
+
+from collections.abc import Iterable, Mapping
+
+from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.cluster.coordinator.instructions import Instructions
+from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.node_protocol import Relay, Reservation, SetWorkers, WorkerSpec, WorkersSet
+from streamscale.cluster.records import ProgramRef
+from streamscale.engine.protocol import WorkerCommand
+from streamscale.graph.assignment import Placement, Slot
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
+
+# Node ID -> slot index -> reservation.
+Reservations = dict[str, dict[int, Reservation]]
+# Node ID -> slot indexes.
+Recipients = dict[str, list[int]]
+
+
+def compute_reservations(placement: Placement, loads: Mapping[str, SubtaskLoad]) -> Reservations:
+    reservations: Reservations = {}
+    for group, slots in placement.items():
+        load = loads.get(group, SubtaskLoad())
+        for slot in slots:
+            node = reservations.setdefault(slot.node_id, {})
+            held = node.get(slot.index, Reservation())
+            cpu = min(1.0, held.cpu + load.cpu)
+            node[slot.index] = Reservation(cpu, WORKER_MEMORY_BYTES, held.disk_bytes + load.state_bytes)
+    return reservations
+
+
+def group_by_node(slots: Iterable[Slot]) -> Recipients:
+    recipients: Recipients = {}
+    for slot in sorted(slots):
+        recipients.setdefault(slot.node_id, []).append(slot.index)
+    return recipients
+
+
+class WorkerSet:
+    def __init__(self, job: str, nodes: NodeTable, instructions: Instructions) -> None:
+        self.reservations: Reservations = {}
+        self.addresses: dict[Slot, str] = {}
+        # The progress of the latest start_workers call.
+        self.unanswered_nodes: set[str] = set()
+        self.refusals: dict[str, str] = {}
+        self._job = job
+        self._nodes = nodes
+        self._instructions = instructions
+        self._request_id = 0
+
+    def __contains__(self, slot: Slot) -> bool:
+        return slot.index in self.reservations.get(slot.node_id, ())
+
+    def start_workers(
+        self,
+        attempt: int,
+        program: ProgramRef,
+        reservations: Reservations,
+        min_attempts: Mapping[Slot, int],
+        allow_cpu_overcommit: bool,
+    ) -> None:
+        """Set the workers of the nodes in reservations, and leave other nodes as they are."""
+        self._request_id += 1
+        self.unanswered_nodes, self.refusals = set(reservations), {}
+        self.reservations = self.reservations | reservations
+        for node_id, node in reservations.items():
+            specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
+            self._send(node_id, SetWorkers(self._job, attempt, specs, program, self._request_id, allow_cpu_overcommit))
+
+    def retain_workers(self, attempt: int, reservations: Reservations) -> None:
+        """Stop every worker outside reservations, and update the reservations of the others."""
+        for node_id in sorted(self.reservations.keys() | self._nodes.get_hosts(self._job)):
+            node = reservations.get(node_id, {})
+            if node != self.reservations.get(node_id):
+                specs = {index: WorkerSpec(reservation) for index, reservation in node.items()}
+                self._send(node_id, SetWorkers(self._job, attempt, specs))
+        self.reservations = reservations
+        self.addresses = {slot: address for slot, address in self.addresses.items() if slot in self}
+
+    def stop_stray_workers(self, attempt: int, node_id: str) -> None:
+        self._send(node_id, SetWorkers(self._job, attempt, {}))
+
+    def handle_reply(self, node_id: str, reply: WorkersSet) -> None:
+        if reply.request_id != self._request_id or node_id not in self.unanswered_nodes:
+            return
+        self.unanswered_nodes.remove(node_id)
+        if reply.refusal:
+            self.refusals[node_id] = reply.refusal
+        self.addresses.update((Slot(node_id, index), address) for index, address in reply.addresses.items())
+
+    def describe_refusals(self) -> str:
+        return "; ".join(self.refusals.values())
+
+    def list_addresses(self, slots: Iterable[Slot]) -> list[tuple[Slot, str]]:
+        return [(slot, self.addresses[slot]) for slot in sorted(slots)]
+
+    def broadcast_command(self, recipients: Recipients, command: WorkerCommand) -> None:
+        for node_id, slot_indexes in recipients.items():
+            self._send(node_id, Relay(self._job, command.attempt, slot_indexes, command))
+
+    def send_command(self, slot: Slot, command: WorkerCommand) -> None:
+        self.broadcast_command({slot.node_id: [slot.index]}, command)
+
+    def _send(self, node_id: str, command: SetWorkers | Relay) -> None:
+        if node_id in self._nodes:
+            self._instructions.commands[node_id].append(command)

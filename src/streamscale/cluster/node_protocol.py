@@ -1,0 +1,133 @@
+"""Messages between node agents, coordinators and controllers, one msgpack message per frame.
+
+Each agent dials every registered coordinator, sends AgentHello and then NodeReports, and receives
+NodeCommands. A closed or silent connection means that the node is lost: the coordinator starts a new
+attempt of the jobs on it, so nothing is ever resent on a later connection. Workers outlive a connection.
+"""
+
+import msgspec
+
+from streamscale.cluster.records import JobSummary, NodeCapacity, ProgramRef
+from streamscale.engine.protocol import WorkerCommand, WorkerEvent
+
+PROTOCOL_VERSION = 1
+# An agent sends a NodeReport, empty if need be, at least this often.
+HEARTBEAT_INTERVAL_S = 0.5
+# A coordinator sends NodeCommands, empty if need be, at least this often.
+KEEPALIVE_INTERVAL_S = 2.0
+# An agent or controller closes a connection that has been silent for this long, and dials again.
+COORDINATOR_SILENCE_TIMEOUT_S = 10.0
+# The slot index of a MetricsReport that the agent merged over the job's workers of one (attempt, generation).
+ALL_SLOTS = -1
+
+
+class Reservation(msgspec.Struct, frozen=True, array_like=True):
+    """What one worker may use. cpu is a fraction of its slot, at most 1."""
+
+    cpu: float = 0.0
+    memory_bytes: int = 0
+    disk_bytes: int = 0
+
+
+class WorkerSpec(msgspec.Struct, frozen=True, array_like=True):
+    reservation: Reservation
+    # A running worker is replaced by an empty one if the attempt of its latest Deploy (without one, the
+    # attempt that started it) is below this: its local state may have missed a commit.
+    min_attempt: int = 0
+
+
+class JobCommand(msgspec.Struct, tag=True, array_like=True):
+    """The agent ignores a command whose attempt is below the highest that it has seen for the job.
+
+    It sends the job's events on the connection that carried the job's latest accepted command.
+    """
+
+    job: str
+    attempt: int
+
+
+class SetWorkers(JobCommand):
+    """Make workers (by slot index) the job's complete set of workers and reservations on this node.
+
+    Starts missing workers, stops unlisted ones and deletes their local state, and replaces those that run
+    another program. Commands of one job take effect in order. The agent refuses, and changes nothing, if
+    a resource that the command increases would exceed the node's total, or if a released node would gain a worker.
+    """
+
+    workers: dict[int, WorkerSpec]
+    program: ProgramRef | None = None  # None only if workers is empty
+    # Answered by WorkersSet. With 0 there is no reply and no refusal, and no worker is started or
+    # replaced: the command only stops unlisted workers and records the reservations of the others.
+    request_id: int = 0
+    # True in recovery: running slowly on a full node is better than not running.
+    allow_cpu_overcommit: bool = False
+
+
+class Relay(JobCommand):
+    """Forward command to the job's workers on slot_indexes."""
+
+    slot_indexes: list[int]
+    command: WorkerCommand
+
+
+class NodeCommands(msgspec.Struct, array_like=True):
+    commands: list[SetWorkers | Relay]
+
+
+class WorkersSet(msgspec.Struct, tag=True, array_like=True):
+    """Sent once every listed worker listens for its peers, or with the reason for a refusal."""
+
+    job: str
+    attempt: int
+    request_id: int
+    addresses: dict[int, str]
+    refusal: str = ""
+
+
+class RelayedEvent(msgspec.Struct, tag=True, array_like=True):
+    job: str
+    slot_index: int
+    event: WorkerEvent
+
+
+class HostedJob(msgspec.Struct, array_like=True):
+    attempt: int
+    reservations: dict[int, Reservation]  # by slot index
+
+
+class NodeStatus(msgspec.Struct):
+    capacity: NodeCapacity
+    jobs: dict[str, HostedJob]  # of all coordinators
+    is_accepting: bool = True  # False once the node is being released
+
+
+class NodeReport(msgspec.Struct, array_like=True):
+    """The heartbeat. Sent within a few milliseconds of an event; metrics and load reports can wait for the next."""
+
+    events: list[RelayedEvent | WorkersSet] = []
+    status: NodeStatus | None = None  # only if it changed, at most once per HEARTBEAT_INTERVAL_S
+
+
+class AgentHello(msgspec.Struct, tag=True):
+    node_id: str
+    status: NodeStatus
+    protocol_version: int = PROTOCOL_VERSION
+
+
+class SubscriberHello(msgspec.Struct, tag=True):
+    """Sent by a controller, or any other observer. It sends nothing more and receives SummaryBatches."""
+
+    protocol_version: int = PROTOCOL_VERSION
+
+
+Hello = AgentHello | SubscriberHello
+
+
+class SummaryBatch(msgspec.Struct):
+    """Each job appears once a second, and at once when its state or its rescale's phase changes.
+
+    A fenced coordinator may still report a job for a moment: keep the summary with the highest attempt.
+    """
+
+    coordinator_id: str
+    summaries: list[JobSummary]

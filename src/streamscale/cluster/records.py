@@ -1,0 +1,174 @@
+"""Metadata store keys and records, and the job summaries that coordinators send to controllers."""
+
+import hashlib
+from collections.abc import Mapping
+from itertools import count
+from typing import Literal, TypeVar
+
+import msgspec
+
+from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, SubtaskLoad
+from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
+from streamscale.engine.protocol import JobProgram
+from streamscale.graph.assignment import Placement
+from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.demand import JobDemand
+
+DEFAULT_RESCALE_MODE: RescaleMode = "restart"
+
+# A record's key is its prefix followed by its name or ID.
+JOB_PREFIX = "jobs/"  # JobRecord
+NODE_PREFIX = "nodes/"  # NodeRecord, under the agent's lease
+COORDINATOR_PREFIX = "coordinators/"  # CoordinatorRecord, under the coordinator's lease
+SHARD_PREFIX = "shards/"  # ShardLease, under the coordinator's lease
+
+RECORD_FORMAT_VERSION = 1
+MAX_JOBS_PER_SHARD = 250
+# A job with at least this many key groups or initial subtasks gets a shard of its own.
+LARGE_JOB_KEY_GROUP_COUNT = 4096
+LARGE_JOB_SUBTASK_COUNT = 100
+
+Record = TypeVar("Record", bound=msgspec.Struct)
+
+
+def encode_record(record: msgspec.Struct) -> bytes:
+    return encode_versioned(record, RECORD_FORMAT_VERSION)
+
+
+def decode_record(data: bytes, record_type: type[Record]) -> Record:
+    """Raise StoredFormatError if data is corrupt or has an unknown format version."""
+    return decode_versioned(data, record_type, RECORD_FORMAT_VERSION)
+
+
+class ProgramRef(msgspec.Struct, frozen=True, array_like=True):
+    """An object in the checkpoint store, named after its content. Read it with decode_record(data, JobProgram)."""
+
+    path: str
+
+
+def encode_program(program: JobProgram) -> tuple[ProgramRef, bytes]:
+    """Return the reference to program and the bytes to store at its path."""
+    data = encode_record(program)
+    return ProgramRef(f"programs/{hashlib.sha256(data).hexdigest()}"), data
+
+
+class RescaleRequest(msgspec.Struct, frozen=True):
+    """A new placement. It also places a pending job, balances skew (the same placement) and changes bounds.
+
+    A controller sets JobRecord.rescale by compare-and-swap, only while it is None. Only the coordinator
+    clears it, after a manifest has recorded the outcome (see JobSummary.last_rescale).
+    """
+
+    rescale_id: str  # unique
+    expected_generation: int  # JobSummary.generation at the decision; 0 for a new job
+    bounds: Bounds  # get_bounds(record.graph) at the decision
+    placement: Placement
+    loads: dict[str, SubtaskLoad]  # by forward group, expected under the new placement
+    mode: RescaleMode = DEFAULT_RESCALE_MODE
+    reason: str = ""
+    requested_at_s: float = 0.0
+    # Bounds for some operators, which placement must satisfy. If the rescale completes, the coordinator
+    # writes them to JobRecord.graph as it clears the request. With an unchanged placement nothing moves.
+    new_bounds: Bounds = {}
+
+
+class JobRecord(msgspec.Struct, frozen=True):
+    """What the user asked for. Replacing program, and graph with it, upgrades the job and keeps its state."""
+
+    name: str
+    graph: JobGraph  # with the bounds in effect
+    program: ProgramRef
+    shard: str  # from choose_shard; never changes
+    desired_state: Literal["running", "cancelled"] = "running"
+    checkpoint_interval_s: float = 1.0
+    retention_s: float | None = None  # committed output is deleted at this age; None keeps it
+    variables: dict[str, str] = {}
+    settings: JobSettings = msgspec.field(default_factory=JobSettings)
+    rescale_mode: RescaleMode = DEFAULT_RESCALE_MODE
+    rescale: RescaleRequest | None = None
+    submitted_at_s: float = 0.0
+    # Read only by controllers.
+    submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
+    initial_demand: JobDemand | None = None
+    manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it
+
+
+class NodeCapacity(msgspec.Struct, frozen=True):
+    slot_count: int
+    memory_bytes: int
+    disk_bytes: int
+
+
+class NodeRecord(msgspec.Struct, frozen=True):
+    node_id: str
+    address: str  # the agent's own port, on which a controller asks for the node's release
+    capacity: NodeCapacity
+
+
+class CoordinatorRecord(msgspec.Struct, frozen=True):
+    """The record can expire while the coordinator still commits: keep an open connection until it fails."""
+
+    coordinator_id: str
+    address: str
+
+
+class ShardLease(msgspec.Struct, frozen=True):
+    coordinator_id: str
+
+
+# pending: has no placement (new, resumed, or upgraded to a graph that the old one does not fit) and waits
+#   for a RescaleRequest. starting: workers are starting, restoring or recovering, up to their first checkpoint.
+# stalled: see reason. failing: backs off after a failure, whose traceback is the reason.
+JobState = Literal["pending", "starting", "running", "stalled", "failing", "cancelled"]
+
+
+class JobSummary(msgspec.Struct, omit_defaults=True):
+    name: str
+    time_s: float  # Unix time, like every other time here
+    state: JobState
+    attempt: int
+    generation: int
+    placement: Placement  # the committed one
+    reason: str = ""
+    metrics: JobMetrics | None = None
+    state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
+    committed_epoch: int = 0
+    last_commit_time_s: float | None = None
+    freshness_s: float | None = None  # estimated age of the oldest source event that no commit covers
+    # Nodes of placement that are unreachable and whose subtasks fit on no other node. The job waits until a
+    # node joins, or for a RescaleRequest, which is applied as a restart whenever the job is not running.
+    lost_nodes: tuple[str, ...] = ()
+    rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]
+    last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
+
+
+def get_bounds(graph: JobGraph) -> Bounds:
+    return {operator.name: (operator.min_parallelism, operator.max_parallelism) for operator in graph.operators}
+
+
+def apply_bounds(graph: JobGraph, bounds: Bounds) -> JobGraph:
+    """Return graph with bounds for some operators. Raise InvalidInputError if no parallelism satisfies them."""
+    changed_groups = {graph.group_names.get(name) for name in bounds}
+    operators = []
+    for operator in graph.operators:
+        if graph.group_names[operator.name] in changed_groups:
+            lower, upper = bounds.get(operator.name, (operator.min_parallelism, operator.max_parallelism))
+            operator = msgspec.structs.replace(
+                operator, min_parallelism=lower, max_parallelism=upper, initial_parallelism=None
+            )
+        operators.append(operator)
+    return JobGraph(tuple(operators), graph.key_group_count)
+
+
+def choose_shard(job_name: str, graph: JobGraph, job_counts: Mapping[str, int]) -> str:
+    """Return the shard for a new job, given the number of job records in each shard.
+
+    Shards fill one after the other, because each costs a few manifest writes a second.
+    """
+    subtask_count = sum(group.initial_parallelism or group.min_parallelism for group in graph.groups.values())
+    if graph.key_group_count >= LARGE_JOB_KEY_GROUP_COUNT or subtask_count >= LARGE_JOB_SUBTASK_COUNT:
+        return f"job-{job_name}"
+    shards = (f"shared-{index}" for index in count())
+    return next(shard for shard in shards if job_counts.get(shard, 0) < MAX_JOBS_PER_SHARD)
