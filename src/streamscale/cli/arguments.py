@@ -7,16 +7,14 @@ from typing import TypeAlias
 Subparsers: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
 
 
-def parse_count(text: str) -> int:
-    if not text.isdecimal():
-        raise argparse.ArgumentTypeError(f"{text!r} is not an integer >= 0")
+def parse_count(text: str, minimum: int = 0, maximum: int = 10**9) -> int:
+    if not (text.isdecimal() and minimum <= int(text) <= maximum):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an integer from {minimum} to {maximum:,}")
     return int(text)
 
 
 def parse_positive_count(text: str) -> int:
-    if not (text.isdecimal() and int(text)):
-        raise argparse.ArgumentTypeError(f"{text!r} is not an integer >= 1")
-    return int(text)
+    return parse_count(text, minimum=1)
 
 
 def parse_number(text: str) -> float:

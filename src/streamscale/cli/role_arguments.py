@@ -85,6 +85,4 @@ def validate_node_counts(arguments: argparse.Namespace) -> None:
 
 
 def parse_port(text: str) -> int:
-    if (port := parse_count(text)) > 65535:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a port from 0 to 65535")
-    return port
+    return parse_count(text, maximum=65535)

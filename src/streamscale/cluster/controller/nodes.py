@@ -76,7 +76,7 @@ class NodeManager:
         tasks: asyncio.TaskGroup,
     ) -> None:
         self.nodes: dict[str, HeldNode] = {}
-        self.provisioning_error = ""  # why the latest request failed, until a node becomes ready
+        self.provisioning_error = ""  # why the latest request failed, until a node becomes ready or none is needed
         self.mirror = PrefixMirror(term.metadata, NODE_PREFIX, self._accept_registration)
         self._config = config
         self._term = term
@@ -140,7 +140,11 @@ class NodeManager:
         ]
 
     def request_nodes(self, count: int, used_node_ids: Collection[str], now_s: float) -> None:
-        if count <= 0 or now_s < self._next_request_at_s:
+        if now_s < self._next_request_at_s:
+            return
+        if count <= 0:
+            if all(node.allocation.state == "ready" for node in self.nodes.values()):
+                self.provisioning_error = ""
             return
         available_count = self._config.max_nodes - len(self.nodes)
         if count > available_count:

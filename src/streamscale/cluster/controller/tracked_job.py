@@ -105,9 +105,10 @@ class TrackedJob:
         return metrics
 
     def get_node_ids(self) -> set[str]:
-        """Return the nodes that the job runs on or is moving to."""
+        """Return the nodes that the job runs on or is moving to, without those that its coordinator has lost."""
         placements = (self.placement, self.request.placement if self.request else {})
-        return {slot.node_id for placement in placements for slots in placement.values() for slot in slots}
+        node_ids = {slot.node_id for placement in placements for slots in placement.values() for slot in slots}
+        return node_ids.difference(self.summary.lost_nodes if self.summary else ())
 
     def build_view(self, summary: JobSummary, demand: JobDemand | None, now_s: float) -> JobView:
         # A job whose lost subtasks fit on no node is placed like a new one, which requests the nodes that it needs.
@@ -133,10 +134,14 @@ class TrackedJob:
         freshness_s = self.summary.freshness_s if self.summary and self.is_active else None
         if freshness_s is not None and state == "unknown":
             freshness_s += now_s - self._summary_received_at_s
+        if state == "pending" and not self.request:
+            reason = pending_reason
+        elif state == "stalled" and self.summary and self.summary.lost_nodes:
+            reason = f"{reason}. {pending_reason}"
         return JobStatus(
             name=self.name,
             state=state,
-            reason=pending_reason if state == "pending" and not self.request else reason,
+            reason=reason,
             subtask_count=sum(self.parallelism.values()),
             reserved_slots=reserved_slots,
             source_rate=self.source_rate if is_measured else None,

@@ -1,0 +1,102 @@
+"""The commands that call the API, against a controller with one reported job."""
+
+import json
+
+import pytest
+
+from streamscale.cli.main import main
+from tests.support.cluster import start_cluster
+from tests.support.reported_jobs import build_report, send_request
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("commands"), coordinator_count=0) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def run_main(cluster, capsys, monkeypatch):
+    monkeypatch.setenv("STREAMSCALE_DIRECTORY", str(cluster.directory.root))
+    cluster.create_client().report_external_job(build_report("job", "key \x1b[2J[bold]"))
+
+    def run(command, expected_status=0):
+        try:
+            status = main(command.split())
+        except SystemExit as error:
+            status = error.code
+        captured = capsys.readouterr()
+        assert status == expected_status, captured.err
+        return captured.err if status else captured.out
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("status", "job flink running on 1,200/s 5 1.5 s 3"),
+        ("status job", r"job is running: key \x1b[2J[bold]"),
+        ("explain job", r"count 1,200/s 667/s 90% 2 3 hot key: key \x1b[2J[bold]"),
+        ("history job", "2027-01-15 08:00:00 rescale committed count 1->2 0.25 s 3.0 s 4,000,000"),
+        ("nodes", "NODE STATE"),
+        ("configure job", "policy default"),
+        ("rescale job count=3", "Requested the rescale"),
+    ],
+)
+def test_command_prints_text_or_json(run_main, command, expected):
+    assert expected in " ".join(run_main(command).split())
+    assert isinstance(json.loads(run_main(f"{command} --json")), dict | list)
+
+
+def test_every_control_can_be_set_and_reset(run_main):
+    run_main(
+        "configure job --target-utilization 0.6 --freshness-target-s 9 --slot-quota 4 --bounds count=2: --advisory"
+    )
+    run_main("configure job --schedule events 5e4 23:00+02:00 01:00 --no-scale-down 2030-05-01T18:00 2030-05-02")
+    assert [" ".join(line.split()) for line in run_main("pause job").splitlines()[1:]] == [
+        "autoscaling paused",
+        "policy default",
+        "target-utilization 0.6",
+        "freshness-target-s 9",
+        "slot-quota 4",
+        "bounds count=2:",
+        "schedule events 50,000/s, 21:00 to 01:00 UTC daily",
+        "no-scale-down 2030-05-01 18:00:00 to 2030-05-02 00:00:00 UTC",
+    ]
+    assert "advisory" in run_main("resume job")
+    names = ("target-utilization", "freshness-target-s", "slot-quota", "bounds", "schedule", "no-scale-down")
+    assert json.loads(run_main(f"configure job --json --no-advisory --reset {' --reset '.join(names)}")) == {}
+
+
+def test_dashboard_token_can_read_but_is_not_the_cluster_token(run_main, cluster):
+    token = run_main("dashboard --token").strip()
+    assert token != cluster.credentials.token
+    assert run_main("dashboard").strip() == f"{cluster.controller_urls[0]}/?token={token}"
+    assert send_request(f"{cluster.controller_urls[0]}/metrics", token)[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("explain absent", "no job 'absent'"),
+        ("cancel absent", "no job 'absent'"),
+        ("history ../cluster", "job name '../cluster'"),
+        ("read job", "another backend"),
+        ("nodes --drain absent", "no node 'absent'"),
+        ("submit absent.py", "cannot read job file absent.py"),
+        ("rescale job count", "NAME=VALUE"),
+        ("rescale job count=99", "outside its bounds"),
+        ("configure job --target-utilization nan", "not a finite number"),
+        ("configure job --target-utilization 75", "target_utilization is 75"),
+        ("configure job --bounds count=3", "OPERATOR=MIN:MAX"),
+        ("configure job --bounds count=1:99999999999999999999999", "not an integer"),
+        ("configure job --no-scale-down 25:00 26:00", "'25:00'"),
+        ("configure job --no-scale-down 18:00 2030-05-01", "must both be"),
+        ("configure job --schedule count 1 18:00 19:00", "source 'count'"),
+        ("status --controller localhost", "http://HOST:PORT"),
+        ("up --min-nodes 3 --max-nodes 2", "exceeds --max-nodes"),
+    ],
+)
+def test_invalid_input_exits_with_status_2_and_its_cause(run_main, command, expected):
+    assert expected in run_main(command, expected_status=2)

@@ -1,0 +1,146 @@
+"""Fenced writes and node management, on a real metadata store with a provider that records its calls."""
+
+import asyncio
+import time
+from contextlib import asynccontextmanager
+
+import pytest
+
+from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.controller import nodes
+from streamscale.cluster.controller.election import Election, LeadershipLostError
+from streamscale.cluster.metadata.base import ABSENT_REVISION, MetadataUnavailableError
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.records import NODE_PREFIX, NodeCapacity, NodeRecord, encode_record
+from streamscale.control.loop import ControlLoop
+from tests.support.waiting import wait_until_async
+
+
+class RecordingProvider(NodeProvider):
+    def __init__(self):
+        self.running = set()
+        self.error = None
+
+    async def start_node(self, node_id):
+        assert await self.metadata.list_entries(nodes.ALLOCATION_PREFIX + node_id)
+        self.running.add(node_id)
+        if self.error:
+            raise ProviderError(self.error)
+
+    async def stop_node(self, node_id):
+        self.running.discard(node_id)
+
+
+@asynccontextmanager
+async def acquire_term(directory):
+    metadata = open_metadata_store(str(directory / "metadata.db"))
+    term = await Election(metadata, "controller").acquire_leadership("url")
+    yield term
+    await term.lease.revoke()
+    await metadata.close()
+
+
+@asynccontextmanager
+async def start_manager(directory, provider):
+    async with acquire_term(directory) as term, asyncio.TaskGroup() as tasks:
+        provider.metadata = term.metadata
+        config = ControllerConfig(access=None, controller_id="controller", max_nodes=3)
+        manager = nodes.NodeManager(config, term, provider, None, tasks)
+        await manager.load_allocations()
+        yield manager
+        manager.mirror.close()
+
+
+async def register_agent(provider, node_id):
+    await provider.metadata.put(NODE_PREFIX + node_id, encode_record(NodeRecord(node_id, "", NodeCapacity(2, 1, 1))))
+
+
+def get_states(manager, used_node_ids=(), elapsed_s=0):
+    manager.reconcile_nodes(used_node_ids, time.time() + elapsed_s)
+    return {node_id: node.state for node_id, node in manager.nodes.items()}
+
+
+async def test_deposed_leader_cannot_write(tmp_path):
+    async with acquire_term(tmp_path) as deposed:
+        await deposed.metadata.revoke_lease(deposed.lease.id)
+        async with acquire_term(tmp_path) as leader:
+            with pytest.raises(LeadershipLostError):
+                await deposed.compare_and_swap("key", ABSENT_REVISION, b"deposed")
+            assert (await leader.compare_and_swap("key", ABSENT_REVISION, b"leader")).value == b"leader"
+
+
+async def test_write_that_timed_out_and_applied_is_not_applied_again(tmp_path, monkeypatch):
+    async with acquire_term(tmp_path) as term:
+
+        async def apply_then_time_out(*arguments, **options):
+            monkeypatch.undo()
+            await term.metadata.compare_and_swap(*arguments, **options)
+            await term.metadata.put("key", b"cleared by the coordinator")
+            raise MetadataUnavailableError
+
+        monkeypatch.setattr(term.metadata, "compare_and_swap", apply_then_time_out)
+        assert (await term.compare_and_swap("key", ABSENT_REVISION, b"request")).value == b"cleared by the coordinator"
+
+
+async def test_requests_that_outlive_their_controller_are_adopted_or_released(tmp_path):
+    provider = RecordingProvider()
+    async with start_manager(tmp_path, provider) as manager:
+        manager.request_nodes(5, (), time.time())
+        ledger = manager.get_ledger()
+    booted, *never_booted = sorted(provider.running)
+    assert len(never_booted) == 2
+
+    async with start_manager(tmp_path, provider) as manager:
+        await register_agent(provider, booted)
+        await wait_until_async(lambda: get_states(manager)[booted] == "ready")
+        views = [view for view in manager.get_views() if not view.is_ready]
+        plan = ControlLoop(manager.get_cluster_settings()).plan_cycle(views, time.time() + 3600)
+        manager.release_nodes(plan.released_node_ids)
+        await wait_until_async(lambda: get_states(manager) == {booted: "ready"})
+        assert [entry.requested_at_s for entry in manager.get_ledger()] == [entry.requested_at_s for entry in ledger]
+    assert provider.running == {booted}
+
+
+async def test_failed_request_is_stopped_and_delays_the_next(tmp_path):
+    provider = RecordingProvider()
+    provider.error = "quota exceeded"
+    async with start_manager(tmp_path, provider) as manager:
+        requested_at_s = time.time()
+        manager.request_nodes(1, (), requested_at_s)
+        await wait_until_async(lambda: not get_states(manager))
+        manager.request_nodes(1, (), requested_at_s + 1)
+        assert (manager.nodes, provider.running, manager.provisioning_error) == ({}, set(), "quota exceeded")
+
+
+async def test_unknown_agent_is_adopted_and_stopped_only_with_its_consent(tmp_path, monkeypatch):
+    provider, replies = RecordingProvider(), [True, ConnectionError(), False]
+    provider.running.add("unknown")
+
+    async def reply_to_release(*_):
+        assert provider.running == {"unknown"}
+        if isinstance(reply := replies.pop(), Exception):
+            raise reply
+        return reply
+
+    monkeypatch.setattr(nodes, "request_release", reply_to_release)
+    async with start_manager(tmp_path, provider) as manager:
+        await register_agent(provider, "unknown")
+        for _ in range(2):
+            await wait_until_async(lambda: get_states(manager) == {"unknown": "ready"})
+            manager.release_nodes(["unknown"])
+        await wait_until_async(lambda: not get_states(manager))
+    assert (replies, provider.running) == ([], set())
+
+
+async def test_lost_node_is_stopped_after_a_timeout_unless_a_job_still_uses_it(tmp_path):
+    provider = RecordingProvider()
+    async with start_manager(tmp_path, provider) as manager:
+        await register_agent(provider, "node")
+        await wait_until_async(lambda: get_states(manager) == {"node": "ready"})
+        [entry] = await provider.metadata.list_entries(NODE_PREFIX)
+        await provider.metadata.delete(entry.key, entry.revision)
+        await wait_until_async(lambda: get_states(manager) == {"node": "lost"})
+        assert not manager.get_views()
+        assert get_states(manager, ["node"], 3600) == {"node": "lost"}
+        await wait_until_async(lambda: not get_states(manager, [], 3600))

@@ -1,0 +1,43 @@
+from msgspec.structs import replace
+
+from streamscale.cluster.controller.tracked_job import TrackedJob
+from streamscale.cluster.records import JobRecord, JobSummary, ProgramRef, RescaleRequest
+from streamscale.graph.assignment import Slot
+from tests.support.reported_jobs import GRAPH
+
+OLD_PLACEMENT = dict.fromkeys(GRAPH.groups, (Slot("old", 0),))
+NEW_PLACEMENT = dict.fromkeys(GRAPH.groups, (Slot("new", 0),))
+REQUEST = RescaleRequest("id", 1, {}, NEW_PLACEMENT, {})
+RECORD = JobRecord("job", GRAPH, ProgramRef("program"), "shard")
+SUMMARY = JobSummary("job", 0, "running", 2, 1, OLD_PLACEMENT, freshness_s=1.0)
+
+
+def create_rescaling_job():
+    job = TrackedJob(replace(RECORD, rescale=REQUEST), 1, 0)
+    job.set_summary(SUMMARY, 0)
+    return job
+
+
+def test_new_nodes_stay_in_use_when_the_cleared_record_arrives_before_the_summary():
+    job = create_rescaling_job()
+    job.set_record(RECORD, 2)
+    assert job.clear_ended_request(100) is None
+    assert job.get_node_ids() == {"old", "new"}
+    job.set_summary(replace(SUMMARY, generation=2, placement=NEW_PLACEMENT), 100)
+    assert job.clear_ended_request(100) == REQUEST
+    assert job.get_node_ids() == {"new"}
+
+
+def test_request_stays_in_flight_until_the_record_is_cleared():
+    job = create_rescaling_job()
+    job.set_summary(replace(SUMMARY, generation=2, placement=NEW_PLACEMENT), 1)
+    assert job.clear_ended_request(1) is None
+    assert job.build_view(job.summary, None, 1).pending_placement == NEW_PLACEMENT
+
+
+def test_summaries_of_a_fenced_coordinator_do_not_hide_silence():
+    job = create_rescaling_job()
+    job.set_summary(replace(SUMMARY, attempt=1), 20)
+    status = job.build_status(0, "", 20)
+    assert (status.state, status.freshness_s) == ("unknown", 21)
+    assert not job.build_view(job.summary, None, 20).is_running

@@ -1,0 +1,59 @@
+"""A job file that numbers each key's events. tests.support.cluster.EventLog controls its input.
+
+Parameters: `log`, the EventLog's path; `cost_us`, the time that `count` blocks per record; `label`, copied
+to each output record; `key_groups`. While the variable `error` is set, `count` raises it.
+"""
+
+import json
+import time
+from pathlib import Path
+
+import numpy as np
+
+from streamscale import Batch, Job, Source, SourceBatch, get_context
+
+PARTITION_COUNT = 4
+KEY_COUNT = 1000
+
+context = get_context()
+
+
+def count_events(log, now_s):
+    return int(log["count"] + log["rate"] * max(0.0, now_s - log["time_s"]))
+
+
+class EventSource(Source):
+    """Event n is at offset n // PARTITION_COUNT of partition n % PARTITION_COUNT."""
+
+    def list_partitions(self):
+        return [str(index) for index in range(PARTITION_COUNT)]
+
+    def get_end_offsets(self, partitions):
+        now_s = time.time()
+        event_count = count_events(json.loads(Path(context.parameters["log"]).read_text()), now_s)
+        return [len(range(int(partition), event_count, PARTITION_COUNT)) for partition in partitions]
+
+    def read(self, ranges):
+        offsets = [np.arange(item.start, item.end) for item in ranges]
+        events = np.concatenate(
+            [part * PARTITION_COUNT + int(item.partition) for part, item in zip(offsets, ranges, strict=True)]
+        )
+        batch = Batch.from_columns(events % KEY_COUNT, 0, event=events)
+        next_offsets = [max(item.start, item.end) for item in ranges]
+        return SourceBatch(batch, np.concatenate(offsets), [len(part) for part in offsets], next_offsets)
+
+
+def count_batch(batch, state):
+    if error := context.variables.get("error"):
+        raise RuntimeError(error)
+    time.sleep(len(batch) * float(context.parameters.get("cost_us", 0)) / 1e6)
+    totals, counts = state["count"], []
+    for index in state.key_indexes.tolist():
+        totals[index] += 1
+        counts.append(totals[index])
+    state["count"] = totals
+    return batch.with_columns(count=counts, label=[context.parameters.get("label", "")] * len(batch))
+
+
+job = Job("counter", key_groups=int(context.parameters.get("key_groups", 64)))
+job.source("events", EventSource()).process_batches("count", count_batch, state={"count": np.int64}).sink("output")
