@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from streamscale.autoscaler.decision import Decision, Environment, OperatorExplanation, Parallelism
+from streamscale.autoscaler.decision import Decision, Environment, GroupDecision, OperatorExplanation, Parallelism
 from streamscale.autoscaler.default_policy import DefaultPolicy
 from streamscale.autoscaler.explanation import explain_operators
 from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
@@ -44,6 +44,7 @@ class JobAutoscaler:
         self._default_policy = DefaultPolicy(self._model, self._state.damping, self._state.drain)
         self._flink_policy = FlinkRulesPolicy(self._model)
         self._parallelism: Parallelism = {}
+        self._measured_groups: dict[str, GroupDecision] = {}
 
     def update_settings(self, settings: JobSettings) -> None:
         if settings.policy != self._model.settings.policy:
@@ -98,15 +99,18 @@ class JobAutoscaler:
 
     def _build_decision(self, now_s: float, proposal: Proposal) -> Decision:
         model = self._model
-        return Decision(
+        decision = Decision(
             now_s,
             "rescale" if proposal.parallelism != self._parallelism or proposal.rebalance_groups else "hold",
             proposal.reason,
-            build_group_decisions(model, proposal, self._parallelism, now_s),
+            build_group_decisions(model, proposal, self._parallelism, now_s, self._measured_groups),
             model.settings.policy != "static" and model.has_usable_metrics(now_s),
             proposal.is_urgent,
             proposal.rebalance_groups,
         )
+        if decision.is_measured:
+            self._measured_groups = decision.groups
+        return decision
 
     def _defer_decision(self, now_s: float) -> Decision:
         parallelism, samples = self._parallelism, self._model.samples

@@ -24,7 +24,7 @@ class GroupChange(msgspec.Struct, gc=False):
 
 class Damping(msgspec.Struct):
     changes: dict[str, GroupChange] = {}
-    is_scaling_up: bool = False  # a scale-up has been decided and not yet applied
+    pending_loads: GroupLoads = {}  # what a scale-up that has been decided and not yet applied is sized for
     time_s: float = 0.0
     saving_s: float = 0.0  # what a scale-down would have saved so far, in seconds of the whole job's slots
     oversized_s: float = 0.0
@@ -41,7 +41,7 @@ class Damping(msgspec.Struct):
                 direction = 1 if subtask_count > change.parallelism else -1
                 is_undone |= direction > 0 > change.direction and now_s - change.time_s < timing.reversal_window_s / 2
                 self.changes[name] = GroupChange(subtask_count, direction, now_s, loads[name])
-                self.is_scaling_up, self.saving_s, self.oversized_s = False, 0.0, 0.0
+                self.pending_loads, self.saving_s, self.oversized_s = {}, 0.0, 0.0
         if is_undone:
             self.scale_down_delay_s = min(
                 2 * self.scale_down_delay_s + timing.reversal_window_s / 2,
@@ -56,6 +56,18 @@ class Damping(msgspec.Struct):
             and now_s - change.time_s < timing.reversal_window_s
             and change.load / REVERSAL_LOAD_RATIO <= load <= change.load * REVERSAL_LOAD_RATIO
         )
+
+    def stabilize_scale_up(self, loads: GroupLoads, tolerance: float) -> GroupLoads:
+        """Return the loads of the pending scale-up, unless loads exceed them by more than the fraction tolerance.
+
+        A size that follows a rising forecast would never be applied: it would always wait for its newest nodes.
+        """
+        pending = self.pending_loads
+        if any(
+            name not in pending or load > (pending[name] + tolerance) * (1 + tolerance) for name, load in loads.items()
+        ):
+            pending = self.pending_loads = loads
+        return {name: min(load, pending[name]) for name, load in loads.items()}
 
     def accumulate_saving(self, now_s: float, saving_fraction: float, timing: Timing) -> None:
         """Add the time since the last call, during which a scale-down would have saved saving_fraction of the job."""

@@ -63,7 +63,7 @@ class GroupDecision(msgspec.Struct):
     forecast_parallelism: int
     forecast_reserved_slots: float
     state_bytes: int
-    utilization: float  # load_slots per current subtask; the highest is the bottleneck
+    utilization: float  # at the current demand and parallelism; the highest is the bottleneck
     constraint: Constraint = "demand"
     detail: str = ""  # names the key, the partition or the limit
 

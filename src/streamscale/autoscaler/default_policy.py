@@ -28,57 +28,76 @@ class DefaultPolicy:
         self._drain = drain
 
     def propose_parallelism(self, now_s: float, parallelism: Parallelism) -> Proposal:
-        model, damping = self._model, self._damping
+        model = self._model
         if self._is_far_below_one_subtask(parallelism):
             return Proposal(dict(parallelism), "Every forward group fits in one subtask.")
         sizers = {name: GroupSizer(model, name, now_s) for name in parallelism}
         demand = estimate_demand(model, now_s)
-        damping.track_changes(now_s, parallelism, demand.current, model.timing)
-        if not all(model.is_group_ready(name, count) for name, count in parallelism.items()):
-            reason = "The cost per record is being measured."
-            return Proposal(dict(parallelism), reason, dict.fromkeys(sizers, "damping"), {}, self._drain.extra_loads)
-        self._drain.update_plan(model, sizers, demand.current)
+        self._damping.track_changes(now_s, parallelism, demand.current, model.timing)
+        is_measured = all(model.is_group_ready(name, count) for name, count in parallelism.items())
+        up_reasons = {}
+        if is_measured:
+            self._drain.update_plan(model, sizers, demand.current)
+            for name, sizer in sizers.items():
+                if reason := self._find_scale_up_reason(now_s, name, parallelism, sizer, demand):
+                    up_reasons[name] = reason
+        if up_reasons:
+            demand.scale_up = self._damping.stabilize_scale_up(demand.scale_up, 2 * model.band.width)
+        else:
+            self._damping.pending_loads = {}
 
-        up_reason = self._find_scale_up_reason(now_s, parallelism, sizers, demand)
-        damping.is_scaling_up = up_reason is not None
-        proposal = self._size_groups(sizers, demand.scale_up if up_reason else demand.scale_down, demand)
+        proposal = self._size_groups(sizers, demand.scale_down, demand)
         required = proposal.parallelism
-        lower = self._size_groups(sizers, demand.scale_down, demand).parallelism if up_reason else required
         reduced = {
-            name: lower[name] if lower[name] < count and self._may_shrink(now_s, name, demand) else count
+            name: required[name] if required[name] < count and self._may_shrink(now_s, name, demand) else count
             for name, count in parallelism.items()
         }
-        if up_reason:
-            proposal.reason = up_reason
+        if up_reasons:
+            proposal = self._size_groups(sizers, demand.scale_up, demand)
+            required = dict(proposal.parallelism)
+            for name, count in parallelism.items():
+                if name in up_reasons:
+                    proposal.parallelism[name] = required[name] = max(required[name], count + 1)
+                elif reduced[name] <= OVERSIZED_SHARE * count:
+                    proposal.parallelism[name] = max(required[name], reduced[name])
+                elif required[name] < count or self._is_reversal(now_s, name, 1, demand):
+                    proposal.parallelism[name] = count
+            proposal.reason = next(iter(up_reasons.values()))
             proposal.is_urgent = any(demand.current[name] > count for name, count in parallelism.items())
-            proposal.parallelism = {
-                name: max(required[name], reduced[name] if reduced[name] <= OVERSIZED_SHARE * count else count)
-                for name, count in parallelism.items()
-            }
-        elif self._is_scale_down_due(now_s, parallelism, reduced, demand):
+        elif is_measured and self._is_scale_down_due(now_s, parallelism, reduced, demand):
             proposal.parallelism, proposal.reason = reduced, "The saving outweighs the cost of a rescale."
         else:
             proposal.parallelism = dict(parallelism)
-        for name, count in proposal.parallelism.items():
-            sizer = sizers[name]
-            if count > sizer.maximum and sizer.upper_constraint == "external_limit":
+            proposal.reason = WITHIN_BAND_REASON if is_measured else "The cost per record is being measured."
+        self._undo_useless_scale_ups(proposal, sizers)
+        self._plan_reservations(proposal, required, demand)
+        self._request_rebalances(now_s, proposal, parallelism)
+        return proposal
+
+    def _undo_useless_scale_ups(self, proposal: Proposal, sizers: Sizers) -> None:
+        for name, sizer in sizers.items():
+            if sizer.upper_constraint == "external_limit" and proposal.parallelism[name] > sizer.maximum:
                 proposal.parallelism[name], proposal.constraints[name] = sizer.maximum, "external_limit"
                 proposal.reason = f"More subtasks did not raise the throughput of {name}."
-            elif count != required[name]:
-                is_state_bound = required[name] < count <= get_state_fit_parallelism(model, name)
+
+    def _plan_reservations(self, proposal: Proposal, required: Parallelism, demand: Demand) -> None:
+        band = self._model.band
+        if self._damping.pending_loads:
+            proposal.planned_loads = demand.scale_up
+        else:
+            proposal.planned_loads = {name: load * band.target / band.upper for name, load in demand.peak.items()}
+        for name, count in proposal.parallelism.items():
+            if count > required[name]:
+                is_state_bound = count <= get_state_fit_parallelism(self._model, name)
                 proposal.constraints[name] = "state_fit" if is_state_bound else "damping"
-        if model.environment.can_rebalance:
+
+    def _request_rebalances(self, now_s: float, proposal: Proposal, parallelism: Parallelism) -> None:
+        if self._model.environment.can_rebalance:
             proposal.rebalance_groups = tuple(
-                name for name, skew in model.skew.items() if skew.is_skewed and now_s >= skew.rebalance_time_s
+                [name for name, skew in self._model.skew.items() if skew.is_skewed and now_s >= skew.rebalance_time_s]
             )
             if proposal.rebalance_groups and proposal.parallelism == parallelism:
                 proposal.reason = f"One subtask of {proposal.rebalance_groups[0]} is overloaded while others are not."
-        proposal.planned_loads = (
-            demand.scale_up
-            if up_reason
-            else {name: load * model.band.target / model.band.upper for name, load in demand.peak.items()}
-        )
-        return proposal
 
     def _is_far_below_one_subtask(self, parallelism: Parallelism) -> bool:
         """The fast path for most jobs of a fleet: no forecast within MAX_TREND_FACTOR could change their size."""
@@ -92,32 +111,31 @@ class DefaultPolicy:
         return all(source.lagging_partition is None for source in model.sources.values())
 
     def _find_scale_up_reason(
-        self, now_s: float, parallelism: Parallelism, sizers: Sizers, demand: Demand
+        self, now_s: float, name: str, parallelism: Parallelism, sizer: GroupSizer, demand: Demand
     ) -> str | None:
-        band, timing = self._model.band, self._model.timing
+        band, count = self._model.band, parallelism[name]
+        if count >= sizer.maximum:
+            return None
         # Lower thresholds keep a decision in force while its nodes start.
-        hysteresis = (band.upper - band.target) / 2 if self._damping.is_scaling_up else 0.0
-        for name, count in parallelism.items():
-            sizer = sizers[name]
-            if count >= sizer.maximum:
-                continue
-            if (utilization := sizer.predict_utilization(demand.peak[name], count)) > band.risk - hysteresis:
-                return f"Freshness is at risk: the utilization of {name} is forecast to reach {utilization:.2f}."
-            utilization = sizer.predict_utilization(demand.sustained[name], count)
-            if utilization > band.upper - hysteresis and not self._damping.is_reversal(
-                now_s, name, 1, demand.current[name], timing
-            ):
-                return f"The sustained utilization of {name} is forecast to reach {utilization:.2f}."
-            scheduled = demand.scheduled[name]
-            if scheduled and sizer.predict_utilization(scheduled, count) > band.target * (1 + band.width / 4):
-                return f"A schedule requires more subtasks of {name}."
-            if self._get_drain_parallelism(name, sizer, demand) > count * (1 + 2 * band.width):
-                return f"The backlog would drain too slowly through {name}."
-            if sizer.burst_parallelism > BURST_TOLERANCE * count:
-                return f"The results of one window keep {name} busy for too long."
-            if self._model.settings.policy == "whole-job" and count < max(parallelism.values()):
-                return "The whole-job policy runs all operators at one parallelism."
+        hysteresis = (band.upper - band.target) / 2 if self._damping.pending_loads else 0.0
+        if (utilization := sizer.predict_utilization(demand.peak[name], count)) > band.risk - hysteresis:
+            return f"Freshness is at risk: the utilization of {name} is forecast to reach {utilization:.2f}."
+        utilization = sizer.predict_utilization(demand.sustained[name], count)
+        if utilization > band.upper - hysteresis and not self._is_reversal(now_s, name, 1, demand):
+            return f"The sustained utilization of {name} is forecast to reach {utilization:.2f}."
+        scheduled = demand.scheduled[name]
+        if scheduled and sizer.predict_utilization(scheduled, count) > band.target * (1 + band.width / 4):
+            return f"A schedule requires more subtasks of {name}."
+        if self._get_drain_parallelism(name, sizer, demand) > count * (1 + 2 * band.width):
+            return f"The backlog would drain too slowly through {name}."
+        if sizer.burst_parallelism > BURST_TOLERANCE * count:
+            return f"The results of one window keep {name} busy for too long."
+        if self._model.settings.policy == "whole-job" and count < max(parallelism.values()):
+            return "The whole-job policy runs all operators at one parallelism."
         return None
+
+    def _is_reversal(self, now_s: float, name: str, direction: int, demand: Demand) -> bool:
+        return self._damping.is_reversal(now_s, name, direction, demand.current[name], self._model.timing)
 
     def _get_drain_parallelism(self, name: str, sizer: GroupSizer, demand: Demand) -> int:
         extra_load = self._drain.extra_loads.get(name)
@@ -160,7 +178,7 @@ class DefaultPolicy:
             self._drain.is_catching_up
             or model.skew[name].skewed_s > 0
             or model.is_awaiting_window(name)
-            or self._damping.is_reversal(now_s, name, -1, demand.current[name], model.timing)
+            or self._is_reversal(now_s, name, -1, demand)
         )
 
     def _is_scale_down_due(self, now_s: float, parallelism: Parallelism, reduced: Parallelism, demand: Demand) -> bool:

@@ -1,10 +1,11 @@
 """Combines the trend, the daily pattern and the schedules into the loads that a decision compares."""
 
 import math
+from typing import NamedTuple
 
 import msgspec
 
-from streamscale.autoscaler.job_model import GroupLoads, JobModel, SourceRates
+from streamscale.autoscaler.job_model import GroupLoads, JobModel
 
 # A rescale leads a rising or falling trend by up to these shares of the band's width. Utilization then crosses
 # the target halfway to the next rescale, so that its mean is the target.
@@ -12,6 +13,9 @@ RISE_LEAD_SHARE = 0.6
 FALL_LEAD_SHARE = 0.5
 TREND_HORIZON_CURVE_S = 2400.0
 MAX_TREND_FACTOR = 2.0
+NOISE_DEVIATIONS = 4.0
+# Steps in a source with a smaller share of the arrivals do not delay a scale-down.
+MIN_SOURCE_SHARE = 0.05
 SCHEDULE_MARGIN_S = 5.0
 # A pause within this share of the freshness target is free. Each further second costs PAUSE_WEIGHT seconds of the job.
 FREE_PAUSE_SHARE = 0.2
@@ -26,6 +30,18 @@ class Demand(msgspec.Struct):
     scale_up: GroupLoads  # what a scale-up sizes for
     scale_down: GroupLoads  # what a scale-down sizes for
     is_settled: bool  # False shortly after a step and during a steep fall
+
+
+class _Rates(NamedTuple):
+    """One source's arrival rates for the fields of Demand."""
+
+    current: float
+    sustained: float
+    peak: float
+    scheduled: float
+    required: float  # scale_up without the lead on the trend
+    scale_up: float
+    scale_down: float
 
 
 def get_pause_cost_s(model: JobModel) -> float:
@@ -43,49 +59,55 @@ def get_scheduled_rate(model: JobModel, source: str, now_s: float, extra_horizon
 
 
 def estimate_demand(model: JobModel, now_s: float) -> Demand:
-    band, timing, lead_s = model.band, model.timing, model.get_lead_s()
-    horizon_s = TREND_HORIZON_CURVE_S / model.environment.time_scale
-    columns: list[SourceRates] = [{}, {}, {}, {}, {}, {}]
-    is_settled = True
-    for name, source in model.sources.items():
-        forecast = source.forecast
-        rate, growth, error = forecast.rate, forecast.get_growth_rate(), forecast.get_relative_error()
-        is_confirmed = now_s - forecast.step_time_s >= timing.confirmation_s
-        ready_rate = rate * min(max(1 + growth * lead_s, 0.0), MAX_TREND_FACTOR)
-        expected_peak = max(
-            min(forecast.predict_surge(lead_s), MAX_TREND_FACTOR * rate),
-            forecast.pattern.predict_peak(int((now_s + 2 * lead_s) / timing.pattern_bin_s)),
-        )
-        scheduled_rate = get_scheduled_rate(model, name, now_s)
-        if growth > 0:
-            # The second term is the step that minimizes idle capacity plus the cost of the pauses.
-            step = max(
-                min(growth * horizon_s, RISE_LEAD_SHARE * band.width), math.sqrt(2 * get_pause_cost_s(model) * growth)
-            )
-            up_rate = down_rate = max(ready_rate * min(1 + step, MAX_TREND_FACTOR), rate)
-        else:
-            up_rate = rate
-            down_rate = max(rate, forecast.slow.level) * (1 + max(growth * horizon_s, -FALL_LEAD_SHARE * band.width))
-        later_s = now_s + 2 * lead_s + timing.reversal_window_s
-        down_rate = max(
-            down_rate * (1 + max(2 * error - band.width / 2, 0.0)),
-            forecast.get_outage_rate(),
-            max(expected_peak, forecast.pattern.predict_peak(int(later_s / timing.pattern_bin_s)))
-            * band.target
-            / band.upper,
-            get_scheduled_rate(model, name, now_s, timing.reversal_window_s),
-        )
-        if not is_confirmed or rate < forecast.slow.level * (1 - band.width):
-            is_settled = False
-        values = (
-            rate,
-            ready_rate * max(1 - error, 0.0) if is_confirmed else 0.0,
-            max(rate * max(1 - error, 0.0), expected_peak),
-            scheduled_rate,
-            max(up_rate, expected_peak, scheduled_rate),
-            down_rate,
-        )
-        for column, value in zip(columns, values, strict=True):
-            column[name] = value
-    current, sustained, peak, scheduled, scale_up, scale_down = map(model.compute_loads, columns)
+    rates = {name: _estimate_rates(model, name, now_s) for name in model.sources}
+    current, sustained, peak, scheduled, required, scale_up, scale_down = (
+        model.compute_loads(dict(zip(rates, column, strict=True))) for column in zip(*rates.values(), strict=True)
+    )
+    # Rounding up already leads a rising trend by half a subtask on average.
+    rounding_load = model.band.target / 2
+    scale_up = {name: max(load - rounding_load, required[name]) for name, load in scale_up.items()}
+    is_settled = all(
+        now_s - source.forecast.step_time_s >= model.timing.confirmation_s
+        and source.forecast.rate >= source.forecast.slow.level * (1 - model.band.width)
+        for source in model.sources.values()
+        if source.forecast.recent_peak_rate >= MIN_SOURCE_SHARE * sum(other.current for other in rates.values())
+    )
     return Demand(current, sustained, peak, scheduled, scale_up, scale_down, is_settled)
+
+
+def _estimate_rates(model: JobModel, source: str, now_s: float) -> _Rates:
+    band, timing, lead_s, forecast = model.band, model.timing, model.get_lead_s(), model.sources[source].forecast
+    rate, growth = forecast.rate, forecast.get_growth_rate()
+    # The band absorbs ordinary noise. Stronger noise widens it.
+    noise_margin = max(NOISE_DEVIATIONS * forecast.get_relative_error(lead_s) - band.width, 0.0)
+    ready_rate = rate * min(max(1 + growth * lead_s, 0.0), MAX_TREND_FACTOR)
+    surge_rate = min(forecast.predict_surge(lead_s), MAX_TREND_FACTOR * rate)
+    pattern_rate, later_pattern_rate = (
+        forecast.pattern.predict_peak(int((now_s + 2 * lead_s + extra_s) / timing.pattern_bin_s))
+        for extra_s in (0.0, timing.reversal_window_s)
+    )
+    trend_change = growth * TREND_HORIZON_CURVE_S / model.environment.time_scale
+    if growth > 0:
+        # The second term is the step that minimizes idle capacity plus the cost of the pauses.
+        step = max(min(trend_change, RISE_LEAD_SHARE * band.width), math.sqrt(2 * get_pause_cost_s(model) * growth))
+        down_rate = min(ready_rate * (1 + step), MAX_TREND_FACTOR * rate)
+        up_rate = max(down_rate, min(surge_rate * (1 + step), MAX_TREND_FACTOR * rate))
+    else:
+        up_rate = rate
+        down_rate = max(rate, forecast.slow.level) * (1 + max(trend_change, -FALL_LEAD_SHARE * band.width))
+    scheduled_rate = get_scheduled_rate(model, source, now_s)
+    required_rate = max(rate, surge_rate, pattern_rate, scheduled_rate)
+    return _Rates(
+        current=rate,
+        sustained=ready_rate / (1 + noise_margin) if now_s - forecast.step_time_s >= timing.confirmation_s else 0.0,
+        peak=max(max(rate, surge_rate) / (1 + noise_margin / 2), pattern_rate),
+        scheduled=scheduled_rate,
+        required=required_rate,
+        scale_up=up_rate,
+        scale_down=max(
+            down_rate * (1 + noise_margin / 2),
+            forecast.get_outage_rate(),
+            max(surge_rate, later_pattern_rate) * band.target / band.upper,
+            get_scheduled_rate(model, source, now_s, timing.reversal_window_s),
+        ),
+    )

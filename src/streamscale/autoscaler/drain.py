@@ -26,6 +26,9 @@ class DrainPlan(msgspec.Struct):
         if not model.is_lagging:
             self.extra_loads = {}
             return
+        if any(source.forecast.outliers for source in model.sources.values()):
+            self.is_catching_up = True  # the plan waits until the arrival rate is known
+            return
         target, lead_s = model.band.target, model.get_lead_s()
         drain_s = max(
             DRAIN_FRESHNESS_TARGETS * model.settings.freshness_target_s,

@@ -11,12 +11,17 @@ from streamscale.autoscaler.trend import TrendFilter
 TYPICAL_NOISE = 0.03
 NOISE_SAMPLE_COUNT = 30
 MIN_FAST_SMOOTHING_S = 2.0
+MAX_SURGE_ERROR = 0.025  # the relative standard error that the fast slope may add to a forecast
 # A sample is an outlier if it misses the prediction by this fraction plus this many standard deviations.
 STEP_FRACTION = 0.1
 STEP_DEVIATIONS = 3.0
 # A shorter outlier can be an artifact of when the counters were read, so the next sample must confirm it.
 SELF_CONFIRMING_S = 5.0
-OUTAGE_FRACTION = 0.04
+# An outlier this far above the prediction can be a backlog that was appended at once, and needs one more sample.
+BURST_RATIO = 3.0
+# An outage starts and ends at these fractions of the recent peak rate.
+OUTAGE_START_FRACTION = 0.04
+OUTAGE_END_FRACTION = 0.7
 
 
 class ArrivalForecast(msgspec.Struct):
@@ -31,7 +36,8 @@ class ArrivalForecast(msgspec.Struct):
     noise_variance: float = TYPICAL_NOISE**2  # of a one-second sample, relative to the rate
     step_time_s: float = 0.0
     consecutive_steps: int = 0  # signed by their direction
-    outlier: tuple[float, float] | None = None  # (rate, duration_s) of a sample that awaits confirmation
+    outliers: list[tuple[float, float]] = []  # (rate, duration_s) of the samples that await confirmation as a step
+    burst_time_s: float | None = None
     recent_peak_rate: float = 0.0
     outage_start_s: float | None = None
 
@@ -42,21 +48,21 @@ class ArrivalForecast(msgspec.Struct):
         noise = math.sqrt(self.noise_variance)
         stretch = math.sqrt(noise / TYPICAL_NOISE) if noise > TYPICAL_NOISE else 1.0
         slow_s = max(timing.trend_smoothing_s * stretch, duration_s)
-        fast_s = min(max(lead_s / 4, MIN_FAST_SMOOTHING_S * stretch, duration_s), slow_s)
+        surge_s = math.cbrt(math.sqrt(2) * (noise * lead_s / MAX_SURGE_ERROR) ** 2)
+        fast_s = min(max(lead_s / 4, surge_s, MIN_FAST_SMOOTHING_S * stretch, duration_s), slow_s)
         predicted = max(fast.level + fast.slope * step_s, 0.0)
         error_variance = 1 / duration_s + fast.level_variance
         tolerance = predicted * (STEP_FRACTION + STEP_DEVIATIONS * noise * math.sqrt(error_variance))
         is_step = abs(rate - predicted) > tolerance
-        if self.outlier is not None:
-            (outlier_rate, outlier_s), self.outlier = self.outlier, None
-            is_step = is_step and (rate > predicted) == (outlier_rate > predicted)
-            if not is_step:
-                self._add_error(outlier_rate, predicted, error_variance)
-                rate = (rate * duration_s + outlier_rate * outlier_s) / (duration_s + outlier_s)
-                duration_s += outlier_s
-        elif is_step and self.sample_count and duration_s < SELF_CONFIRMING_S:
-            self.outlier = (rate, duration_s)
-            return
+        if self.outliers and not (is_step and (rate > predicted) == (self.outliers[0][0] > predicted)):
+            is_step = False
+            rate, duration_s = self._merge_outliers(rate, duration_s, predicted, timing)
+        elif is_step and self.sample_count:
+            self.outliers.append((rate, duration_s))
+            required_count = 1 + (duration_s < SELF_CONFIRMING_S) + (self.outliers[0][0] > BURST_RATIO * predicted)
+            if len(self.outliers) < required_count:
+                return
+            self.outliers = []
 
         direction = (1 if rate > predicted else -1) if is_step and self.sample_count else 0
         self.consecutive_steps = direction + (self.consecutive_steps if direction * self.consecutive_steps > 0 else 0)
@@ -79,9 +85,11 @@ class ArrivalForecast(msgspec.Struct):
         self.pattern.add_rate(int(time_s / timing.pattern_bin_s), min(self.rate, slow.level))
         self._track_outage(step_s, timing)
 
-    def get_relative_error(self) -> float:
-        """Return the standard error of the sustained rate, as a fraction of it."""
-        return math.sqrt(self.noise_variance * self.slow.level_variance)
+    def get_relative_error(self, lead_s: float) -> float:
+        """Return the standard error of the sustained rate after lead_s, as a fraction of the rate."""
+        slow = self.slow
+        variance = slow.level_variance + lead_s * (2 * slow.covariance + lead_s * slow.slope_variance)
+        return math.sqrt(self.noise_variance * variance)
 
     def get_growth_rate(self) -> float:
         """Return the sustained relative change per second, shrunk towards 0 where noise could explain it."""
@@ -100,6 +108,22 @@ class ArrivalForecast(msgspec.Struct):
         """Return the rate at which a source that has just stopped is expected to resume, and otherwise 0."""
         return 0.0 if self.outage_start_s is None else self.recent_peak_rate
 
+    def _merge_outliers(self, rate: float, duration_s: float, predicted: float, timing: Timing) -> tuple[float, float]:
+        """Return the (rate, duration_s) of a sample together with the unconfirmed outliers before it."""
+        outliers, self.outliers = self.outliers, []
+        if max(outliers)[0] > BURST_RATIO * predicted:
+            # An isolated burst is backlog. Only recurring bursts are part of the arrival rate.
+            is_isolated = self.burst_time_s is None or self.time_s - self.burst_time_s > timing.reversal_window_s
+            self.burst_time_s = self.time_s
+            if is_isolated:
+                return rate, duration_s
+        record_count = rate * duration_s
+        for outlier_rate, outlier_s in outliers:
+            self._add_error(outlier_rate, predicted, 1 / outlier_s + self.fast.level_variance)
+            record_count += outlier_rate * outlier_s
+            duration_s += outlier_s
+        return record_count / duration_s, duration_s
+
     def _add_error(self, rate: float, predicted: float, error_variance: float) -> None:
         scale = max(self.slow.level, predicted, rate / 4)
         if scale > 0:
@@ -107,7 +131,8 @@ class ArrivalForecast(msgspec.Struct):
             self.noise_variance += weight * (((rate - predicted) / scale) ** 2 / error_variance - self.noise_variance)
 
     def _track_outage(self, step_s: float, timing: Timing) -> None:
-        if self.rate >= OUTAGE_FRACTION * self.recent_peak_rate:
+        fraction = OUTAGE_START_FRACTION if self.outage_start_s is None else OUTAGE_END_FRACTION
+        if self.rate >= fraction * self.recent_peak_rate:
             self.outage_start_s = None
             self.recent_peak_rate = max(self.rate, self.recent_peak_rate * math.exp(-step_s / timing.outage_memory_s))
         elif self.outage_start_s is None:

@@ -78,6 +78,7 @@ class SkewModel(msgspec.Struct, gc=False):
     hot_share: float = 0.0  # of the group's load, in its busiest key group
     residual_skew: float = 1.0  # the busiest subtask's load over the mean
     skewed_s: float = 0.0  # for how long movable load has overloaded one subtask, in this generation
+    balanced_s: float = 0.0  # in this generation
     rebalance_count: int = 0  # consecutive reassignments that did not remove the skew
     rebalance_time_s: float = 0.0
 
@@ -89,6 +90,9 @@ class SkewModel(msgspec.Struct, gc=False):
             self.skewed_s += duration_s
         else:
             self.skewed_s = 0.0
+            self.balanced_s += duration_s
+            if self.balanced_s > 3 * SKEW_CONFIRMATION_S:
+                self.rebalance_count = 0
             self.residual_skew = 1 + (self.residual_skew - 1) * math.exp(-duration_s / timing.memory_s)
 
     def accept_skew(self, mean: float, busiest: float) -> None:
@@ -99,7 +103,7 @@ class SkewModel(msgspec.Struct, gc=False):
         """Note a new generation. Repeated rebalances back off exponentially."""
         self.rebalance_count = min(self.rebalance_count + 1, 10) if self.is_skewed else 0
         self.rebalance_time_s = time_s + timing.confirmation_s * (3**self.rebalance_count - 1)
-        self.skewed_s = 0.0
+        self.skewed_s = self.balanced_s = 0.0
 
     @property
     def is_skewed(self) -> bool:

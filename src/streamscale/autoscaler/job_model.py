@@ -14,6 +14,7 @@ from streamscale.autoscaler.utilization_band import build_band
 from streamscale.autoscaler.window_cycles import WindowCycles
 from streamscale.graph.spec import JobGraph
 
+BURST_DECAY = 0.9
 SATURATED_BUSY_FRACTION = 0.7
 # Up to one epoch of input is unread at any time.
 MIN_TOLERATED_LAG_S = 1.5
@@ -195,7 +196,8 @@ class JobModel:
             elif name in cycles:
                 if name not in burst_work_s:
                     operator.measured_s = 0.0
-                burst_work_s[name] = cycles[name].get_burst_work_s()
+                # A cycle can miss a burst that coincides with a rescale.
+                burst_work_s[name] = max(cycles[name].get_burst_work_s(), BURST_DECAY * burst_work_s.get(name, 0.0))
                 operator.add_interval(cycles[name].total, parallelism[group], smoothing_s, self.is_lagging)
                 if not self.is_lagging:
                     operator.learn_output_exponent()

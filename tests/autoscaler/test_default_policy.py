@@ -1,0 +1,221 @@
+import math
+import random
+
+import pytest
+
+from streamscale.autoscaler.autoscaler import JobAutoscaler
+from streamscale.autoscaler.damping import Damping
+from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.errors import InvalidInputError
+from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, FluidJob, get_daily_factor
+
+
+@pytest.mark.parametrize("time_scale", [1, 240])
+@pytest.mark.parametrize(("rate", "expected"), [(20_000, 19), (13_500, 13), (5000, 5), (700, 1)])
+def test_linear_job_converges_in_one_rescale(time_scale, rate, expected):
+    job = FluidJob(environment=Environment(time_scale)).run_for(200)
+    job.rates = {"events": rate}
+    assert job.run_for(1200).get_history("sessions") == [expected]
+
+
+@pytest.mark.parametrize("exponent", [0.1, 0.19, 0.35, 0.5])
+@pytest.mark.parametrize("initial_parallelism", [4, 20, 200])
+def test_sublinear_job_converges_in_three_rescales(exponent, initial_parallelism):
+    job = FluidJob(cost_exponents={"sessions": exponent})
+    job.costs_s["sessions"] = 0.75 * 39.5 ** (1 - exponent) / 10_000
+    job.parallelism["sessions"] = initial_parallelism
+    job.run_for(400)
+    assert len(job.rescales) <= 3
+    assert job.decision.groups["sessions"].utilization == pytest.approx(0.75, abs=0.075)
+
+
+def test_fixed_cost_is_separated_from_the_cost_per_record():
+    job = FluidJob(fixed_loads={"sessions": 0.1}, rates={"events": 20}, parallelism=dict.fromkeys(PIPELINE.groups, 1))
+    job.run_for(30).rates = {"events": 100}
+    job.run_for(30).rates = {"events": 10_000}
+    assert job.run_for(200).parallelism["sessions"] == 11
+    assert len(job.rescales) <= 2
+
+
+def test_mean_utilization_over_a_day_is_near_the_target():
+    job = FluidJob(environment=Environment(240, node_startup_s=0.5), noise=0.03)
+    job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(240 * time_s)}
+    job.parallelism = {"events": 27, "sessions": 94, "store": 27}
+    utilizations = [job.run_for(1).decision.groups["sessions"].utilization for _ in range(365)][5:]
+    assert sum(utilizations) / len(utilizations) == pytest.approx(0.75, abs=0.03)
+    assert len(job.rescales) <= 30
+    assert job.max_lag_s < 0.5
+
+
+def test_trend_starts_nodes_before_they_are_needed():
+    job = FluidJob(environment=Environment(node_startup_s=180), noise=0.03)
+    job.rates = {"events": lambda time_s: 10_000 * (1 + min(max(time_s - 600, 0) / 600, 1))}
+    job.run_for(2400)
+    assert job.max_lag_s < 1
+    assert 18 <= job.parallelism["sessions"] <= 21
+
+
+def get_rate_with_daily_step(time_s):
+    return 25_000 if 36_100 <= time_s % 86400 < 43_000 else 10_000
+
+
+def test_daily_pattern_anticipates_a_step_and_survives_a_failover():
+    job = FluidJob(environment=Environment(node_startup_s=120), rates={"events": get_rate_with_daily_step}, step_s=30)
+    assert job.run_for(86400).max_lag_s > 30
+    job.max_lag_s = 0
+    job.fail_over()
+    assert job.run_for(50_000).max_lag_s < 1
+
+
+def test_daily_pattern_is_ignored_on_a_different_day():
+    job = FluidJob(environment=Environment(node_startup_s=120), rates={"events": get_rate_with_daily_step}, step_s=30)
+    job.run_for(86400 + 33_000).rescales.clear()
+    job.rates = {"events": lambda time_s: 10_000 * math.exp((86400 + 33_000 - time_s) / 4000)}
+    history = job.run_for(6000).get_history("sessions")
+    assert history == sorted(history, reverse=True)
+    assert history[-1] <= 3
+
+
+def test_small_backlog_drains_without_a_rescale():
+    job = FluidJob().run_for(20)
+    job.backlogs = {"events": 80_000}
+    job.run_for(60)
+    assert (job.rescales, job.backlogs) == ([], {"events": 0})
+
+
+@pytest.mark.parametrize("burst_duration_s", [1, 2])
+def test_backlog_appended_at_once_does_not_count_as_demand(burst_duration_s):
+    job = FluidJob(rates={"events": lambda time_s: 200_000 if 20 < time_s <= 20 + burst_duration_s else 10_000})
+    loads = [job.run_for(1).decision.groups["sessions"].load_slots for _ in range(40)]
+    assert max(loads) == pytest.approx(7)
+
+
+def test_arrivals_in_regular_batches_are_sized_by_their_mean():
+    job = FluidJob(settings=JobSettings(freshness_target_s=30), environment=Environment())
+    job.rates = {"events": lambda time_s: 0 if time_s % 10 else 100_000}
+    job.run_for(3000)
+    assert job.decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.1)
+    assert len(job.rescales) <= 3
+
+
+def test_pending_scale_up_follows_only_a_large_rise():
+    damping = Damping()
+    sizes = [damping.stabilize_scale_up({"sessions": load}, 0.2)["sessions"] for load in (50, 52, 58, 48, 70)]
+    assert sizes == [50, 50, 50, 48, 70]
+
+
+def test_drain_capacity_is_reported_apart_from_the_steady_need():
+    job = FluidJob().run_for(20)
+    job.backlogs = {"events": 600_000}
+    group = job.run_for(1).decision.groups["sessions"]
+    assert (group.constraint, group.steady_parallelism) == ("backlog", 10)
+    assert group.reserved_slots - group.drain_slots == pytest.approx(7 / 0.75)
+
+
+def test_short_outage_keeps_the_capacity_and_a_long_one_releases_it():
+    job = FluidJob().run_for(20)
+    job.rates = {"events": 0}
+    assert job.run_for(60).rescales == []
+    assert set(job.run_for(60).parallelism.values()) == {1}
+
+
+def test_external_limit_is_found_probed_and_released():
+    job = FluidJob(noise=0.03).run_for(20)
+    job.max_rates = {"store": 2000}
+    job.run_for(60).fail_over()
+    job.run_for(10)
+    assert job.parallelism["store"] == 3
+    assert job.get_explanations()["store"].detail == "throughput is limited to 2,000 records/s"
+    rescale_count = len(job.rescales)
+    assert job.run_for(100).get_history("store")[rescale_count:] == [4, 3]
+    assert min(job.get_history("sessions")) >= 10
+    job.max_rates = {}
+    job.run_for(200)
+    assert (job.parallelism, job.backlogs) == (STEADY_PARALLELISM, {"events": 0})
+
+
+def test_slower_sink_gets_more_subtasks_and_other_groups_keep_theirs():
+    job = FluidJob(noise=0.03).run_for(20)
+    job.costs_s["store"] = 1000e-6
+    assert [parallelism for _, parallelism in job.run_for(200).rescales] == [STEADY_PARALLELISM | {"store": 7}]
+
+
+def test_periodic_bursts_do_not_cause_a_rescale_each():
+    job = FluidJob(rates={"events": lambda time_s: 10_000 if time_s % 30 < 10 else 2000})
+    assert len(job.run_for(900).rescales) <= 10
+
+
+def test_skew_that_cannot_be_rebalanced_is_sized_for():
+    job = FluidJob(environment=Environment(time_scale=60, can_rebalance=False), busiest_shares={"sessions": 0.14})
+    assert job.run_for(30).get_history("sessions") == [12]
+    assert job.rebalance_count == 0
+
+
+def test_partial_edge_carries_its_measured_share():
+    job = FluidJob(environment=Environment(time_scale=60, has_partial_edges=True))
+    for time_s in range(1, 60):
+        job.gauges = {"sessions": {"records_out": 50_000 * time_s}}
+        job.run_for(1)
+    assert job.rescales == []
+    assert job.get_explanations()["store"].demand_rate == pytest.approx(5000, rel=0.01)
+
+
+def test_explanation_names_rates_and_the_forward_group():
+    rows = FluidJob().run_for(20).get_explanations()
+    sessions = rows["sessions"]
+    assert (sessions.demand_rate, sessions.true_rate, sessions.utilization) == pytest.approx((10_000, 1 / 700e-6, 0.7))
+    assert (sessions.current_parallelism, sessions.recommended_parallelism, sessions.constraint) == (10, 10, "demand")
+    assert (rows["events"].constraint, rows["events"].detail) == ("forward_group", "shares subtasks with parse")
+
+
+@pytest.mark.parametrize(("saved_state", "message"), [(b'{"version":99}', "version 99"), (b"{", "invalid")])
+def test_unreadable_saved_state_is_refused(saved_state, message):
+    with pytest.raises(InvalidInputError, match=message):
+        JobAutoscaler(PIPELINE, JobSettings(), Environment(), saved_state)
+
+
+def build_random_job(seed):
+    generator = random.Random(seed)
+    operators = [OperatorSpec(f"source{index}", "source") for index in range(generator.randint(1, 3))]
+    for index in range(generator.randint(1, 6)):
+        upstreams = generator.sample(operators, min(generator.randint(1, 2), len(operators)))
+        edges = tuple(
+            Edge(other.name, generator.choice(["forward", "hash", "hash", "rebalance"])) for other in upstreams
+        )
+        operators.append(OperatorSpec(f"operator{index}", generator.choice(["map", "keyed"]), edges))
+    graph = JobGraph(tuple(operators), generator.choice([1024, 4096]))
+    time_scale = generator.choice([1, 30, 240])
+    return FluidJob(
+        graph,
+        JobSettings(target_utilization=generator.uniform(0.4, 0.85)),
+        Environment(time_scale, node_startup_s=generator.uniform(0, 180) / time_scale),
+        parallelism={name: generator.randint(1, 30) for name in graph.groups},
+        rates={name: generator.uniform(500, 20_000) for name in graph.sources},
+        costs_s={operator.name: generator.uniform(5e-6, 400e-6) for operator in operators},
+        selectivities={operator.name: generator.uniform(0.1, 1.5) for operator in operators if operator.inputs},
+        cost_exponents={operator.name: generator.choice([0, 0, 0.1, 0.25]) for operator in operators},
+        fixed_loads={operator.name: generator.uniform(0, 0.01) for operator in operators},
+        noise=generator.uniform(0, 0.1),
+        step_s=10 if time_scale == 1 else 1,
+        seed=seed,
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_job_does_not_oscillate_under_steady_demand(seed):
+    job, generator = build_random_job(seed), random.Random(seed)
+    # The rates follow a random curve, and then stay constant.
+    steady_from_s, period_s = 150 * job.step_s, generator.uniform(20, 100) * job.step_s
+    for name, rate in job.rates.items():
+        job.rates[name] = lambda time_s, rate=rate: rate * (1 + 0.6 * math.sin(min(time_s, steady_from_s) / period_s))
+    job.run_for(350 * job.step_s)
+    settled = job.parallelism
+    job.rescales.clear()
+    job.run_for(650 * job.step_s)
+    assert len(job.rescales) <= 2
+    for name in settled:
+        history = [settled[name], *job.get_history(name)]
+        assert history in (sorted(history), sorted(history, reverse=True))
+    assert max(job.backlogs.values()) < 10_000

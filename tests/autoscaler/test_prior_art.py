@@ -1,0 +1,214 @@
+"""DS2's reference cases, and the failures that users of other autoscalers have reported.
+
+The coordinator's tests cover partition discovery and reassignment; the metadata tests cover ambiguous writes.
+"""
+
+import math
+
+import msgspec
+import pytest
+
+from streamscale.autoscaler.autoscaler import JobAutoscaler
+from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.flink_rules import align_parallelism
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob, get_daily_factor
+
+
+@pytest.mark.parametrize(
+    ("source_rates", "a_in", "a_out", "b_in", "expected"),
+    [
+        ([100], 50, 400, 100, (2, 8)),
+        ([200], 40, 700, 99, (5, 36)),
+        ([200], 10, 700, 201, (20, 70)),
+        ([100, 100], 50, 400, 100, (4, 16)),
+        ([200, 200], 40, 700, 99, (10, 71)),
+        ([200, 200], 10, 700, 201, (40, 140)),
+    ],
+)
+def test_ds2_reference_case(source_rates, a_in, a_out, b_in, expected):
+    sources = {f"source{index}": rate for index, rate in enumerate(source_rates)}
+    graph = JobGraph(
+        (
+            *(OperatorSpec(name, "source") for name in sources),
+            OperatorSpec("a", "map", tuple(Edge(name, "rebalance") for name in sources)),
+            OperatorSpec("b", "sink", (Edge("a", "rebalance"),)),
+        ),
+        1024,
+    )
+    autoscaler = JobAutoscaler(graph, JobSettings(target_utilization=1.0), Environment())
+    parallelism = dict.fromkeys(graph.groups, 1)
+    for time_s in range(0, 40, 10):
+        operators = {
+            name: OperatorMetrics(1, time_s, records_in=time_s, records_out=time_s, records_arrived=rate * time_s)
+            for name, rate in sources.items()
+        }
+        operators["a"] = OperatorMetrics(1, time_s, time_s, records_in=a_in * time_s, records_out=a_out * time_s)
+        operators["b"] = OperatorMetrics(1, time_s, time_s, records_in=b_in * time_s)
+        autoscaler.observe_metrics(JobMetrics(time_s, 1, 1, operators), parallelism)
+    target = autoscaler.make_decision(30, parallelism).get_parallelism()
+    assert (target["a"], target["b"]) == expected
+
+
+@pytest.mark.parametrize(
+    ("gauges", "expected_deferral"),
+    [
+        ({"subtask_count": 6}, "incomplete_metrics"),
+        ({"subtask_count": 12}, "incomplete_metrics"),
+        ({"age_s": 300}, "stale_metrics"),
+    ],
+)
+def test_defective_metrics_defer_until_they_recover(gauges, expected_deferral):
+    job = FluidJob().run_for(20)
+    job.gauges, job.rates = {"sessions": gauges}, {"events": 2000}
+    job.run_for(100)
+    assert (job.decision.action, job.decision.deferral, job.rescales) == ("defer", expected_deferral, [])
+    assert "sessions" in job.decision.reason
+    job.gauges = {}
+    assert job.run_for(30).get_history("sessions") == [2]
+
+
+def test_metrics_that_stop_arriving_defer():
+    job = FluidJob().run_for(20)
+    assert job.autoscaler.make_decision(job.time_s + 60, job.parallelism).deferral == "stale_metrics"
+
+
+def test_sample_of_an_older_generation_is_ignored():
+    job = FluidJob().run_for(20)
+    saved_state = job.autoscaler.export_state()
+    metrics = FluidJob(rates={"events": 100}).run_for(30).build_metrics()
+    job.autoscaler.observe_metrics(msgspec.structs.replace(metrics, generation=0), job.parallelism)
+    assert job.autoscaler.export_state() == saved_state
+
+
+@pytest.mark.parametrize("policy", ["default", "flink-rules"])
+def test_operator_without_records_or_busy_time(policy):
+    job = FluidJob(settings=JobSettings(policy), selectivities={"sessions": 0}, rates={"events": 20_000}).run_for(600)
+    assert job.parallelism["store"] <= 2
+    assert job.parallelism["sessions"] >= 19
+    assert all(math.isfinite(group.reserved_slots) for group in job.decision.groups.values())
+    assert job.get_explanations()["store"].true_rate is None
+
+
+def test_window_burst_is_averaged_over_whole_windows():
+    # Each firing is 5 s of work for each of the three store subtasks.
+    job = FluidJob(WINDOW_PIPELINE, JobSettings(freshness_target_s=60), windows={"sessions": (30, 37_500)}).run_for(600)
+    assert job.get_history("store") == [1]
+    assert job.decision.groups["store"].load_slots == pytest.approx(0.5, rel=0.02)
+
+
+def test_skewed_subtask_causes_a_rebalance_and_no_scale_up():
+    job = FluidJob(rates={"events": 2700}, busiest_shares={"sessions": 1 / 1.9})
+    job.parallelism = {"events": 1, "sessions": 10, "store": 1}
+    job.run_for(100)
+    assert job.rebalance_count == 1
+    assert job.get_history("sessions") == [3]
+
+
+def test_key_that_fills_a_subtask_is_reported_and_adds_no_subtasks():
+    job = FluidJob(hot_key_shares={"sessions": 0.4}).run_for(300)
+    row = job.get_explanations()["sessions"]
+    assert (row.constraint, job.rebalance_count) == ("hot_key", 0)
+    assert "viewer-7" in row.detail
+    assert job.get_history("sessions") == [7]
+
+
+def test_backlog_in_one_partition_is_named_and_causes_no_scale_up():
+    gauges = {"backlog": 5_000_000, "max_partition_backlog": 4_999_000, "max_backlog_partition": "topic-17"}
+    job = FluidJob(gauges={"events": gauges}).run_for(200)
+    row = job.get_explanations()["events"]
+    assert (row.constraint, job.rescales) == ("partition_backlog", [])
+    assert "topic-17" in row.detail
+
+
+def test_upper_bound_follows_the_partition_count():
+    job = FluidJob(rates={"events": 75_000}, partition_count=16).run_for(300)
+    assert (job.parallelism["events"], job.decision.groups["events"].constraint) == (16, "partition_count")
+    job.partition_count = 64
+    assert 20 <= job.run_for(300).parallelism["events"] <= 22
+
+
+def test_uneven_partition_counts_do_not_overload_a_subtask():
+    # The mean load fits 6 subtasks, but two of them would read 2 of the 8 partitions.
+    job = FluidJob(rates={"events": 21_000}, partition_count=8).run_for(200)
+    assert job.parallelism["events"] == 8
+
+
+def test_alignment_never_inverts_the_direction():
+    for current in range(1, 129):
+        for target in range(1, 129):
+            aligned = align_parallelism(current, target, 128, 128)
+            assert target <= aligned <= (128 if target > current else current)
+
+
+def test_catch_up_after_a_restart_causes_one_scale_up():
+    job = FluidJob(noise=0.03).run_for(30)
+    job.attempt, job.backlogs = 2, {"events": 600_000}
+    job.reset_counters()
+    while job.backlogs["events"] > 30_000:
+        job.run_for(1)
+    assert len(job.rescales) == 1
+    assert job.parallelism["sessions"] > 15
+    assert [parallelism for _, parallelism in job.run_for(100).rescales[1:]] == [STEADY_PARALLELISM]
+
+
+def test_source_that_waits_for_fetches_is_sized_by_its_throughput():
+    job = FluidJob(fetch_rates={"events": 2000}).run_for(300)
+    assert job.backlogs["events"] == 0
+    assert job.parallelism["events"] == 7
+
+
+def test_full_cluster_serves_the_bottleneck_first():
+    job = FluidJob(parallelism={"events": 3, "sessions": 5, "store": 2})
+    job.slot_limit = 12
+    job.run_for(60)
+    assert job.parallelism == {"events": 3, "sessions": 7, "store": 2}
+    assert (job.decision.action, job.decision.refusal) == ("refuse", "cluster_capacity")
+    assert job.decision.groups["sessions"].constraint == "cluster_capacity"
+
+
+def test_scale_down_stops_at_the_size_that_fits_the_state():
+    environment = Environment(time_scale=60, disk_per_node_bytes=400e6)
+    job = FluidJob(environment=environment, rates={"events": 500}, gauges={"sessions": {"state_bytes": 1_200_000_000}})
+    assert job.run_for(100).get_history("sessions") == [4]
+    assert (job.decision.action, job.decision.refusal) == ("refuse", "state_fit")
+
+
+def test_measurement_starts_when_the_subtasks_report():
+    job = FluidJob(gauges={name: {"subtask_count": 0} for name in PIPELINE.operators_by_name}, rates={"events": 0})
+    assert not job.run_for(100).decision.is_measured
+    job.gauges, job.rates = {}, {"events": 10_000}
+    assert job.run_for(5).decision.groups["sessions"].load_slots == pytest.approx(7)
+    assert job.run_for(100).rescales == []
+
+
+def test_applied_rescale_is_not_requested_again():
+    job = FluidJob(rates={"events": 2000})
+    while job.run_for(1).decision.action != "rescale":
+        pass
+    target = job.decision.get_parallelism()
+    assert job.autoscaler.make_decision(job.time_s, job.parallelism).get_parallelism() == target
+    assert job.autoscaler.make_decision(job.time_s, job.parallelism, is_rescaling=True).action == "hold"
+    assert job.autoscaler.make_decision(job.time_s, target).action == "hold"
+
+
+def test_metrics_of_2000_subtasks_merge_into_one_record():
+    total = OperatorMetrics()
+    for index in range(2000):
+        part = OperatorMetrics(1, 1.0, 0.5, max_key_group_busy_fraction=index / 2000, hot_key=str(index))
+        merge_operator_metrics(total, part)
+    assert (total.subtask_count, total.busy_s, total.hot_key) == (2000, 1000, "1999")
+
+
+def test_rescale_cost_limits_the_rescales_per_day():
+    def count_rescales(pause_s):
+        environment = Environment(rescale_duration_s=pause_s + 3, rescale_pause_s=pause_s)
+        job = FluidJob(environment=environment, noise=0.03, step_s=20)
+        job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(time_s)}
+        job.parallelism = {"events": 27, "sessions": 94, "store": 27}
+        return len(job.run_for(86400).rescales)
+
+    assert count_rescales(pause_s=180) <= 12
+    assert 16 <= count_rescales(pause_s=0.1) <= 30
