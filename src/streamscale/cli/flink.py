@@ -60,7 +60,6 @@ def run(arguments: argparse.Namespace) -> int:
     from streamscale.flink.monitor import monitor_clusters
     from streamscale.logs import configure_logging
 
-    configure_logging("flink")
     urls = list(dict.fromkeys(map(normalize_url, arguments.urls)))
     access = load_access(arguments.authorization_file, arguments.ca_file, arguments.client_certificate)
     options = FlinkOptions(
@@ -79,6 +78,7 @@ def run(arguments: argparse.Namespace) -> int:
         options.state_directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise InvalidInputError(f"cannot create {options.state_directory}: {error.strerror}") from error
+    configure_logging("flink")
     printer = ReportPrinter(urls, arguments.json, is_deferred=arguments.duration_s is not None)
     asyncio.run(monitor_clusters(urls, access, options, printer, controller, arguments.duration_s))
     printer.print_last_reports()

@@ -26,10 +26,10 @@ class ReportReader:
 
 @contextlib.contextmanager
 def run_autoscaler(url: str, directory: Path, *arguments: str):
-    command = [sys.executable, "-m", "streamscale", "flink", url, "--apply", "--json", "--interval-s", "1"]
+    command = [sys.executable, "-m", "streamscale", "flink", url, *arguments, "--apply", "--json", "--interval-s", "1"]
     path = directory / "reports.jsonl"
     with path.open("w") as output:
-        process = subprocess.Popen([*command, "--directory", directory, *arguments], stdout=output)
+        process = subprocess.Popen([*command, "--directory", directory], stdout=output)
     try:
         yield ReportReader(process, path)
     finally:
