@@ -33,7 +33,9 @@ class FakeCluster:
         def make_decision(now_s, current, *_):
             group, deferral = self.decisions[name]
             action = "hold" if group.parallelism == current["events"] else "rescale"
-            return Decision(now_s, action, "scripted", {"events": group}, deferral=deferral)
+            return Decision(
+                now_s, action, "scripted", {"events": group}, deferral=deferral, is_urgent=group.utilization > 1
+            )
 
         self.loop.jobs[name].autoscaler.make_decision = make_decision
 
@@ -42,7 +44,7 @@ class FakeCluster:
         self.loop.update_job(self.views[view.name], self.now_s)
 
     def set_decision(self, name, count, slots, deferral=None, **fields):
-        group = GroupDecision(count, count, count, slots * 0.75, slots, 0.0, count, slots, 0, 0.75)
+        group = GroupDecision(count, count, count, slots * 0.75, slots, 0.0, 0, 0.75)
         self.decisions[name] = (replace(group, **fields), deferral)
 
     def get_slots(self, name):
@@ -96,13 +98,12 @@ def test_nodes_follow_a_job_up_and_down():
     assert (len(cluster.nodes), len(cluster.rescales)) == (1, 2)
 
 
-def test_forecast_requests_nodes_ahead_and_keeps_them():
-    cluster = start_cluster({"job": (2, 1.8)})
-    cluster.set_decision("job", 2, 1.8, forecast_parallelism=4, forecast_reserved_slots=3.6)
-    cluster.run_cycles(100)
-    cluster.set_decision("job", 4, 3.6)
-    cluster.run_cycles(1)
-    assert (len(cluster.get_slots("job")), cluster.request_count) == (4, 2)
+def test_urgent_scale_up_uses_ready_slots_before_new_nodes():
+    cluster = start_cluster({"job": (3, 2.7)})
+    cluster.loop.settings = replace(cluster.loop.settings, node_startup_s=120)
+    cluster.set_decision("job", 8, 7.2, utilization=1.8)
+    cluster.run_cycles(STARTUP_S + 3)
+    assert [len(action.placement["events"]) for action in cluster.rescales] == [4, 8]
 
 
 def test_failed_and_stuck_requests_are_replaced():

@@ -12,7 +12,7 @@ from streamscale.control.consolidation import Consolidator
 from streamscale.control.cycle import Cycle, isolate_errors
 from streamscale.control.job import ManagedJob
 from streamscale.control.relief import book_replacement, has_overloaded_worker, relieve_nodes, relieve_workers
-from streamscale.control.resizing import book_forecast, has_drain_capacity, needs_resizing, plan_resize
+from streamscale.control.resizing import has_drain_capacity, needs_resizing, plan_resize
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import get_total_slots
 from streamscale.scheduler.ledger import Ledger
@@ -20,7 +20,7 @@ from streamscale.scheduler.ledger import Ledger
 # A node request that is still pending after this many start-ups, plus the margin, is replaced.
 REQUEST_TIMEOUT_STARTUPS = 3.0
 REQUEST_TIMEOUT_MARGIN_S = 60.0
-# An empty node is kept this long after its last booking, so that a wavering forecast does not restart it.
+# An empty node is kept this long after its last booking, so that a decision that briefly lapses does not restart it.
 MIN_BOOKING_HOLD_S = 2.0
 # Curve seconds after a shortage of capacity during which no job gets subtasks for its backlog.
 SHORTAGE_HOLD_S = 1800.0
@@ -142,7 +142,7 @@ class ControlLoop:
         self._changed_jobs.clear()
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
-        """Give out capacity by priority: staying fresh, then draining backlogs, then expected growth."""
+        """Give out capacity by priority: staying fresh comes before draining a backlog."""
         allow_drain = cycle.now_s >= self._shortage_until_s
         self._resizing_jobs = {name for name in self._resizing_jobs if needs_resizing(self.jobs[name])}
         names = set(self._resizing_jobs)
@@ -168,9 +168,6 @@ class ControlLoop:
                     plan_move(cycle, self.jobs[name])
         relieve_nodes(cycle)
         resize_jobs(is_draining=True)
-        for job in jobs:
-            with isolate_errors(job.view.name, cycle.errors):
-                book_forecast(cycle, job)
         if cycle.is_short_of_capacity:
             self._shortage_until_s = cycle.now_s + SHORTAGE_HOLD_S / self.settings.time_scale
         return refusals

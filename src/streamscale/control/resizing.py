@@ -17,15 +17,16 @@ from streamscale.scheduler.demand import GroupDemand, JobDemand
 PARTIAL_STEP_COUNT = 64
 # A move that has waited this many node start-ups proceeds with the nodes that are ready.
 MAX_WAIT_STARTUPS = 2.0
-MIN_WAIT_S = 10.0
+MIN_WAIT_S = 10.0  # a shorter wait for nodes is not worth an additional rescale
+MIN_PARTIAL_GAIN = 1.15
 
 
 def needs_resizing(job: ManagedJob) -> bool:
-    """Return whether plan_resize or book_forecast has anything to do for job."""
+    """Return whether plan_resize has anything to do for job."""
     if not job.view.placement or job.view.manual_parallelism:
         return True
     decision = _get_current_decision(job)
-    return decision is not None and (decision.action == "rescale" or _expects_growth(decision))
+    return decision is not None and decision.action == "rescale"
 
 
 def has_drain_capacity(job: ManagedJob) -> bool:
@@ -51,10 +52,10 @@ def plan_resize(cycle: Cycle, job: ManagedJob, allow_drain: bool) -> RefusalReas
         return job.refusal
     if cycle.try_move(job, move):
         return None
-    is_overdue = _is_overdue(cycle, job) and move.cause == "policy" and job.decision and job.decision.is_urgent
-    if is_overdue and (partial := _find_partial_move(job, move, cycle.find_placement)):
-        cycle.try_move(job, partial)
-        return "cluster_capacity"
+    if job.waiting_since_s is None:
+        job.waiting_since_s = cycle.now_s
+    if move.cause == "policy" and job.decision and job.decision.is_urgent and _apply_ready_part(cycle, job, move):
+        return None
     if cycle.book_move(job, move):
         return None
     if (move.cause == "manual" or not _is_within_bounds(job)) and cycle.overcommit_move(job, move):
@@ -92,29 +93,21 @@ def _is_within_bounds(job: ManagedJob) -> bool:
     return all(bounds[name][0] <= count <= bounds[name][1] for name, count in job.parallelism.items())
 
 
-def book_forecast(cycle: Cycle, job: ManagedJob) -> None:
-    """Book the size that the policy expects one node start-up from now, so that its nodes are ready by then."""
-    decision = _get_current_decision(job)
-    if decision and _expects_growth(decision) and cycle.is_movable(job) and job.view.name not in cycle.accepted:
-        demand = {
-            name: GroupDemand(group.forecast_parallelism, group.forecast_reserved_slots, group.state_bytes)
-            for name, group in decision.groups.items()
-        }
-        cycle.book_move(job, Move("policy", decision.reason, demand))
-
-
 def _get_current_decision(job: ManagedJob) -> Decision | None:
     return job.decision if job.is_decision_current else None
 
 
-def _expects_growth(decision: Decision) -> bool:
-    return any(group.forecast_parallelism > group.parallelism for group in decision.groups.values())
-
-
-def _is_overdue(cycle: Cycle, job: ManagedJob) -> bool:
-    if job.waiting_since_s is None:
-        job.waiting_since_s = cycle.now_s
-    return cycle.now_s - job.waiting_since_s > MAX_WAIT_STARTUPS * cycle.settings.node_startup_s + MIN_WAIT_S
+def _apply_ready_part(cycle: Cycle, job: ManagedJob, move: Move) -> bool:
+    """Accept the part of move that fits the ready nodes, if it helps much or the other nodes are overdue."""
+    partial = _find_partial_move(job, move, cycle.find_placement)
+    if partial is None or job.waiting_since_s is None:
+        return False
+    current, startup_s = job.parallelism, cycle.settings.node_startup_s
+    bottleneck = min(current, key=lambda name: current[name] / move.demand[name].parallelism)
+    is_helpful = partial.demand[bottleneck].parallelism >= MIN_PARTIAL_GAIN * current[bottleneck]
+    waited_s = cycle.now_s - job.waiting_since_s
+    is_overdue = waited_s > MAX_WAIT_STARTUPS * startup_s + MIN_WAIT_S
+    return (is_overdue or (is_helpful and startup_s - waited_s > MIN_WAIT_S)) and cycle.try_move(job, partial)
 
 
 def _get_requested_move(job: ManagedJob, allow_drain: bool) -> Move | None:

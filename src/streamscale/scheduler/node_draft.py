@@ -40,8 +40,10 @@ class NodeDraft:
         self.subtasks.remove(subtask)
         self._update_totals(subtask, -1)
 
-    def find_slot_index(self, reserved_slots: float, state_bytes: int, fill_limit: float) -> int | None:
-        """Return the fullest slot that has room for reserved_slots and state_bytes, or None."""
+    def find_slot_index(
+        self, reserved_slots: float, state_bytes: int, fill_limit: float, group: str = ""
+    ) -> int | None:
+        """Return the fullest slot that has room, or None. One that already runs group is the last choice."""
         slot_count = len(self.worker_slots)
         # The margin below a full node applies only to pooled slots: a job can always use one thread per slot.
         node_limit = slot_count * fill_limit if self.is_shared else slot_count
@@ -49,11 +51,11 @@ class NodeDraft:
             return None
         used_indexes = {index for _, index, _ in self.subtasks}
         fitting = [index for index in used_indexes if self.worker_slots[index] + reserved_slots <= fill_limit + EPSILON]
-        if fitting:
-            return max(fitting, key=self.worker_slots.__getitem__)
-        if len(used_indexes) >= min(slot_count, self._max_worker_count):
-            return None
-        return next(index for index in range(slot_count) if index not in used_indexes)
+        if separate := set(fitting) - {index for name, index, _ in self.subtasks if name == group}:
+            return max(separate, key=self.worker_slots.__getitem__)
+        if len(used_indexes) < min(slot_count, self._max_worker_count):
+            return next(index for index in range(slot_count) if index not in used_indexes)
+        return min(fitting, key=self.worker_slots.__getitem__, default=None)
 
     def _update_totals(self, subtask: Subtask, sign: int) -> None:
         group, index, added_bytes = subtask

@@ -220,7 +220,7 @@ class _PlacementDraft:
         while candidates:
             name = max(candidates, key=self._get_priority)
             subtask_bytes = self._demand[name].subtask_bytes
-            index = draft.find_slot_index(self._subtask_slots[name], subtask_bytes, self._options.fill_limit)
+            index = draft.find_slot_index(self._subtask_slots[name], subtask_bytes, self._options.fill_limit, name)
             if index is not None:
                 added.append((name, index, subtask_bytes))
                 draft.add_subtask(added[-1])
