@@ -32,7 +32,8 @@ def test_request_stays_in_flight_until_the_record_is_cleared():
     job = create_rescaling_job()
     job.set_summary(replace(SUMMARY, generation=2, placement=NEW_PLACEMENT), 1)
     assert job.clear_ended_request(1) is None
-    assert job.build_view(job.summary, None, 1).pending_placement == NEW_PLACEMENT
+    view = job.build_view(job.summary, None, 1)
+    assert (view.pending_placement, view.generation) == (NEW_PLACEMENT, 1)
 
 
 def test_summaries_of_a_fenced_coordinator_do_not_hide_silence():

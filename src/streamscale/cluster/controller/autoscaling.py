@@ -63,7 +63,9 @@ class AutoscalingDriver:
         job.evaluated_at_s = now_s
         with isolate_errors(job.name, self._errors):
             self._update_view(job, now_s)
-            self.loop.evaluate_job(job.name, job.consume_metrics(), now_s)
+            metrics = job.consume_metrics()
+            if not job.awaits_first_metrics(now_s):
+                self.loop.evaluate_job(job.name, metrics, now_s)
             status = job.build_status(0.0, "", now_s)
             point = TimelinePoint.from_status(now_s, status, job.parallelism)
             self._archive.records[job.name].timeline.add_point(point)

@@ -16,6 +16,8 @@ from streamscale.scheduler.demand import JobDemand
 SUMMARY_TIMEOUT_S = 6.0
 # How long a cleared request still counts as in flight, unless a summary shows a new generation.
 OUTCOME_TIMEOUT_S = 1.5
+# Workers report once a second, so the first metrics of an attempt or a generation are normally incomplete.
+FIRST_METRICS_TIMEOUT_S = 3.0
 
 
 def get_parallelism(placement: Placement) -> Parallelism:
@@ -40,6 +42,7 @@ class TrackedJob:
         self.backlog: int | None = None
         self._summary_received_at_s = now_s
         self._request_cleared_at_s = math.inf
+        self._deployed_at_s = now_s
         self._consumed_metrics: JobMetrics | None = None
         self.set_record(record, revision)
 
@@ -73,6 +76,8 @@ class TrackedJob:
         if previous and (summary.attempt, summary.generation) < (previous.attempt, previous.generation):
             return False
         self.summary, self._summary_received_at_s = summary, now_s
+        if not previous or (summary.attempt, summary.generation) != (previous.attempt, previous.generation):
+            self._deployed_at_s = now_s
         if previous and _get_control_fields(previous) == _get_control_fields(summary):
             return False
         self.parallelism = get_parallelism(summary.placement)
@@ -89,6 +94,15 @@ class TrackedJob:
             return None
         self.request = None
         return request
+
+    def awaits_first_metrics(self, now_s: float) -> bool:
+        if now_s - self._deployed_at_s > FIRST_METRICS_TIMEOUT_S:
+            return False
+        reported = self.summary.metrics.operators if self.summary and self.summary.metrics else {}
+        return any(
+            name not in reported or reported[name].subtask_count < self.parallelism.get(group, 1)
+            for name, group in self.graph.group_names.items()
+        )
 
     def consume_metrics(self) -> JobMetrics | None:
         """Return the metrics if they are new, and derive source_rate and backlog from them."""
@@ -120,7 +134,8 @@ class TrackedJob:
             graph=self.graph,
             settings=self.record.settings,
             placement=placement or requested,
-            generation=summary.generation,
+            # The loop takes a request for failed if it ends without a change of generation.
+            generation=self.request.expected_generation if self.request else summary.generation,
             pending_placement=requested if placement else None,
             is_running=is_running and placement is not None,
             restarts_to_rescale=self.record.rescale_mode == "restart",
