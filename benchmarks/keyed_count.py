@@ -1,0 +1,118 @@
+"""Measure a keyed count through one network shuffle, and check every key's final count. Prints one JSON line."""
+
+import argparse
+import json
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks import keyed_count_job
+from benchmarks.keyed_count_job import KEY_COUNT, generate_keys
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.checkpoint.reader import CommitReader, read_output
+from streamscale.cluster.api import SubmitRequest
+from streamscale.cluster.config import NodeSize
+from streamscale.cluster.local import LocalCluster, LocalClusterOptions
+from streamscale.engine.encoding import decode_batch
+from streamscale.engine.program import load_job, read_program
+from streamscale.storage.factory import open_store
+
+CHECK_BLOCK_SIZE = 1 << 21
+
+
+class CommitObserver:
+    def __init__(self, location, job_name):
+        self.store = open_store(location.store_url)
+        self.reader = CommitReader(self.store, location.shard, job_name)
+        self.offsets = {}
+        self.counts = np.full(KEY_COUNT, -1)
+        self.commits = []  # (time at which the commit was seen, events committed before it)
+
+    def follow_until(self, is_done):
+        """Return directly after the first commit at which is_done() holds."""
+        while True:
+            checkpoints = [commit.checkpoint for commit in self.reader.read_commits() if commit.checkpoint]
+            for checkpoint in checkpoints:
+                self.commits.append((time.time(), sum(self.offsets.values())))
+                for cut in checkpoint.cuts:
+                    self.offsets |= cut.offsets.get("events", {})
+                for output in checkpoint.outputs:
+                    batch = decode_batch(read_output(self.store, output))
+                    self.counts[batch.keys] = batch["count"]
+            if checkpoints and is_done():
+                return
+            time.sleep(0.02)
+
+    def sample_after(self, duration_s):
+        """Return (time, CPU time of all cluster processes, committed events)."""
+        end_s = time.time() + duration_s
+        self.follow_until(lambda: time.time() >= end_s)
+        return np.array([time.time(), measure_cluster_cpu_s(), sum(self.offsets.values())])
+
+
+def measure_cluster_cpu_s():
+    return sum(sum(process.cpu_times()[:2]) for process in psutil.Process().children(recursive=True))
+
+
+def count_wrong_keys(observer):
+    expected = np.zeros(KEY_COUNT, np.int64)
+    for partition_index, end in observer.offsets.items():
+        for start in range(0, end, CHECK_BLOCK_SIZE):
+            offsets = np.arange(start, min(end, start + CHECK_BLOCK_SIZE))
+            for part in np.array_split(offsets, 256):
+                np.add.at(expected, generate_keys(partition_index, part), 1)
+    return int((expected != observer.counts).sum())
+
+
+def measure_keyed_count(arguments, directory):
+    parameters = {name: str(getattr(arguments, name)) for name in ("api", "parallelism", "rate")}
+    program = read_program(Path(keyed_count_job.__file__), parameters)
+    job = load_job(program)
+    node_count = arguments.parallelism
+    options = LocalClusterOptions(node_size=NodeSize(slot_count=1), max_nodes=node_count, min_nodes=node_count)
+    with LocalCluster(directory, options) as cluster:
+        client = cluster.create_client()
+        settings = JobSettings(paused=True)
+        client.submit_job(job.name, SubmitRequest(graph=job.build_graph(), program=program, settings=settings))
+        observer = CommitObserver(client.get_output_location(job.name), job.name)
+        observer.follow_until(lambda: True)
+        start_s = time.time()
+        client.set_variables(job.name, {"phase": "events", "start_s": str(start_s)})
+        first = observer.sample_after(arguments.warmup_s)
+        observer.commits.clear()
+        elapsed_s, cpu_s, event_count = observer.sample_after(arguments.duration_s) - first
+        result = {
+            **parameters,
+            "events_per_cpu_second": round(event_count / cpu_s),
+            "events_per_second": round(event_count / elapsed_s),
+            "cores": round(cpu_s / elapsed_s, 2),
+        }
+        if arguments.rate:
+            ages_s = [seen_s - start_s - count / arguments.rate for seen_s, count in observer.commits]
+            result["max_freshness_s"] = round(max(ages_s), 2)
+        client.set_variables(job.name, {"phase": "stopped"})
+        time.sleep(3)
+        client.set_variables(job.name, {"phase": "queries"})
+        observer.follow_until(lambda: observer.counts.min() >= 0)
+    return result | {"wrong_key_count": count_wrong_keys(observer)}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--api", choices=["batch", "record"], default="batch")
+    parser.add_argument("--parallelism", type=int, default=2, help="also the number of workers")
+    parser.add_argument("--rate", type=float, default=0, help="events/s; 0 reads as fast as possible")
+    parser.add_argument("--warmup-s", type=float, default=10)
+    parser.add_argument("--duration-s", type=float, default=15)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        result = measure_keyed_count(arguments, Path(directory))
+    print(json.dumps(result))
+    raise SystemExit(result["wrong_key_count"] > 0)
+
+
+if __name__ == "__main__":
+    main()
