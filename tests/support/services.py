@@ -146,3 +146,10 @@ class TlsEtcdServer:
 
     def stop(self):
         self.process.stop()
+
+
+def run_sql(dsn, statement, parameters=None):
+    """Run statement in its own connection, and return its rows if it has any."""
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        cursor = connection.execute(statement, parameters)
+        return cursor.fetchall() if cursor.description else None

@@ -6,12 +6,12 @@ import time
 POLL_INTERVAL_S = 0.02
 
 
-def wait_until(condition, timeout_s=60.0, description="the condition"):
+def wait_until(condition, timeout_s=60.0, description="the condition", interval_s=POLL_INTERVAL_S):
     """Return the first truthy result of condition()."""
     deadline_s = time.monotonic() + timeout_s
     while not (result := condition()):
         assert time.monotonic() < deadline_s, f"timed out after {timeout_s} s waiting for {description}"
-        time.sleep(POLL_INTERVAL_S)
+        time.sleep(interval_s)
     return result
 
 

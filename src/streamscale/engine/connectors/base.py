@@ -12,6 +12,9 @@ import msgspec
 
 from streamscale.engine.batch import Array, Batch
 
+# The end offset of a partition that no longer exists.
+DELETED_OFFSET = -1
+
 
 class OffsetRange(NamedTuple):
     partition: str
@@ -47,6 +50,8 @@ class Source(ABC):
     max_delay_s: float = 5.0
     # A partition without records for this long no longer holds the watermark back.
     idle_timeout_s: float = 30.0
+    # False stops the job when a partition is deleted before it is known to be read to its end.
+    skips_deleted_input: bool = False
 
     @abstractmethod
     def list_partitions(self) -> Sequence[str]:
@@ -65,7 +70,7 @@ class Source(ABC):
 
     @abstractmethod
     def get_end_offsets(self, partitions: Sequence[str]) -> Sequence[int]:
-        """Return the offset after the last record of each partition."""
+        """Return the offset after the last record of each partition, or DELETED_OFFSET."""
 
     @abstractmethod
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
@@ -79,7 +84,7 @@ class Source(ABC):
 class OutputPart:
     """Committed records of one sink, in source order. A retry has the same identity and content.
 
-    (job_name, sink, epoch, part_index) is the identity. Parts of one epoch have disjoint key groups,
+    (cluster_id, job_name, sink, epoch, part_index) is the identity. Parts of one epoch have disjoint key groups,
     and all of them are published before any part of a later epoch.
     """
 
@@ -89,6 +94,7 @@ class OutputPart:
     part_index: int
     batch: Batch
     key_groups: Array  # of each record
+    cluster_id: str  # of the checkpoint store; a job in another store has epoch numbers of its own
 
 
 class Sink(ABC):

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from streamscale.engine.connectors.base import DeadLetter, OffsetRange, Source, SourceBatch
+from streamscale.engine.connectors.base import DELETED_OFFSET, DeadLetter, OffsetRange, Source, SourceBatch
 from streamscale.engine.ordering import MAX_OFFSET, MAX_PARTITION_COUNT, OrderedBatch, order_source_records
 from streamscale.engine.protocol import NO_WATERMARK_MS
 from streamscale.graph.assignment import KeyGroupMask
@@ -27,6 +27,7 @@ class Partition(msgspec.Struct, array_like=True):
     watermark_ms: int = NO_WATERMARK_MS
     idle_s: float = 0.0
     arrived_offsets: int = 0  # growth of end_offset since take_arrivals
+    is_deleted: bool = False  # end_offset is then the last one seen
 
 
 class Cut(NamedTuple):
@@ -95,7 +96,11 @@ class SourceReader:
         unread = []
         for partition in self.partitions:
             partition.idle_s += elapsed_s
-            if _get_unread_offsets(partition):
+            if partition.offset is not None and partition.is_deleted != (partition.offset == DELETED_OFFSET):
+                offsets[partition.index] = self._reset_offset(partition)
+            if partition.is_deleted:
+                partition.idle_s = math.inf
+            elif _get_unread_offsets(partition):
                 unread.append(partition)
 
         records, dead_letters = None, []
@@ -127,6 +132,9 @@ class SourceReader:
             return
         end_offsets = self._source.get_end_offsets([partition.name for partition in self.partitions])
         for partition, end_offset in zip(self.partitions, map(int, end_offsets), strict=True):
+            partition.is_deleted = end_offset == DELETED_OFFSET
+            if partition.is_deleted:
+                continue
             if end_offset > MAX_OFFSET:
                 raise ValueError(f"partition {partition.name!r} ends at offset {end_offset}; the limit is {MAX_OFFSET}")
             if partition.end_offset is not None:
@@ -141,6 +149,19 @@ class SourceReader:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return arrived_offsets * self._recent_records / self._recent_offsets
+
+    def _reset_offset(self, partition: Partition) -> int:
+        """Follow the deletion or re-creation of a partition. Checkpoints keep the result for later attempts."""
+        if not partition.is_deleted:
+            partition.offset = self._source.get_start_offset(partition.name)
+        elif partition.offset == partition.end_offset or self._source.skips_deleted_input:
+            partition.offset, partition.end_offset = DELETED_OFFSET, None
+        else:
+            raise ValueError(
+                f"partition {partition.name!r} was deleted, and may have had unread records after offset "
+                f"{partition.offset}; restore it, or set skip_deleted=True on the source"
+            )
+        return partition.offset
 
     def _advance_partitions(
         self, partitions: list[Partition], ranges: list[OffsetRange], result: SourceBatch

@@ -4,7 +4,9 @@ import math
 import time
 import traceback
 from collections.abc import Mapping
+from functools import cached_property
 
+from streamscale.checkpoint.identity import load_cluster_id
 from streamscale.checkpoint.reader import read_output
 from streamscale.checkpoint.references import OutputRef
 from streamscale.engine.connectors.base import OutputPart, Sink
@@ -30,6 +32,10 @@ class Publisher:
         self._retry_at_s = 0.0
         self._retry_delay_s = _FIRST_RETRY_DELAY_S
 
+    @cached_property
+    def _cluster_id(self) -> str:
+        return load_cluster_id(self._store)
+
     def add(self, part: OutputRef) -> None:
         if part.info.sink in self._sinks:
             self._parts.append(part)
@@ -48,7 +54,9 @@ class Publisher:
         try:
             batch = decode_batch(read_output(self._store, self._parts[0]))
             key_groups = get_key_groups(hash_keys(batch.keys)[0], self._key_group_count)
-            part = OutputPart(self._job_name, info.sink, info.epoch, info.part_index, batch, key_groups)
+            part = OutputPart(
+                self._job_name, info.sink, info.epoch, info.part_index, batch, key_groups, self._cluster_id
+            )
             self._sinks[info.sink].publish(part)
         except Exception as error:
             self.stall_reason = f"sink {info.sink!r} cannot publish: {error}\n{traceback.format_exc()}"

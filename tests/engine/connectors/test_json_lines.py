@@ -1,0 +1,135 @@
+import json
+import random
+import time
+from typing import TypedDict
+
+import pytest
+
+from streamscale import OffsetRange
+from streamscale.connectors import JsonLinesSource
+from streamscale.engine.connectors.base import DELETED_OFFSET
+from streamscale.engine.connectors.json_source import MAX_RECORD_BYTES, InputDeletedError
+from streamscale.errors import InvalidInputError
+
+NAME = "events.jsonl"
+
+
+def read_to_end(source, start=0):
+    return source.read([OffsetRange(NAME, start, *source.get_end_offsets([NAME]))])
+
+
+def read_content(directory, content, **options):
+    (directory / NAME).write_bytes(content)
+    return read_to_end(JsonLinesSource(directory, **options))
+
+
+def test_partitions_are_the_visible_json_lines_files(tmp_path):
+    for name in ["b.jsonl", "A.NDJSON", "._b.jsonl", "b.jsonl.tmp", "c.log"]:
+        (tmp_path / name).touch()
+    (tmp_path / "directory.jsonl").mkdir()
+    assert JsonLinesSource(tmp_path).list_partitions() == ["A.NDJSON", "b.jsonl"]
+    assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed):
+    generator = random.Random(seed)
+    expected = [{"id": index, "text": "é\u2028" * generator.randrange(30)} for index in range(200)]
+    content = "".join(json.dumps(record, ensure_ascii=False) + "\n" for record in expected).encode()
+    source, records, offset = JsonLinesSource(tmp_path, key="id"), [], 0
+    with open(tmp_path / NAME, "wb", buffering=0) as file:
+        while offset < len(content):
+            file.write(content[file.tell() : file.tell() + generator.randrange(200)])
+            (end,) = source.get_end_offsets([NAME])
+            assert end == content.rfind(b"\n", 0, file.tell()) + 1
+            result = source.read([OffsetRange(NAME, offset, generator.randint(offset, end))])
+            assert not result.dead_letters
+            records += result.batch.to_records()
+            (offset,) = result.next_offsets
+    assert records == expected
+
+
+def test_byte_order_mark_crlf_and_blank_lines_are_accepted(tmp_path):
+    result = read_content(tmp_path, b'\xef\xbb\xbf{"id": 1}\r\n\r\n  \n {"id": "a"} \r\n', key="id")
+    assert (result.batch.keys.tolist(), result.offsets.tolist(), result.dead_letters) == ([1, "a"], [0, 19], [])
+
+
+MALFORMED_LINES = {
+    "truncated": b'{"id": 1',
+    "Expected `object`": b"[1]",
+    "decode byte": b'{"id": "\xff", "at": 1}',
+    "key field 'id' is missing": b'{"at": 1}',
+    "the key is None": b'{"id": null, "at": 1}',
+    "signed 64-bit": b'{"id": 9223372036854775808, "at": 1}',
+    "more than 64 bits": b'{"id": 1, "at": 1, "n": 99999999999999999999999}',
+    "does not match time_format": b'{"id": 1, "at": true}',
+    "in the future": b'{"id": 1, "at": 1700000000000}',
+    "before 1970": b'{"id": 1, "at": -1e308}',
+    "nested more than": b'{"id": 1, "at": 1, "n": ' + b"[" * 200 + b"]" * 200 + b"}",
+    "levels deep": b'{"n": ' + b"[" * 100_000,
+    "exceeds the limit": b'{"id": 1, "at": 1}' + b" " * 3 * MAX_RECORD_BYTES + b"x",
+}
+
+
+@pytest.mark.parametrize("reason", MALFORMED_LINES)
+def test_malformed_line_becomes_a_dead_letter(tmp_path, reason):
+    valid = b'{"id": 1, "at": 1}\n'
+    result = read_content(
+        tmp_path, valid + MALFORMED_LINES[reason] + b"\n" + valid, key="id", time="at", time_format="s"
+    )
+    (letter,) = result.dead_letters
+    assert (len(result.batch), letter.partition, letter.offset) == (2, NAME, len(valid))
+    assert reason in letter.reason
+
+
+def test_schema_mismatch_names_the_field(tmp_path):
+    class Event(TypedDict):
+        amount: int
+
+    result = read_content(tmp_path, b'{"amount": "3"}\n{"amount": 3, "extra": 1}\n', schema=Event)
+    assert result.batch.to_records() == [{"amount": 3, "extra": 1}]
+    assert "$.amount" in result.dead_letters[0].reason
+
+
+@pytest.mark.parametrize(
+    ("time_format", "value"),
+    [
+        ("iso", "2023-11-14T22:13:20.001Z"),
+        ("iso", "2023-11-14 23:13:20.001999+01:00"),
+        ("iso", "2023-11-14T22:13:20.001"),
+        ("s", 1700000000.001),
+        ("ms", "1700000000001"),
+        ("ns", 1700000000001999999),
+    ],
+)
+def test_time_formats(tmp_path, time_format, value):
+    result = read_content(tmp_path, json.dumps({"at": value}).encode() + b"\n", time="at", time_format=time_format)
+    assert result.batch.times_ms.tolist() == [1700000000001]
+
+
+def test_defaults_are_the_file_name_and_the_read_time(tmp_path):
+    start_ms = int(time.time() * 1000)
+    batch = read_content(tmp_path, b"{}\n").batch
+    assert batch.keys.tolist() == [NAME]
+    assert batch.times_ms[0] >= start_ms
+
+
+def test_time_unit_is_never_guessed(tmp_path):
+    with pytest.raises(InvalidInputError, match="time_format"):
+        JsonLinesSource(tmp_path, time="at")
+
+
+@pytest.mark.parametrize("replacement", [b"", b'{"id": 2}\n{"id": 3}\n'])
+def test_truncated_or_replaced_file_is_an_error(tmp_path, replacement):
+    source = JsonLinesSource(tmp_path)
+    (tmp_path / NAME).write_bytes(b'{"id": 1}\n')
+    (offset,) = read_to_end(source).next_offsets
+    (tmp_path / NAME).write_bytes(replacement)
+    with pytest.raises(InputDeletedError, match="truncated or replaced"):
+        read_to_end(source, offset)
+
+
+def test_missing_directory_is_not_a_deleted_file(tmp_path):
+    assert JsonLinesSource(tmp_path).get_end_offsets([NAME]) == [DELETED_OFFSET]
+    with pytest.raises(NotADirectoryError, match="unmounted"):
+        JsonLinesSource(tmp_path / "unmounted").get_end_offsets([NAME])

@@ -1,0 +1,93 @@
+"""The Kafka source against librdkafka's mock broker, which speaks the Kafka protocol over TCP."""
+
+import json
+import random
+
+import pytest
+from confluent_kafka import Producer
+
+from streamscale import OffsetRange
+from streamscale.connectors import KafkaSource
+from streamscale.engine.connectors import kafka_fetcher
+from streamscale.engine.connectors.json_source import InputDeletedError
+from tests.support.waiting import wait_until
+
+
+class MockBroker:
+    def __init__(self):
+        self._producer = Producer({"test.mock.num.brokers": 3, "log_level": 3})
+        brokers = self._producer.list_topics("events", timeout=30).brokers.values()
+        self.servers = ",".join(f"{broker.host}:{broker.port}" for broker in brokers)
+
+    def produce_values(self, partition, values, key=None):
+        for value in values:
+            self._producer.produce("events", value, key, partition)
+        assert self._producer.flush(30) == 0
+
+
+@pytest.fixture
+def broker():
+    return MockBroker()
+
+
+def read_partition(source, start):
+    results = []
+
+    def read_next_range():
+        (end,) = source.get_end_offsets(["events-0"])
+        results.append(source.read([OffsetRange("events-0", results[-1].next_offsets[0] if results else start, end)]))
+        return results[-1].next_offsets == [end]
+
+    wait_until(read_next_range)
+    return results
+
+
+@pytest.mark.parametrize("read_ahead_bytes", [1000, kafka_fetcher.MAX_READ_AHEAD_BYTES])
+def test_uneven_ranges_return_each_record_once_in_order(broker, monkeypatch, read_ahead_bytes):
+    monkeypatch.setattr(kafka_fetcher, "MAX_READ_AHEAD_BYTES", read_ahead_bytes)
+    source, generator = KafkaSource(broker.servers, "events"), random.Random(0)
+    partitions = source.list_partitions()
+    assert partitions == [f"events-{number}" for number in range(4)]
+    counts = [3000, 1, 0, 500]
+    for number, count in enumerate(counts):
+        broker.produce_values(number, [json.dumps({"index": index}) for index in range(count)])
+    offsets = [source.get_start_offset(partition) for partition in partitions]
+    indexes = {partition: [] for partition in partitions}
+
+    def read_next_ranges():
+        assert source.get_end_offsets(partitions) == counts
+        ends = [min(count, offset + generator.randrange(1000)) for offset, count in zip(offsets, counts, strict=True)]
+        result = source.read(list(map(OffsetRange, partitions, offsets, ends)))
+        for key, record in zip(result.batch.keys, result.batch.to_records(), strict=True):
+            indexes[key].append(record["index"])
+        offsets[:] = result.next_offsets
+        return offsets == counts
+
+    wait_until(read_next_ranges)
+    assert list(indexes.values()) == [list(range(count)) for count in counts]
+
+
+def test_rollback_reads_the_same_offsets_again(broker):
+    broker.produce_values(0, [b"{}"] * 10)
+    source = KafkaSource(broker.servers, "events")
+    for start in (0, 4):
+        assert [offset for result in read_partition(source, start) for offset in result.offsets] == [*range(start, 10)]
+
+
+def test_message_keys_tombstones_and_dead_letters(broker):
+    broker.produce_values(0, [b"{}", None, b"not json"], key=b"viewer")
+    results = read_partition(KafkaSource(broker.servers, "events"), 0)
+    assert [key for result in results for key in result.batch.keys] == ["viewer"]
+    letters = [letter for result in results for letter in result.dead_letters]
+    assert [(letter.partition, letter.offset, letter.record) for letter in letters] == [("events-0", 2, "not json")]
+
+
+def test_input_deleted_by_retention_is_an_error_unless_skipped(broker):
+    broker.produce_values(0, [json.dumps({"padding": "x" * 500_000})] * 16)  # The mock retains 5 MiB.
+    source = KafkaSource(broker.servers, "events")
+    first_offset = source.get_start_offset("events-0")
+    assert first_offset > 0
+    with pytest.raises(InputDeletedError, match="offset 0 of events-0 was deleted"):
+        read_partition(source, 0)
+    results = read_partition(KafkaSource(broker.servers, "events", skip_deleted=True), 0)
+    assert [offset for result in results for offset in result.offsets] == [*range(first_offset, 16)]

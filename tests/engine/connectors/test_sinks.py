@@ -1,0 +1,122 @@
+import math
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+
+import duckdb
+import numpy as np
+import pandas
+import psycopg
+import pytest
+
+from streamscale import Batch, OutputPart
+from streamscale.connectors import JsonLinesSink, ParquetSink, PostgresSink
+from streamscale.errors import InvalidInputError
+from tests.support.services import run_sql
+
+
+def build_part(epoch, records, part_index=0, cluster_id="first"):
+    """A record's id is also its key and its key group."""
+    keys = np.array([record["id"] for record in records])
+    return OutputPart("job", "sink", epoch, part_index, Batch.from_records(keys, 0, records), keys, cluster_id)
+
+
+def test_json_lines_files_hold_each_part_once_in_name_order(tmp_path):
+    sink = JsonLinesSink(tmp_path / "output")
+    for epoch in (9, 10, 9):
+        sink.publish(build_part(epoch, [{"id": epoch, "text": 'é\n"'}]))
+    assert [pandas.read_json(path, lines=True).id[0] for path in sorted((tmp_path / "output").iterdir())] == [9, 10]
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.jsonl'").fetchall() == [(9, 'é\n"'), (10, 'é\n"')]
+
+
+def test_parquet_files_share_one_schema(tmp_path):
+    sink = ParquetSink(tmp_path, {"id": int, "ratio": float, "at": datetime})
+    time = datetime(2026, 1, 2, tzinfo=UTC)
+    parts = [
+        build_part(1, [{"id": 1, "ratio": None, "at": time}]),
+        build_part(2, [{"id": 2, "ratio": 1, "at": "2026-01-02T00:00:00Z"}]),
+        build_part(2, [{"id": 3, "ratio": 0.5, "at": time}], part_index=1),
+    ]
+    for part in parts * 2:
+        sink.publish(part)
+    assert pandas.read_parquet(tmp_path)["at"].tolist() == [time] * 3
+    assert duckdb.sql(f"SELECT id, ratio FROM '{tmp_path}/*.parquet'").fetchall() == [(1, None), (2, 1.0), (3, 0.5)]
+
+
+@pytest.mark.parametrize(("column_type", "value"), [(int, 1.5), (datetime, 1700000000000)])
+def test_parquet_refuses_a_lossy_conversion(tmp_path, column_type, value):
+    with pytest.raises(ValueError, match="field 'value' does not fit"):
+        ParquetSink(tmp_path, {"value": column_type}).publish(build_part(1, [{"id": 1, "value": value}]))
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_parquet_refuses_an_unknown_type(tmp_path):
+    with pytest.raises(InvalidInputError, match="PyArrow type"):
+        ParquetSink(tmp_path, {"id": "integer"})
+
+
+def test_postgres_skips_published_key_groups_after_a_rescale(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (sequence serial, id int, value int)")
+    first, second = PostgresSink(postgres_dsn, "events"), PostgresSink(postgres_dsn, "public.events")
+    parts = [
+        build_part(1, [{"id": 2, "value": 0}, {"id": 1, "value": 1}, {"id": 2, "value": 2}]),
+        build_part(2, [{"id": 1, "value": 3}]),
+        build_part(2, [{"id": 2, "value": 4}], part_index=1),
+    ]
+    for sink, part_index in [(first, 0), (first, 1), (second, 0), (second, 1), (second, 2), (first, 2), (first, 0)]:
+        sink.publish(parts[part_index])
+    assert run_sql(postgres_dsn, "SELECT array_agg(value ORDER BY sequence) FROM events") == [([0, 1, 2, 3, 4],)]
+
+
+def test_postgres_concurrent_publishers_insert_once_in_order(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (sequence serial, id int, value int)")
+
+    def publish_all(_):
+        sink = PostgresSink(postgres_dsn, "events")
+        for epoch in range(20):
+            sink.publish(build_part(epoch, [{"id": index % 7, "value": 500 * epoch + index} for index in range(500)]))
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(publish_all, range(4)))
+    assert run_sql(postgres_dsn, "SELECT array_agg(value ORDER BY sequence) FROM events") == [([*range(10_000)],)]
+
+
+def test_postgres_cursors_of_an_earlier_cluster_hide_nothing(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    sink = PostgresSink(postgres_dsn, "events")
+    sink.publish(build_part(100, [{"id": 1}]))
+    sink.publish(build_part(1, [{"id": 1}], cluster_id="second"))
+    assert run_sql(postgres_dsn, "SELECT count(*) FROM events") == [(2,)]
+
+
+def test_postgres_failure_leaves_the_cursor_for_a_retry(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int CONSTRAINT small CHECK (id < 2))")
+    sink, part = PostgresSink(postgres_dsn, "events"), build_part(1, [{"id": 1}, {"id": 2}])
+    with pytest.raises(psycopg.errors.CheckViolation):
+        sink.publish(part)
+    run_sql(postgres_dsn, "ALTER TABLE events DROP CONSTRAINT small")
+    run_sql(
+        postgres_dsn,
+        "SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE application_name = 'streamscale'",
+    )
+    with pytest.raises(psycopg.OperationalError):
+        sink.publish(part)
+    sink.publish(part)
+    assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY id") == [(1,), (2,)]
+
+
+def test_postgres_upsert_keeps_the_last_record(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE totals (id int PRIMARY KEY, total int)")
+    sink = PostgresSink(postgres_dsn, "totals", upsert_on="id")
+    first_part = build_part(1, [{"id": 1, "total": 1}])
+    for part in (first_part, build_part(2, [{"id": 1, "total": 9}, {"id": 1, "total": 3}]), first_part):
+        sink.publish(part)
+    assert run_sql(postgres_dsn, "TABLE totals") == [(1, 3)]
+
+
+def test_postgres_names_and_values_stay_data(postgres_dsn):
+    columns = 'id int, "a""; %s $1" text, data bytea, at timestamptz, tags text[], extra jsonb, ratio float8'
+    run_sql(postgres_dsn, f'CREATE TABLE "My Events" ({columns})')
+    values = {"data": b"\0\xff", "at": datetime(2026, 1, 2, tzinfo=UTC), "tags": ["a,b"], "extra": {"a": [1]}}
+    record = {"id": 1, 'a"; %s $1': "O'Brien\\\0", "ratio": math.inf, **values}
+    PostgresSink(postgres_dsn, "My Events").publish(build_part(1, [record]))
+    assert run_sql(postgres_dsn, 'TABLE "My Events"') == [(1, "O'Brien\\\ufffd", *values.values(), math.inf)]
