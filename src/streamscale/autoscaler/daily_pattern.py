@@ -8,8 +8,9 @@ from streamscale.autoscaler.timing import PATTERN_BIN_CURVE_S
 BINS_PER_DAY = round(DAY_S / PATTERN_BIN_CURVE_S)
 DAY_COUNT = 2
 # A past day is comparable if, over the last COMPARED_BIN_COUNT bins, today's rate is a nearly constant multiple of it.
-COMPARED_BIN_COUNT = 3
-MAX_RATIO_SPREAD = 1.15
+COMPARED_BIN_COUNT = 12
+MAX_RATIO_SPREAD = 1.2
+MAX_FILLED_BIN_COUNT = 3
 # A rate far above that of a past day can be the lasting result of that day's rise, which will not repeat.
 MAX_GROWTH = 1.1
 MAX_BIN_COUNT = DAY_COUNT * BINS_PER_DAY + COMPARED_BIN_COUNT
@@ -25,7 +26,7 @@ class DailyPattern(msgspec.Struct):
             if self.peaks or self.bin_peak:
                 # Samples can be further apart than one bin. A longer gap is unknown.
                 bin_count = min(bin_index - self.bin_index, MAX_BIN_COUNT)
-                self.peaks += [float(f"{self.bin_peak:.3g}") if bin_count <= COMPARED_BIN_COUNT else 0.0] * bin_count
+                self.peaks += [float(f"{self.bin_peak:.3g}") if bin_count <= MAX_FILLED_BIN_COUNT else 0.0] * bin_count
                 del self.peaks[:-MAX_BIN_COUNT]
             self.bin_index, self.bin_peak = bin_index, rate
         elif rate > self.bin_peak:
@@ -40,5 +41,7 @@ class DailyPattern(msgspec.Struct):
             if min(past) > 0:
                 ratios = [today / then for today, then in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
                 if max(ratios) <= MAX_RATIO_SPREAD * min(ratios):
-                    predictions.append(min(ratios[-1], MAX_GROWTH) * max(peaks[start : start + bin_count]))
+                    predictions.append(
+                        min(ratios[-1], sum(ratios) / len(ratios), MAX_GROWTH) * max(peaks[start : start + bin_count])
+                    )
         return min(predictions, default=0.0)

@@ -11,6 +11,9 @@ from streamscale.autoscaler.timing import Timing
 # A group may change direction within Timing.reversal_window_s only if its load has changed by this factor.
 REVERSAL_LOAD_RATIO = 1.25
 MAX_SCALE_DOWN_DELAY_WINDOWS = 4
+# Following a daily curve takes about this many rescales per Timing.rescale_history_s. More raise the cost of each.
+USUAL_RESCALE_COUNT = 5.0
+MAX_FREQUENCY_FACTOR = 6.0
 
 
 class GroupChange(msgspec.Struct, gc=False):
@@ -21,6 +24,11 @@ class GroupChange(msgspec.Struct, gc=False):
     time_s: float = 0.0
     load: float = 0.0
 
+    def is_similar(self, now_s: float, load: float, timing: Timing) -> bool:
+        """Return whether the change was made shortly before now_s, at nearly the same load."""
+        is_recent = now_s - self.time_s < timing.reversal_window_s
+        return is_recent and self.load / REVERSAL_LOAD_RATIO <= load <= self.load * REVERSAL_LOAD_RATIO
+
 
 class Damping(msgspec.Struct):
     changes: dict[str, GroupChange] = {}
@@ -30,9 +38,10 @@ class Damping(msgspec.Struct):
     oversized_s: float = 0.0
     # Grows each time a scale-down is soon undone, so that a job with periodic bursts stays sized for them.
     scale_down_delay_s: float = 0.0
+    recent_rescale_count: float = 0.0  # decays with Timing.rescale_history_s
 
     def track_changes(self, now_s: float, parallelism: Parallelism, loads: GroupLoads, timing: Timing) -> None:
-        is_undone = False
+        is_changed = is_undone = False
         for name, subtask_count in parallelism.items():
             change = self.changes.get(name)
             if change is None:
@@ -41,21 +50,15 @@ class Damping(msgspec.Struct):
                 direction = 1 if subtask_count > change.parallelism else -1
                 is_undone |= direction > 0 > change.direction and now_s - change.time_s < timing.reversal_window_s / 2
                 self.changes[name] = GroupChange(subtask_count, direction, now_s, loads[name])
-                self.pending_loads, self.saving_s, self.oversized_s = {}, 0.0, 0.0
+                is_changed = True
+        if is_changed:
+            self.pending_loads, self.saving_s, self.oversized_s = {}, 0.0, 0.0
+            self.recent_rescale_count += 1
         if is_undone:
             self.scale_down_delay_s = min(
                 2 * self.scale_down_delay_s + timing.reversal_window_s / 2,
                 MAX_SCALE_DOWN_DELAY_WINDOWS * timing.reversal_window_s,
             )
-
-    def is_reversal(self, now_s: float, group: str, direction: int, load: float, timing: Timing) -> bool:
-        """Return whether a change in direction would undo a recent one at nearly the same load."""
-        change = self.changes[group]
-        return (
-            change.direction == -direction
-            and now_s - change.time_s < timing.reversal_window_s
-            and change.load / REVERSAL_LOAD_RATIO <= load <= change.load * REVERSAL_LOAD_RATIO
-        )
 
     def stabilize_scale_up(self, loads: GroupLoads, tolerance: float) -> GroupLoads:
         """Return the loads of the pending scale-up, unless loads exceed them by more than the fraction tolerance.
@@ -71,11 +74,14 @@ class Damping(msgspec.Struct):
 
     def accumulate_saving(self, now_s: float, saving_fraction: float, timing: Timing) -> None:
         """Add the time since the last call, during which a scale-down would have saved saving_fraction of the job."""
-        step_s = min(max(now_s - self.time_s, 0.0), timing.confirmation_s / 2)
+        elapsed_s = max(now_s - self.time_s, 0.0)
+        step_s = min(elapsed_s, timing.confirmation_s / 2)
         self.time_s = now_s
         self.saving_s = max(self.saving_s + saving_fraction * step_s, 0.0)
         self.oversized_s = self.oversized_s + step_s if saving_fraction > 0 else 0.0
-        self.scale_down_delay_s *= math.exp(-step_s / timing.memory_s)
+        self.scale_down_delay_s *= math.exp(-elapsed_s / timing.memory_s)
+        self.recent_rescale_count *= math.exp(-elapsed_s / timing.rescale_history_s)
 
     def is_scale_down_due(self, rescale_cost_s: float) -> bool:
-        return self.saving_s >= rescale_cost_s and self.oversized_s > self.scale_down_delay_s
+        frequency_factor = min(max(self.recent_rescale_count / USUAL_RESCALE_COUNT, 1.0) ** 4, MAX_FREQUENCY_FACTOR)
+        return self.saving_s >= frequency_factor * rescale_cost_s and self.oversized_s > self.scale_down_delay_s

@@ -59,9 +59,6 @@ class GroupDecision(msgspec.Struct):
     # Slots to set aside, headroom included. Each subtask takes reserved_slots / parallelism, at most 1.
     reserved_slots: float
     drain_slots: float  # the part of reserved_slots that only drains a backlog
-    # The size expected one node start-up from now, so that nodes can be requested ahead. Never smaller.
-    forecast_parallelism: int
-    forecast_reserved_slots: float
     state_bytes: int
     utilization: float  # at the current demand and parallelism; the highest is the bottleneck
     constraint: Constraint = "demand"

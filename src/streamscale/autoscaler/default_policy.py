@@ -49,7 +49,9 @@ class DefaultPolicy:
         proposal = self._size_groups(sizers, demand.scale_down, demand)
         required = proposal.parallelism
         reduced = {
-            name: required[name] if required[name] < count and self._may_shrink(now_s, name, demand) else count
+            name: required[name]
+            if required[name] < count and self._may_shrink(now_s, name, sizers[name], demand)
+            else count
             for name, count in parallelism.items()
         }
         if up_reasons:
@@ -60,7 +62,7 @@ class DefaultPolicy:
                     proposal.parallelism[name] = required[name] = max(required[name], count + 1)
                 elif reduced[name] <= OVERSIZED_SHARE * count:
                     proposal.parallelism[name] = max(required[name], reduced[name])
-                elif required[name] < count or self._is_reversal(now_s, name, 1, demand):
+                elif required[name] < count or self._is_reversal(now_s, name, 1, sizers[name], demand):
                     proposal.parallelism[name] = count
             proposal.reason = next(iter(up_reasons.values()))
             proposal.is_urgent = any(demand.current[name] > count for name, count in parallelism.items())
@@ -121,7 +123,7 @@ class DefaultPolicy:
         if (utilization := sizer.predict_utilization(demand.peak[name], count)) > band.risk - hysteresis:
             return f"Freshness is at risk: the utilization of {name} is forecast to reach {utilization:.2f}."
         utilization = sizer.predict_utilization(demand.sustained[name], count)
-        if utilization > band.upper - hysteresis and not self._is_reversal(now_s, name, 1, demand):
+        if utilization > band.upper - hysteresis and not self._is_reversal(now_s, name, 1, sizer, demand):
             return f"The sustained utilization of {name} is forecast to reach {utilization:.2f}."
         scheduled = demand.scheduled[name]
         if scheduled and sizer.predict_utilization(scheduled, count) > band.target * (1 + band.width / 4):
@@ -134,8 +136,17 @@ class DefaultPolicy:
             return "The whole-job policy runs all operators at one parallelism."
         return None
 
-    def _is_reversal(self, now_s: float, name: str, direction: int, demand: Demand) -> bool:
-        return self._damping.is_reversal(now_s, name, direction, demand.current[name], self._model.timing)
+    def _is_reversal(self, now_s: float, name: str, direction: int, sizer: GroupSizer, demand: Demand) -> bool:
+        """Return whether a change in direction would undo the group's last one too soon, or because of noise."""
+        change, band = self._damping.changes[name], self._model.band
+        if change.direction != -direction:
+            return False
+        utilization = sizer.predict_utilization(demand.denoised[name], change.parallelism)
+        if direction > 0:
+            is_justified = utilization > (band.target + band.upper) / 2
+        else:
+            is_justified = sizer.find_required_parallelism(demand.denoised[name], band.target) < change.parallelism
+        return not is_justified or change.is_similar(now_s, demand.current[name], self._model.timing)
 
     def _get_drain_parallelism(self, name: str, sizer: GroupSizer, demand: Demand) -> int:
         extra_load = self._drain.extra_loads.get(name)
@@ -172,13 +183,13 @@ class DefaultPolicy:
                     proposal.parallelism[name], proposal.constraints[name] = min(largest, sizer.maximum), "policy"
         return proposal
 
-    def _may_shrink(self, now_s: float, name: str, demand: Demand) -> bool:
+    def _may_shrink(self, now_s: float, name: str, sizer: GroupSizer, demand: Demand) -> bool:
         model = self._model
         return not (
             self._drain.is_catching_up
             or model.skew[name].skewed_s > 0
             or model.is_awaiting_window(name)
-            or self._is_reversal(now_s, name, -1, demand)
+            or self._is_reversal(now_s, name, -1, sizer, demand)
         )
 
     def _is_scale_down_due(self, now_s: float, parallelism: Parallelism, reduced: Parallelism, demand: Demand) -> bool:

@@ -24,6 +24,7 @@ PAUSE_WEIGHT = 5.0
 
 class Demand(msgspec.Struct):
     current: GroupLoads
+    denoised: GroupLoads  # as forecast, but with each steady source at its long-term mean
     sustained: GroupLoads  # a lower estimate for when a scale-up would be ready; compared with the band's upper limit
     peak: GroupLoads  # the highest expected until then; compared with the band's risk limit
     scheduled: GroupLoads  # compared with the target
@@ -36,6 +37,7 @@ class _Rates(NamedTuple):
     """One source's arrival rates for the fields of Demand."""
 
     current: float
+    denoised: float
     sustained: float
     peak: float
     scheduled: float
@@ -60,7 +62,7 @@ def get_scheduled_rate(model: JobModel, source: str, now_s: float, extra_horizon
 
 def estimate_demand(model: JobModel, now_s: float) -> Demand:
     rates = {name: _estimate_rates(model, name, now_s) for name in model.sources}
-    current, sustained, peak, scheduled, required, scale_up, scale_down = (
+    current, denoised, sustained, peak, scheduled, required, scale_up, scale_down = (
         model.compute_loads(dict(zip(rates, column, strict=True))) for column in zip(*rates.values(), strict=True)
     )
     # Rounding up already leads a rising trend by half a subtask on average.
@@ -72,7 +74,7 @@ def estimate_demand(model: JobModel, now_s: float) -> Demand:
         for source in model.sources.values()
         if source.forecast.recent_peak_rate >= MIN_SOURCE_SHARE * sum(other.current for other in rates.values())
     )
-    return Demand(current, sustained, peak, scheduled, scale_up, scale_down, is_settled)
+    return Demand(current, denoised, sustained, peak, scheduled, scale_up, scale_down, is_settled)
 
 
 def _estimate_rates(model: JobModel, source: str, now_s: float) -> _Rates:
@@ -81,7 +83,8 @@ def _estimate_rates(model: JobModel, source: str, now_s: float) -> _Rates:
     # The band absorbs ordinary noise. Stronger noise widens it.
     noise_margin = max(NOISE_DEVIATIONS * forecast.get_relative_error(lead_s) - band.width, 0.0)
     ready_rate = rate * min(max(1 + growth * lead_s, 0.0), MAX_TREND_FACTOR)
-    surge_rate = min(forecast.predict_surge(lead_s), MAX_TREND_FACTOR * rate)
+    is_steady = forecast.is_steady()
+    surge_rate = 0.0 if is_steady else min(forecast.predict_surge(lead_s), MAX_TREND_FACTOR * rate)
     pattern_rate, later_pattern_rate = (
         forecast.pattern.predict_peak(int((now_s + 2 * lead_s + extra_s) / timing.pattern_bin_s))
         for extra_s in (0.0, timing.reversal_window_s)
@@ -99,6 +102,7 @@ def _estimate_rates(model: JobModel, source: str, now_s: float) -> _Rates:
     required_rate = max(rate, surge_rate, pattern_rate, scheduled_rate)
     return _Rates(
         current=rate,
+        denoised=forecast.mean_rate if is_steady else ready_rate,
         sustained=ready_rate / (1 + noise_margin) if now_s - forecast.step_time_s >= timing.confirmation_s else 0.0,
         peak=max(max(rate, surge_rate) / (1 + noise_margin / 2), pattern_rate),
         scheduled=scheduled_rate,

@@ -14,6 +14,7 @@ DRAIN_PAUSES = 10.0
 # The planned capacity stays unless it needs this many times as long as a new plan would.
 REPLAN_RATIO = 1.5
 MAX_CAPACITY_RATIO = 2.0
+STALLED_FRACTION = 0.05
 
 
 class DrainPlan(msgspec.Struct):
@@ -26,8 +27,10 @@ class DrainPlan(msgspec.Struct):
         if not model.is_lagging:
             self.extra_loads = {}
             return
-        if any(source.forecast.outliers for source in model.sources.values()):
-            self.is_catching_up = True  # the plan waits until the arrival rate is known
+        sources = model.sources.values()
+        is_stalled = all(source.read_rate <= STALLED_FRACTION * source.forecast.rate for source in sources)
+        if is_stalled or any(source.forecast.outliers for source in sources):
+            self.is_catching_up = True  # the plan waits until the job reads again and the arrival rate is known
             return
         target, lead_s = model.band.target, model.get_lead_s()
         drain_s = max(

@@ -9,12 +9,13 @@ from streamscale.autoscaler.timing import Timing
 from streamscale.autoscaler.trend import TrendFilter
 
 TYPICAL_NOISE = 0.03
-NOISE_SAMPLE_COUNT = 30
+NOISE_SAMPLE_COUNT = 50
 MIN_FAST_SMOOTHING_S = 2.0
 MAX_SURGE_ERROR = 0.025  # the relative standard error that the fast slope may add to a forecast
 # A sample is an outlier if it misses the prediction by this fraction plus this many standard deviations.
 STEP_FRACTION = 0.1
 STEP_DEVIATIONS = 3.0
+STEADY_DEVIATIONS = 5.5
 # A shorter outlier can be an artifact of when the counters were read, so the next sample must confirm it.
 SELF_CONFIRMING_S = 5.0
 # An outlier this far above the prediction can be a backlog that was appended at once, and needs one more sample.
@@ -31,6 +32,7 @@ class ArrivalForecast(msgspec.Struct):
     fast: TrendFilter = msgspec.field(default_factory=TrendFilter)
     pattern: DailyPattern = msgspec.field(default_factory=DailyPattern)
     rate: float = 0.0  # the slow level, limited to the confidence interval of the fast one
+    mean_rate: float = 0.0  # over Timing.reversal_window_s, without a trend
     time_s: float = 0.0
     sample_count: int = 0
     noise_variance: float = TYPICAL_NOISE**2  # of a one-second sample, relative to the rate
@@ -82,6 +84,9 @@ class ArrivalForecast(msgspec.Struct):
         self.rate = min(max(slow.level, fast.level - margin), fast.level + margin)
         self.time_s = time_s
         self.sample_count += 1
+        self.mean_rate += (rate - self.mean_rate) * max(
+            1 / self.sample_count, step_s / (step_s + timing.reversal_window_s)
+        )
         self.pattern.add_rate(int(time_s / timing.pattern_bin_s), min(self.rate, slow.level))
         self._track_outage(step_s, timing)
 
@@ -90,6 +95,10 @@ class ArrivalForecast(msgspec.Struct):
         slow = self.slow
         variance = slow.level_variance + lead_s * (2 * slow.covariance + lead_s * slow.slope_variance)
         return math.sqrt(self.noise_variance * variance)
+
+    def is_steady(self) -> bool:
+        """Return whether noise around mean_rate can explain the current rate."""
+        return abs(self.rate - self.mean_rate) <= STEADY_DEVIATIONS * self.get_relative_error(0.0) * self.mean_rate
 
     def get_growth_rate(self) -> float:
         """Return the sustained relative change per second, shrunk towards 0 where noise could explain it."""

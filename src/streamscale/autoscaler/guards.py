@@ -92,6 +92,4 @@ def enforce_slot_limit(
         group.reserved_slots = reserved_slots
         group.parallelism = group.recommended_parallelism = count
         group.steady_parallelism = min(group.steady_parallelism, count)
-        if reason == "slot_quota":
-            group.forecast_parallelism, group.forecast_reserved_slots = count, reserved_slots
     return True

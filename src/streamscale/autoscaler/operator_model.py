@@ -59,7 +59,8 @@ class OperatorModel(msgspec.Struct, gc=False):
         self.measured_s += duration_s
         self.busy_fraction += weight * (busy_slots / parallelism - self.busy_fraction)
         if input_rate <= 0:
-            self.fixed_load = min(busy_slots / parallelism, MAX_FIXED_LOAD)
+            if busy_slots <= MAX_FIXED_LOAD * parallelism and not is_lagging:
+                self.fixed_load = busy_slots / parallelism
             return
         self.input_rate += weight * (input_rate - self.input_rate)
         self.output_rate += weight * (interval.records_out / duration_s - self.output_rate)

@@ -45,8 +45,6 @@ def build_group_decisions(
             load_slots=load_slots,
             reserved_slots=reserved_slots,
             drain_slots=reserved_slots - steady_slots,
-            forecast_parallelism=count,
-            forecast_reserved_slots=reserved_slots,
             state_bytes=model.get_state_bytes(name),
             utilization=current_slots / current[name],
             constraint=constraint,

@@ -10,12 +10,14 @@ from streamscale.autoscaler.samples import Interval
 CONCENTRATED_BACKLOG_SHARE = 0.8
 MAX_BACKPRESSURED_FRACTION = 0.1
 SLOW_FETCH_INTERVAL_COUNT = 5
+READ_SMOOTHING_S = 2.0
 
 
 class SourceModel(msgspec.Struct):
     forecast: ArrivalForecast = msgspec.field(default_factory=ArrivalForecast)
     backlog: int = 0  # without that of lagging_partition
     lag_s: float = 0.0  # backlog in seconds of arrivals
+    read_rate: float = 0.0  # over the last few seconds
     lagging_partition: str | None = None
     # Seconds per record that a subtask waits for fetches, which its busy time leaves out.
     fetch_wait_s: float = 0.0
@@ -24,7 +26,10 @@ class SourceModel(msgspec.Struct):
 
     def update_backlog(self, sample: OperatorMetrics, interval: Interval, tolerated_lag_s: float) -> None:
         forecast = self.forecast
-        rate = forecast.get_outage_rate() or forecast.rate or interval.records_in / interval.duration_s or 1.0
+        self.read_rate = (self.read_rate * READ_SMOOTHING_S + interval.records_in) / (
+            READ_SMOOTHING_S + interval.duration_s
+        )
+        rate = forecast.get_outage_rate() or forecast.rate or self.read_rate or 1.0
         is_concentrated = (
             sample.max_partition_backlog > tolerated_lag_s * rate
             and sample.max_partition_backlog > CONCENTRATED_BACKLOG_SHARE * sample.backlog

@@ -15,6 +15,7 @@ class Timing(msgspec.Struct, frozen=True):
     max_window_s: float  # a window that has not fired for this long is measured without a firing
     reversal_window_s: float  # a group changes direction within it only if its load has changed
     rescale_cost_s: float  # the cost of a rescale without a pause, in seconds of the whole job's slots
+    rescale_history_s: float  # time constant with which past rescales are forgotten
     probe_interval_s: float  # until an external limit is first probed
     memory_s: float  # lifetime of findings that cannot be measured continuously
 
@@ -38,6 +39,7 @@ def build_timing(time_scale: float) -> Timing:
         max_window_s=compress_duration(900, 75),
         reversal_window_s=compress_duration(720, 36),
         rescale_cost_s=compress_duration(30, 0.1),
+        rescale_history_s=compress_duration(21600, 30),
         probe_interval_s=compress_duration(900, 90),
         memory_s=compress_duration(21600, 300),
     )
