@@ -17,13 +17,16 @@ import msgspec
 from streamscale.autoscaler.settings import FlinkRulesSettings, PolicyName
 from streamscale.scenario.reader import read_scenario
 from streamscale.scenario.report import build_report
+from streamscale.scenario.settings import get_target_utilization
 from streamscale.scenario.simulator.run import Simulation
 
 FRESHNESS_TARGET = 0.999
+# The search may raise the utilization target of flink-rules, so the default policy also runs with these.
+RAISED_TARGETS = (0.8, 0.85, 0.9)
 SEARCH_SPACE: dict[str, tuple[float, ...]] = {
     "metrics_window_s": (120, 300, 600, 900, 1800),
     "stabilization_s": (0, 60, 300),
-    "target_utilization": (0.4, 0.45, 0.5, 0.55, 0.6, 0.65, 0.7, 0.75, 0.8, 0.85),
+    "target_utilization": (0.4, 0.45, 0.5, 0.55, 0.6, 0.65, 0.7, 0.75, 0.8, 0.85, 0.9),
     "utilization_boundary": (0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3),
     "scale_down_interval_s": (0, 300, 900, 1800, 3600, 7200),
     "max_scale_down_factor": (0.1, 0.2, 0.6),
@@ -38,6 +41,7 @@ class Run(NamedTuple):
     policy: PolicyName
     rescale_mode: str = "live"
     rules: FlinkRulesSettings | None = None
+    target_utilization: float | None = None  # for the policy only: the static and ideal sizes keep the scenario's
 
 
 class Result(NamedTuple):
@@ -55,7 +59,14 @@ class Result(NamedTuple):
 
 def simulate_run(run: Run) -> Result:
     scenario = read_scenario(Path(run.scenario))
-    report = build_report(scenario, Simulation(scenario, run.policy, run.rescale_mode, run.rules).run_to_end())
+    simulation = Simulation(
+        scenario,
+        run.policy,
+        run.rescale_mode,
+        flink_rules=run.rules or FlinkRulesSettings(),
+        target_utilization=run.target_utilization or get_target_utilization(scenario),
+    )
+    report = build_report(scenario, simulation.run_to_end())
     return Result(
         report["machine_saving"],
         report["ideal_saving"],
@@ -72,6 +83,10 @@ def build_tuned_run(scenario: str, rules: FlinkRulesSettings) -> Run:
 def list_fixed_runs(scenario: str) -> dict[str, Run]:
     return {
         "default": Run(scenario, "default"),
+        **{
+            f"default, target {target}": Run(scenario, "default", target_utilization=target)
+            for target in RAISED_TARGETS
+        },
         "static": Run(scenario, "static"),
         "whole-job": Run(scenario, "whole-job"),
         "flink-rules, defaults, restart": Run(scenario, "flink-rules", "restart"),
@@ -116,13 +131,24 @@ class Comparison:
         ]
         return sorted(tried, key=lambda rules: sum(get_penalty(scenario, rules) for scenario in scenarios))
 
+    def find_best_at_target(self, scenario: str) -> list[FlinkRulesSettings]:
+        """Return the best setting, if any, whose utilization target is at most the scenario's."""
+        target = get_target_utilization(read_scenario(Path(scenario)))
+        return [rules for rules in self.rank_rules([scenario]) if rules.target_utilization <= target][:1]
+
+    def list_finalists(self, scenarios: list[str]) -> list[FlinkRulesSettings]:
+        finalists = self.rank_rules(scenarios)[:3]
+        for name in scenarios:
+            finalists += self.rank_rules([name])[:1] + self.find_best_at_target(name)
+        return finalists
+
     def search_rules(self, scenarios: list[str], round_count: int, candidate_count: int) -> None:
         """Try random settings, then neighbours of the best for all scenarios together and for each one alone."""
         generator = random.Random(0)
         parents: list[FlinkRulesSettings | None] = [None]
         while (tried_count := len(self.rank_rules(scenarios))) < round_count * candidate_count:
             if tried_count >= candidate_count:
-                parents = [*self.rank_rules(scenarios)[:3], *(self.rank_rules([name])[0] for name in scenarios)]
+                parents = [*self.list_finalists(scenarios)]
             candidates = [draw_rules(generator, generator.choice(parents)) for _ in range(candidate_count)]
             self.simulate_runs([build_tuned_run(name, rules) for name in scenarios for rules in candidates])
 
@@ -130,9 +156,10 @@ class Comparison:
         runs = list_fixed_runs(scenario) | {"flink-rules, best overall, live": build_tuned_run(scenario, best_rules)}
         eligible = [rules for rules in self.rank_rules([scenario]) if self.is_eligible(scenario, rules)]
         print(f"\n{Path(scenario).stem}: {len(eligible)} of {len(self.list_tried_rules(scenario))} settings eligible")
-        if eligible:
-            runs["flink-rules, best here, live"] = build_tuned_run(scenario, eligible[0])
-            print(f"Best here: {format_rules(eligible[0])}")
+        for label, ranked in (("best here", eligible), ("best here at the target", self.find_best_at_target(scenario))):
+            if ranked and ranked[0] in eligible:
+                runs[f"flink-rules, {label}, live"] = build_tuned_run(scenario, ranked[0])
+                print(f"{label}: {format_rules(ranked[0])}")
         print("\n| Policy | Saving | Above ideal | Utilization | Within target | Rescales |\n" + "| --- " * 6 + "|")
         for label, run in runs.items():
             result = self.results[run]
@@ -170,7 +197,7 @@ def main() -> None:
     comparison = Comparison(arguments.cache, arguments.processes)
     comparison.simulate_runs([run for name in searched for run in list_fixed_runs(name).values()])
     comparison.search_rules(searched, arguments.rounds, arguments.candidates)
-    finalists = comparison.rank_rules(searched)[:4] + [comparison.rank_rules([name])[0] for name in searched]
+    finalists = comparison.list_finalists(searched)
     for name in arguments.validate:
         comparison.simulate_runs(
             [*list_fixed_runs(name).values(), *(build_tuned_run(name, rules) for rules in finalists)]

@@ -39,7 +39,6 @@ class Environment(msgspec.Struct, frozen=True):
 
     time_scale: float = 1.0  # curve seconds per wall-clock second
     node_startup_s: float = 0.0
-    slots_per_node: int = 1
     disk_per_node_bytes: float = math.inf
     # Assumed until JobAutoscaler.record_rescale reports a measurement.
     rescale_duration_s: float = 3.0  # from the request, with nodes ready, to completion

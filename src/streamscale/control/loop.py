@@ -105,9 +105,7 @@ class ControlLoop:
 
     def _build_environment(self, view: JobView) -> Environment:
         settings, capacity = self.settings, self.settings.node_capacity
-        environment = Environment(
-            settings.time_scale, settings.node_startup_s, capacity.slot_count, capacity.disk_bytes
-        )
+        environment = Environment(settings.time_scale, settings.node_startup_s, disk_per_node_bytes=capacity.disk_bytes)
         if view.restarts_to_rescale:
             return msgspec.structs.replace(environment, rescale_pause_s=RESTART_PAUSE_S)
         return environment

@@ -79,7 +79,7 @@ def get_transit_bytes(current: Placement, target: Placement, state_bytes: Mappin
         if not group_bytes:
             continue
         growth: dict[Slot, int] = defaultdict(int)
-        for slot in current[name]:
+        for slot in current.get(name, ()):
             node_bytes[slot.node_id] += group_bytes // len(current[name])
             growth[slot] -= group_bytes // len(current[name])
         if target is not current:

@@ -5,7 +5,7 @@ import math
 import msgspec
 import numpy as np
 
-from streamscale.autoscaler.settings import FlinkRulesSettings, PolicyName
+from streamscale.autoscaler.settings import PolicyName
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.scenario.measurements import RunMeasurements
 from streamscale.scenario.model import Scenario
@@ -44,8 +44,9 @@ class Simulation:
         scenario: Scenario,
         policy: PolicyName = "default",
         rescale_mode: str = "live",
-        flink_rules: FlinkRulesSettings | None = None,
+        **setting_overrides: object,
     ) -> None:
+        """setting_overrides replace fields of every job's JobSettings."""
         self._table = table = scenario.table
         self._policy, self._rescale_mode = policy, rescale_mode
         self._capacity = get_node_capacity(scenario)
@@ -63,12 +64,11 @@ class Simulation:
             time_scale=table.time_scale,
         )
         restarts = rescale_mode == "restart"
-        overrides = {"flink_rules": flink_rules} if flink_rules else {}
         views = [
             JobView(
                 job.name,
                 job.graph,
-                msgspec.structs.replace(build_job_settings(scenario, job, policy), **overrides),
+                msgspec.structs.replace(build_job_settings(scenario, job, policy), **setting_overrides),
                 restarts_to_rescale=restarts,
                 initial_demand=size_for_start(scenario, job, policy),
             )
