@@ -2,7 +2,6 @@
 
 import inspect
 import os
-from pathlib import Path
 
 import pytest
 import uvloop
@@ -11,17 +10,12 @@ from streamscale import partition_gate
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.storage.factory import open_store
 from tests.support.services import MinioServer, PostgresServer
+from tests.support.tools import extend_path
 from tests.support.waiting import wait_until
-
-# scripts/test installs missing programs in .tools. Debian keeps PostgreSQL's server programs off PATH.
-TOOL_DIRECTORIES = [
-    *sorted(Path("/usr/lib/postgresql").glob("*/bin"))[-1:],
-    *sorted(Path(__file__).parent.parent.glob(".tools/conda/*/bin")),
-]
 
 
 def pytest_configure():
-    os.environ["PATH"] = os.pathsep.join([os.environ["PATH"], *map(str, TOOL_DIRECTORIES)])
+    extend_path()
     # No test may reach the developer's own S3 account.
     for name in [name for name in os.environ if name.startswith("AWS_")]:
         del os.environ[name]

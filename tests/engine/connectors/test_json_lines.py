@@ -15,7 +15,8 @@ NAME = "events.jsonl"
 
 
 def read_to_end(source, start=0):
-    return source.read([OffsetRange(NAME, start, *source.get_end_offsets([NAME]))])
+    (partition,) = source.list_partitions()
+    return source.read([OffsetRange(partition, start, *source.get_end_offsets([partition]))])
 
 
 def read_content(directory, content, **options):
@@ -25,10 +26,11 @@ def read_content(directory, content, **options):
 
 def test_partitions_are_the_visible_json_lines_files(tmp_path):
     for name in ["b.jsonl", "A.NDJSON", "._b.jsonl", "b.jsonl.tmp", "c.log"]:
-        (tmp_path / name).touch()
+        (tmp_path / name).write_text("{}\n")
+    (tmp_path / "half-written.jsonl").write_text("{")
     (tmp_path / "directory.jsonl").mkdir()
-    assert JsonLinesSource(tmp_path).list_partitions() == ["A.NDJSON", "b.jsonl"]
-    assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log"]
+    assert JsonLinesSource(tmp_path).list_partitions() == ["A.NDJSON@5d775646", "b.jsonl@5d775646"]
+    assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log@5d775646"]
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -38,11 +40,13 @@ def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed):
     content = "".join(json.dumps(record, ensure_ascii=False) + "\n" for record in expected).encode()
     source, records, offset = JsonLinesSource(tmp_path, key="id"), [], 0
     with open(tmp_path / NAME, "wb", buffering=0) as file:
+        file.write(content[: content.index(b"\n") + 1])
+        (partition,) = source.list_partitions()
         while offset < len(content):
             file.write(content[file.tell() : file.tell() + generator.randrange(200)])
-            (end,) = source.get_end_offsets([NAME])
+            (end,) = source.get_end_offsets([partition])
             assert end == content.rfind(b"\n", 0, file.tell()) + 1
-            result = source.read([OffsetRange(NAME, offset, generator.randint(offset, end))])
+            result = source.read([OffsetRange(partition, offset, generator.randint(offset, end))])
             assert not result.dead_letters
             records += result.batch.to_records()
             (offset,) = result.next_offsets
@@ -57,7 +61,7 @@ def test_byte_order_mark_crlf_and_blank_lines_are_accepted(tmp_path):
 MALFORMED_LINES = {
     "truncated": b'{"id": 1',
     "Expected `object`": b"[1]",
-    "decode byte": b'{"id": "\xff", "at": 1}',
+    "UTF-8": b'{"id": "\xff", "at": 1}',
     "key field 'id' is missing": b'{"at": 1}',
     "the key is None": b'{"id": null, "at": 1}',
     "signed 64-bit": b'{"id": 9223372036854775808, "at": 1}',
@@ -120,9 +124,19 @@ def test_time_unit_is_never_guessed(tmp_path):
 
 
 @pytest.mark.parametrize("replacement", [b"", b'{"id": 2}\n{"id": 3}\n'])
-def test_truncated_or_replaced_file_is_an_error(tmp_path, replacement):
-    source = JsonLinesSource(tmp_path)
+def test_file_with_another_first_line_is_another_partition(tmp_path, replacement):
     (tmp_path / NAME).write_bytes(b'{"id": 1}\n')
+    source = JsonLinesSource(tmp_path)
+    partitions = source.list_partitions()
+    (tmp_path / NAME).write_bytes(replacement)
+    for reader in (source, JsonLinesSource(tmp_path)):
+        assert reader.get_end_offsets(partitions) == [DELETED_OFFSET]
+
+
+@pytest.mark.parametrize("replacement", [b"{}\n", b'{}\n{"id": 1000}\n'])
+def test_truncated_or_edited_file_is_an_error(tmp_path, replacement):
+    source = JsonLinesSource(tmp_path)
+    (tmp_path / NAME).write_bytes(b'{}\n{"id": 1}\n')
     (offset,) = read_to_end(source).next_offsets
     (tmp_path / NAME).write_bytes(replacement)
     with pytest.raises(InputDeletedError, match="truncated or replaced"):
@@ -130,6 +144,6 @@ def test_truncated_or_replaced_file_is_an_error(tmp_path, replacement):
 
 
 def test_missing_directory_is_not_a_deleted_file(tmp_path):
-    assert JsonLinesSource(tmp_path).get_end_offsets([NAME]) == [DELETED_OFFSET]
+    assert JsonLinesSource(tmp_path).get_end_offsets([f"{NAME}@0"]) == [DELETED_OFFSET]
     with pytest.raises(NotADirectoryError, match="unmounted"):
-        JsonLinesSource(tmp_path / "unmounted").get_end_offsets([NAME])
+        JsonLinesSource(tmp_path / "unmounted").get_end_offsets([f"{NAME}@0"])

@@ -35,6 +35,8 @@ class Worker:
     process: WorkerProcess
     attempt: int  # of the latest Deploy or, without one, of the command that started the worker
     is_deployed: bool = False
+    # The failure may have left the job's modules or connections broken, so the next attempt gets a new process.
+    has_failed: bool = False
     account: WorkerAccount = field(default_factory=WorkerAccount)
 
 
@@ -188,6 +190,8 @@ class Node:
             job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
         elif not isinstance(event, EpochDone):
             self._send_event(RelayedEvent(job.name, worker.slot_index, event))
+            if isinstance(event, Failed) and event.is_persistent:
+                worker.has_failed = True
         elif self._is_running(job.name, event.attempt):
             self._bundler.add_event(job.name, worker.slot_index, event)
 
@@ -200,4 +204,5 @@ class Node:
 
 
 def _is_reusable(worker: Worker, program: ProgramRef | None, min_attempt: int) -> bool:
-    return worker.program == program and worker.attempt >= min_attempt and not worker.process.is_killed
+    is_healthy = not worker.has_failed and not worker.process.is_killed
+    return is_healthy and worker.program == program and worker.attempt >= min_attempt

@@ -2,10 +2,10 @@
 
 import asyncio
 import mmap
-import os
 import re
 from collections.abc import Callable
 from contextlib import suppress
+from os import getpid
 
 from streamscale.cluster.agent.node import Worker
 
@@ -38,7 +38,7 @@ def _check_progress(worker: Worker, hang_timeout_s: float) -> None:
 
 async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory_bytes: int) -> None:
     limit_bytes = memory_bytes * _USABLE_MEMORY_FRACTION
-    sizes = {pid: _read_anonymous_bytes(pid) for pid in [os.getpid(), fork_server_pid, *workers]}
+    sizes = {pid: _read_anonymous_bytes(pid) for pid in [getpid(), fork_server_pid, *workers]}
     for pid, worker in workers.items():
         worker.account.memory_bytes = max(0, sizes[pid] - sizes[fork_server_pid])
     if sum(sizes.values()) <= limit_bytes or any(worker.process.is_killed for worker in workers.values()):

@@ -7,6 +7,8 @@ from fnmatch import fnmatch
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Unpack
 
+import xxhash
+
 from streamscale.engine.connectors.base import DELETED_OFFSET, OffsetRange, SourceBatch
 from streamscale.engine.connectors.json_source import (
     MAX_RECORD_BYTES,
@@ -18,48 +20,55 @@ from streamscale.engine.connectors.json_source import (
 
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 _SCAN_BYTES = 16 << 10
-_FINGERPRINT_BYTES = 256
+_FINGERPRINT_BYTES = 4096
 # A record of the maximum size, with a byte order mark and CRLF, fits; a longer one is cut but still too large.
 _MAX_LINE_BYTES = MAX_RECORD_BYTES + 8
 
 
-class _FileEnd(NamedTuple):
+class _FileStatus(NamedTuple):
+    version: tuple[int, int] = (0, 0)  # inode and modification time
     size_bytes: int = 0
+    partition: str = ""  # empty until the first line is complete
     end_offset: int = 0  # after the last newline
 
 
 class JsonLinesSource(JsonSource):
     """Each file is a partition, and an offset is a byte position. Files may only be appended to.
 
-    pattern selects file names (default: *.jsonl and *.ndjson). Without key, a record's key is its file name.
+    A partition is named FILE@HASH, after the file's first line, so a stored offset never applies to a new file
+    of the same name. pattern selects file names (default: *.jsonl and *.ndjson). The default key is the file name.
     """
 
     def __init__(self, directory: str | Path, *, pattern: str | None = None, **options: Unpack[JsonOptions]) -> None:
         super().__init__(**options)
         self._directory = Path(directory).expanduser().absolute()
         self._pattern = pattern
-        self._file_ends: dict[str, _FileEnd] = {}
-        self._fingerprints: dict[str, bytes] = {}
+        self._statuses: dict[str, _FileStatus] = {}
 
     def list_partitions(self) -> list[str]:
         self._verify_directory()
         with os.scandir(self._directory) as entries:
-            return sorted(entry.name for entry in entries if self._matches_name(entry.name) and entry.is_file())
+            names = sorted(entry.name for entry in entries if self._matches_name(entry.name) and entry.is_file())
+        self._statuses = {name: self._inspect_file(name) for name in names}
+        return [status.partition for status in self._statuses.values() if status.partition]
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
-        return [self._find_end_offset(partition) for partition in partitions]
+        statuses = [self._inspect_file(_get_file_name(partition)) for partition in partitions]
+        end_offsets = {status.partition: status.end_offset for status in statuses}
+        return [end_offsets.get(partition, DELETED_OFFSET) for partition in partitions]
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
         builder = SourceBatchBuilder(self)
         for partition, offset, end in ranges:
-            with open(self._directory / partition, "rb") as file:
+            name = _get_file_name(partition)
+            with open(self._directory / name, "rb") as file:
                 self._seek_line(file, partition, offset)
                 while offset < end:
                     line, length = _read_line(file)
                     if not length:
                         break
                     if content := line.removeprefix(codecs.BOM_UTF8).strip() if length == len(line) else line:
-                        builder.add_record(partition, offset, content, default_key=partition)
+                        builder.add_record(name, offset, content, default_key=name)
                     offset += length
             builder.finish_range(offset)
         return builder.build_batch()
@@ -72,41 +81,54 @@ class JsonLinesSource(JsonSource):
         if not self._directory.is_dir():
             raise NotADirectoryError(f"the source directory {self._directory} is missing or is not a directory")
 
-    def _find_end_offset(self, partition: str) -> int:
-        path = f"{self._directory}/{partition}"
-        known = self._file_ends.pop(partition, _FileEnd())
+    def _inspect_file(self, name: str) -> _FileStatus:
+        path = f"{self._directory}/{name}"
+        status = self._statuses.pop(name, _FileStatus())
         try:
-            size_bytes = os.stat(path).st_size
-            if size_bytes < known.size_bytes:
-                known = _FileEnd()
-            if size_bytes > known.size_bytes:
-                known = _FileEnd(size_bytes, _find_line_end(path, known.size_bytes, size_bytes) or known.end_offset)
+            attributes = os.stat(path)
+            version, size_bytes = (attributes.st_ino, attributes.st_mtime_ns), attributes.st_size
+            if (version, size_bytes) != (status.version, status.size_bytes):
+                with open(path, "rb") as file:
+                    partition = _read_partition_name(file, name)
+                    if partition != status.partition or size_bytes <= status.size_bytes:
+                        status = _FileStatus()
+                    end_offset = _find_line_end(file, status.size_bytes, size_bytes) or status.end_offset
+                status = _FileStatus(version, size_bytes, partition, end_offset)
         except FileNotFoundError:
             self._verify_directory()
-            return DELETED_OFFSET
-        self._file_ends[partition] = known
-        return known.end_offset
+            return _FileStatus()
+        self._statuses[name] = status
+        return status
 
     def _seek_line(self, file: BinaryIO, partition: str, offset: int) -> None:
         """Move to offset, and verify that this is still the file in which a line ended there."""
-        fingerprint = file.read(_FINGERPRINT_BYTES)
+        name = _get_file_name(partition)
+        is_same_file = _read_partition_name(file, name) == partition
         file.seek(max(offset - 1, 0))
-        if offset and (file.read(1) != b"\n" or not fingerprint.startswith(self._fingerprints.get(partition, b""))):
+        if not is_same_file or (offset and file.read(1) != b"\n"):
             raise InputDeletedError(
-                f"{self._directory / partition} was truncated or replaced after {offset} bytes were read; "
+                f"{self._directory / name} was truncated or replaced after {offset} bytes were read; "
                 "restore it, or rename it and set skip_deleted=True"
             )
-        self._fingerprints[partition] = fingerprint[: fingerprint.find(b"\n") + 1 or None]
 
 
-def _find_line_end(path: str, start: int, end: int) -> int:
+def _get_file_name(partition: str) -> str:
+    return partition.rpartition("@")[0]
+
+
+def _read_partition_name(file: BinaryIO, file_name: str) -> str:
+    prefix = file.readline(_FINGERPRINT_BYTES)
+    is_complete = prefix.endswith(b"\n") or len(prefix) == _FINGERPRINT_BYTES
+    return f"{file_name}@{xxhash.xxh32_hexdigest(prefix)}" if is_complete else ""
+
+
+def _find_line_end(file: BinaryIO, start: int, end: int) -> int:
     """Return the offset after the last newline between start and end, or 0 if there is none."""
-    with open(path, "rb", buffering=0) as file:
-        for chunk_end in range(end, start, -_SCAN_BYTES):
-            chunk_start = max(start, chunk_end - _SCAN_BYTES)
-            index = os.pread(file.fileno(), chunk_end - chunk_start, chunk_start).rfind(b"\n")
-            if index >= 0:
-                return chunk_start + index + 1
+    for chunk_end in range(end, start, -_SCAN_BYTES):
+        chunk_start = max(start, chunk_end - _SCAN_BYTES)
+        index = os.pread(file.fileno(), chunk_end - chunk_start, chunk_start).rfind(b"\n")
+        if index >= 0:
+            return chunk_start + index + 1
     return 0
 
 

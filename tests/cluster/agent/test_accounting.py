@@ -1,0 +1,39 @@
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.cluster.agent.metrics import MetricsMerger
+from streamscale.cluster.agent.reservations import WorkerAccount, find_refusal
+from streamscale.cluster.node_protocol import Reservation
+from streamscale.cluster.records import NodeCapacity
+from streamscale.engine.protocol import MetricsReport
+
+
+def build_report(generation, **fields):
+    return MetricsReport(1, generation, {"map": OperatorMetrics(subtask_count=1, **fields)})
+
+
+def test_reserved_cpu_is_held_until_the_new_generation_reports():
+    account = WorkerAccount()
+    account.record_metrics(build_report(1, max_busy_fraction=0.1))
+    account.set_reservation(Reservation(cpu=0.8, disk_bytes=10), is_new_request=True)
+    account.record_metrics(build_report(1, max_busy_fraction=0.1))
+    assert account.get_usage() == Reservation(cpu=0.8, disk_bytes=10)
+    account.record_metrics(build_report(2, max_busy_fraction=0.3, state_bytes=50))
+    assert account.get_usage() == Reservation(cpu=0.3, disk_bytes=50)
+
+
+def test_overfull_node_accepts_a_request_that_increases_nothing():
+    capacity, others, held = NodeCapacity(1, 100, 100), Reservation(1, 100, 100), Reservation(0.5, 50, 50)
+    assert find_refusal(capacity, others, held, Reservation(0.4, 50, 50), allow_cpu_overcommit=False) == ""
+    assert "disk_bytes" in find_refusal(capacity, others, held, Reservation(0.4, 50, 51), allow_cpu_overcommit=False)
+
+
+def test_merged_metrics_separate_generations_and_carry_the_oldest_age():
+    merger = MetricsMerger()
+    merger.add_report(0, build_report(2, age_s=3), now_s=9)
+    merger.add_report(1, build_report(2), now_s=8)
+    merger.add_report(2, build_report(1), now_s=10)
+    reports = merger.take_reports(now_s=10)
+    assert [(report.generation, report.operators["map"]) for report in reports] == [
+        (1, OperatorMetrics(subtask_count=1)),
+        (2, OperatorMetrics(subtask_count=2, age_s=4)),
+    ]
+    assert merger.take_reports(now_s=11) == []

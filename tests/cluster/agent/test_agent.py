@@ -1,0 +1,214 @@
+"""A real agent and real forked processes, between a scripted coordinator and scripted workers."""
+
+import asyncio
+import itertools
+import os
+from contextlib import asynccontextmanager, suppress
+
+import msgspec
+import psutil
+import pytest
+
+from streamscale.cluster import node_protocol as protocol
+from streamscale.cluster import records
+from streamscale.cluster.agent import bundler
+from streamscale.cluster.agent.release import cancel_release, request_release
+from streamscale.cluster.agent.service import run_agent
+from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize
+from streamscale.engine.protocol import Deploy, EpochDone, Failed, JobProgram, MetricsReport, Stalled, StartEpoch
+from streamscale.errors import InvalidInputError
+from streamscale.graph.assignment import Assignment
+from streamscale.storage.factory import open_store as open_object_store
+from streamscale.transport.credentials import create_credentials
+from streamscale.transport.endpoints import listen
+from tests.support import scripted_worker
+from tests.support.metadata import open_store
+from tests.support.waiting import wait_until_async
+
+
+class ScriptedCoordinator:
+    def __init__(self, directory):
+        self.store = open_object_store(str(directory / "store"))
+        self.credentials = create_credentials(directory / "credentials")
+        self.connection = None
+        self.events = []
+        self._request_ids = itertools.count(1)
+
+    def handle_frame(self, connection, frame):
+        if connection is not self.connection:
+            self.connection, self.hello = connection, msgspec.msgpack.decode(frame, type=protocol.AgentHello)
+        else:
+            self.events += msgspec.msgpack.decode(frame, type=protocol.NodeReport).events
+
+    def send_commands(self, *commands):
+        self.connection.send([msgspec.msgpack.encode(protocol.NodeCommands(list(commands)))])
+
+    async def set_workers(
+        self, job, slots=(0,), action="checkpoint", attempt=1, min_attempt=0, overcommit=False, **use
+    ):
+        program, content = records.encode_program(JobProgram("job.py", action))
+        self.store.put(program.path, content)
+        workers = dict.fromkeys(slots, protocol.WorkerSpec(protocol.Reservation(**use), min_attempt))
+        request_id = next(self._request_ids)
+        self.send_commands(protocol.SetWorkers(job, attempt, workers, program, request_id, overcommit))
+        return await wait_until_async(
+            lambda: next((event for event in self.events if getattr(event, "request_id", 0) == request_id), None)
+        )
+
+    def start_checkpoint(self, *jobs):
+        commands = [Deploy(1, Assignment(1, {}, {}), [], 0, 0, {}, {}, [], [], {}), StartEpoch(1, 1, 1, True, 0, 0)]
+        self.send_commands(*(protocol.Relay(job, 1, [0, 1], command) for command in commands for job in jobs))
+
+    def list_events(self, job, event_type):
+        relayed = [item.event for item in self.events if isinstance(item, protocol.RelayedEvent) and item.job == job]
+        return [event for event in relayed if isinstance(event, event_type)]
+
+    async def wait_for_event(self, job, event_type):
+        return (await wait_until_async(lambda: self.list_events(job, event_type)))[0]
+
+
+@pytest.fixture
+def start_agent(tmp_path, monkeypatch, pytestconfig):
+    monkeypatch.setenv("PYTHONPATH", str(pytestconfig.rootpath), prepend=os.pathsep)
+
+    @asynccontextmanager
+    async def run_with_coordinator(**options):
+        coordinator = ScriptedCoordinator(tmp_path)
+        access = ClusterAccess(
+            metadata_url=str(tmp_path / "metadata.db"),
+            store_url=coordinator.store.url,
+            credentials_directory=str(tmp_path / "credentials"),
+        )
+        coordinator.config = AgentConfig(
+            access=access, node_id="node", data_directory=str(tmp_path / "node"), **options
+        )
+        listener = await listen(coordinator.credentials, coordinator.handle_frame, lambda _: None)
+        agent = asyncio.create_task(run_agent(coordinator.config, scripted_worker.__name__))
+        try:
+            async with open_store(access.metadata_url) as metadata:
+                record = records.CoordinatorRecord("coordinator", listener.address)
+                await metadata.put(records.COORDINATOR_PREFIX + "coordinator", records.encode_record(record))
+                await wait_until_async(lambda: coordinator.connection)
+                while not (entry := await metadata.get(records.NODE_PREFIX + "node")):
+                    await asyncio.sleep(0.02)
+                coordinator.node_address = records.decode_record(entry.value, records.NodeRecord).address
+            yield coordinator
+        finally:
+            listener.close()
+            agent.cancel()
+            with suppress(asyncio.CancelledError):
+                await agent
+
+    return run_with_coordinator
+
+
+async def test_jobs_share_one_bundle_and_metrics_are_merged(start_agent, monkeypatch):
+    monkeypatch.setattr(bundler, "MAX_DELAY_S", 3600)  # Only the last worker's report can trigger the write.
+    async with start_agent() as coordinator:
+        for job in "abc":
+            await coordinator.set_workers(job, (0, 1))
+        coordinator.start_checkpoint(*"abc")
+        await wait_until_async(lambda: all(len(coordinator.list_events(job, EpochDone)) == 2 for job in "abc"))
+        store = coordinator.store
+        assert len(store.list_objects("state")) == len(store.list_objects("output")) == 1
+        for item in coordinator.events:
+            if isinstance(done := getattr(item, "event", None), EpochDone):
+                expected = f"{item.job}/{item.slot_index}".encode()
+                assert store.get_range(*msgspec.structs.astuple(done.segments[0].location)) == expected
+                assert store.get_range(*msgspec.structs.astuple(done.outputs[0].content)) == expected.upper()
+                assert done.pending_segments == done.pending_outputs == []
+        await wait_until_async(
+            lambda: any(
+                (report.operators["map"].subtask_count, report.operators["map"].records_in) == (2, 20)
+                for report in coordinator.list_events("a", MetricsReport)
+            )
+        )
+
+
+async def test_reservations_cannot_exceed_the_node(start_agent):
+    async with start_agent(size=NodeSize(slot_count=1, memory_mb=1000, disk_mb=1000)) as coordinator:
+        held = {"cpu": 0.6, "memory_bytes": 600 << 20, "disk_bytes": 600 << 20}
+        assert not (await coordinator.set_workers("first", **held)).refusal
+        for resource, amount in held.items():
+            assert resource in (await coordinator.set_workers("second", **{resource: amount})).refusal
+        assert "1 slots" in (await coordinator.set_workers("second", (1,))).refusal
+        assert (await coordinator.set_workers("second", overcommit=True, **held)).refusal
+        assert not (await coordinator.set_workers("second", overcommit=True, cpu=0.6)).refusal
+        await coordinator.set_workers("first", ())
+        assert not (await coordinator.set_workers("second", **held)).refusal
+
+
+async def test_only_an_empty_node_is_released(start_agent):
+    async with start_agent() as coordinator:
+        node = (coordinator.node_address, coordinator.credentials, "node")
+        await coordinator.set_workers("job")
+        assert not await request_release(*node)
+        await coordinator.set_workers("job", ())
+        with pytest.raises(ConnectionError):
+            await request_release(*node[:2], "another-node")
+        assert await request_release(*node)
+        assert "released" in (await coordinator.set_workers("job")).refusal
+        await cancel_release(*node)
+        assert (await coordinator.set_workers("job")).addresses
+
+
+async def test_workers_survive_a_reconnection_and_stale_commands(start_agent):
+    async with start_agent() as coordinator:
+        addresses = (await coordinator.set_workers("job", attempt=2)).addresses
+        coordinator.connection.close()
+        await wait_until_async(lambda: not coordinator.connection.is_closed)
+        assert coordinator.hello.status.jobs["job"].attempt == 2
+        coordinator.send_commands(protocol.SetWorkers("job", 1, {}))
+        assert (await coordinator.set_workers("job", attempt=3, min_attempt=2)).addresses == addresses
+        assert (await coordinator.set_workers("job", attempt=4, min_attempt=3)).addresses != addresses
+        await wait_until_async(lambda: not psutil.pid_exists(int(addresses[0])))
+        assert coordinator.list_events("job", Failed) == []
+
+
+@pytest.mark.parametrize(
+    ("action", "options", "expected_texts"),
+    [
+        ("exit", {}, ["exited with status 3"]),
+        ("hang", {"hang_timeout_s": 5}, ["made no progress", "in hang_forever"]),
+        ("leak", {"size": NodeSize(memory_mb=256)}, ["exhausted the node's memory", "in exhaust_memory"]),
+    ],
+)
+async def test_faulty_worker_is_reported_and_others_continue(start_agent, monkeypatch, action, options, expected_texts):
+    # The agent runs inside pytest, whose memory must not count towards the node's.
+    monkeypatch.setattr("streamscale.cluster.agent.watchdog.getpid", lambda: 0)
+    async with start_agent(**options) as coordinator:
+        healthy_addresses = (await coordinator.set_workers("healthy")).addresses
+        await coordinator.set_workers("faulty", action=action)
+        coordinator.start_checkpoint("faulty")
+        failure = await coordinator.wait_for_event("faulty", Failed)
+        assert failure.is_persistent
+        assert all(text in failure.reason for text in expected_texts), failure.reason
+        coordinator.start_checkpoint("healthy")
+        await coordinator.wait_for_event("healthy", EpochDone)
+        assert (await coordinator.set_workers("healthy")).addresses == healthy_addresses
+
+
+async def test_unavailable_store_stalls_the_checkpoint_until_it_returns(start_agent, tmp_path):
+    async with start_agent() as coordinator:
+        await coordinator.set_workers("job")
+        (tmp_path / "store").rename(tmp_path / "unmounted")
+        coordinator.start_checkpoint("job")
+        assert "unavailable" in (await coordinator.wait_for_event("job", Stalled)).reason
+        assert coordinator.list_events("job", EpochDone) == []
+        (tmp_path / "unmounted").rename(tmp_path / "store")
+        await coordinator.wait_for_event("job", EpochDone)
+        assert coordinator.list_events("job", Stalled)[-1].reason == ""
+
+
+async def test_agent_starts_empty_and_leaves_no_worker(start_agent, tmp_path):
+    stale_state = tmp_path / "node" / "streamscale-workers" / "old"
+    stale_state.mkdir(parents=True)
+    async with start_agent() as coordinator:
+        assert not stale_state.exists()
+        with pytest.raises(InvalidInputError, match="another agent"):
+            await run_agent(coordinator.config)
+        reply = await coordinator.set_workers("hanging", action="hang")
+        await coordinator.set_workers("healthy")
+        coordinator.start_checkpoint("hanging", "healthy")
+        await coordinator.wait_for_event("healthy", EpochDone)
+    assert not psutil.pid_exists(int(reply.addresses[0]))
