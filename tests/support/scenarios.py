@@ -36,7 +36,13 @@ def write_scenario(directory, *, source=None, counter=None, job=None, **keys):
         ],
         **(job or {}),
     }
-    table = {"name": "test", "duration_s": 100, "cluster": {"max_nodes": 4}, "jobs": [job_table], **keys}
+    table = {
+        "name": "test",
+        "duration_s": 100,
+        "cluster": {"max_nodes": 4, "node_startup_s": 0},
+        "jobs": [job_table],
+        **keys,
+    }
     path = directory / "scenario.toml"
     path.write_text("".join(f"{key} = {format_value(value)}\n" for key, value in table.items()))
     return path

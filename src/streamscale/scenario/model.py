@@ -152,3 +152,15 @@ def expand_scenario(table: ScenarioTable, curves: dict[str, Curve]) -> Scenario:
             }
             jobs.append(ScenarioJob(name, seed, job, sources, own_events))
     return Scenario(table, jobs, events)
+
+
+def change_play_speed(scenario: Scenario, factor: float) -> Scenario:
+    """Return scenario with the same span of curve time played factor times as fast. Events keep their times."""
+    table = msgspec.structs.replace(
+        scenario.table,
+        duration_s=scenario.table.duration_s / factor,
+        warmup_s=scenario.table.warmup_s / factor,
+        time_scale=scenario.table.time_scale * factor,
+    )
+    sources = [source for job in scenario.jobs for source in job.sources.values()]
+    return expand_scenario(table, {source.table.curve: source.curve for source in sources if source.table.curve})

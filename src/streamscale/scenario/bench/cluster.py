@@ -66,4 +66,6 @@ def start_local_cluster(
             seed=table.seed,
         )
         local = stack.enter_context(LocalCluster(directory, options))
+        # The run starts only once the initial nodes are up, so their start-up delay would change no figure.
+        local.set_node_startup_delay(0.0)
         yield BenchCluster(local.access, local.create_client(), local, etcd)

@@ -98,6 +98,8 @@ class BenchRun:
         self.unreadable_record_count = follower.unreadable_record_count
 
     async def _run_traffic(self, observer: ClusterObserver) -> None:
+        if local := self.cluster.local:
+            local.set_node_startup_delay(local.options.node_startup_s)
         self.timer.start_time_s = time.time() + START_DELAY_S + START_DELAY_PER_JOB_S * len(self.traces)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._count_decisions())
@@ -107,7 +109,7 @@ class BenchRun:
             tasks.create_task(self._sample_progress(observer))
             if self.resources:
                 tasks.create_task(self._sample_resources(self.resources))
-            if local := self.cluster.local:
+            if local:
                 driver = EventDriver(self.scenario, local, self.cluster.etcd, observer, self.traces, self.timer)
                 self.faults = await driver.run_events()
 
