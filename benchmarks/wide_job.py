@@ -1,0 +1,97 @@
+"""Run the 40-operator graph of largest-job.toml on real processes, and print the engine's share of busy time.
+
+Operators wait instead of computing, so that thousands of subtasks fit on few cores. Arguments that this script does
+not know go to `streamscale bench`.
+"""
+
+import argparse
+import json
+import math
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "largest-job.toml"
+
+
+def build_scenario(arguments):
+    """Return the scenario, and the time that its operators spend per source event."""
+    scenario = tomllib.loads(SCENARIO_PATH.read_text())
+    (job,) = scenario["jobs"]
+    (source,) = job["sources"]
+    groups, output_ratios = {source["name"]: source}, {source["name"]: 1.0}
+    group_costs_s = {}
+    for operator in job["operators"]:
+        (edge,) = operator["inputs"]
+        group = groups[operator["name"]] = groups[edge["from"]] if edge["partitioning"] == "forward" else operator
+        output_ratios[operator["name"]] = output_ratios[edge["from"]] * operator.get("selectivity", 1)
+        operator.update(cost_mode="wait", cost_us=operator["cost_us"] * arguments.cost_factor)
+        cost_s = output_ratios[edge["from"]] * operator["cost_us"] / 1e6
+        group_costs_s[group["name"]] = group_costs_s.get(group["name"], 0) + cost_s
+        if "state_bytes_per_key" in operator:
+            operator["state_bytes_per_key"] = arguments.state_bytes_per_key
+    for table in (source, *job["operators"]):
+        if "key_count" in table:
+            table["key_count"] = round(table["key_count"] * arguments.key_fraction)
+    if not arguments.autoscale:
+        for name, cost_s in group_costs_s.items():
+            parallelism = math.ceil(arguments.subtasks * cost_s / sum(group_costs_s.values()))
+            groups[name].update(min_parallelism=parallelism, max_parallelism=parallelism)
+
+    del source["curve"], source["curve_start_s"], scenario["events"]
+    source["peak_rate"] = arguments.rate
+    if arguments.autoscale:
+        source.update(curve=str(SCENARIO_PATH.parent.resolve() / "curves" / "cosine.csv"), curve_start_s=72000)
+        scenario["time_scale"] = 86400 / arguments.duration_s
+    slot_count = arguments.rate * sum(group_costs_s.values()) / scenario["target_utilization"]
+    scenario.update(name="wide-job", duration_s=arguments.duration_s, warmup_s=30)
+    scenario["cluster"].update(
+        slots_per_node=arguments.node_slots,
+        max_nodes=math.ceil(1.5 * max(slot_count, arguments.subtasks / 6) / arguments.node_slots),
+        node_startup_s=0,
+    )
+    return scenario, sum(group_costs_s.values())
+
+
+def summarize_report(report, scenario, event_cost_s):
+    duration_s = scenario["duration_s"] - scenario["warmup_s"]
+    rates = [point["source_rate"] for point in report["timeline"] if point["t_s"] >= scenario["warmup_s"]]
+    backlogs = [point["backlog"] for point in report["timeline"] if point["t_s"] >= scenario["warmup_s"]]
+    # The backlog is a sawtooth, so its change is taken between averages over a tenth of the run.
+    tenth = len(backlogs) // 10
+    event_count = sum(rates) / len(rates) * duration_s - (sum(backlogs[-tenth:]) - sum(backlogs[:tenth])) / tenth
+    busy_s = report["utilization"]["mean"] * report["node_seconds"] * scenario["cluster"]["slots_per_node"]
+    keys = ("freshness", "violations", "rescales", "peak_node_count", "control_plane", "store", "nodes")
+    return {"engine_share_of_busy_time": 1 - event_count * event_cost_s / busy_s} | {
+        key: report.get(key) for key in keys
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--subtasks", type=int, default=3000, help="their fixed number, without --autoscale")
+    parser.add_argument("--autoscale", action="store_true", help="follow one day of traffic from its peak")
+    parser.add_argument("--rate", type=float, default=150_000, help="events/s at the peak")
+    parser.add_argument("--cost-factor", type=float, default=1, help="multiplies every operator's cost")
+    parser.add_argument("--key-fraction", type=float, default=0.04)
+    parser.add_argument("--state-bytes-per-key", type=int, default=200)
+    parser.add_argument("--node-slots", type=int, default=16)
+    parser.add_argument("--duration-s", type=float, default=120)
+    arguments, bench_arguments = parser.parse_known_args()
+    scenario, event_cost_s = build_scenario(arguments)
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    scenario_path = arguments.output / "wide-job.toml"
+    scenario_path.write_text(tomli_w.dumps(scenario))
+    command = [sys.executable, "-m", "streamscale", "bench", scenario_path, "--output", arguments.output]
+    exit_status = subprocess.run([*command, *bench_arguments]).returncode
+    report = json.loads((arguments.output / "report.json").read_text())
+    print(json.dumps(summarize_report(report, scenario, event_cost_s)))
+    raise SystemExit(exit_status)
+
+
+if __name__ == "__main__":
+    main()
