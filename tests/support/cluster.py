@@ -17,9 +17,9 @@ from pathlib import Path
 import psutil
 
 from streamscale.checkpoint.reader import CommitReader, read_output
-from streamscale.cluster.api import SubmitRequest
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.processes import write_atomically
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import load_job, read_program
 from streamscale.storage.factory import open_store

@@ -1,7 +1,7 @@
 """Parses the command line and runs one subcommand."""
 
 import argparse
-import importlib.util
+import importlib
 import os
 import signal
 import sys
@@ -39,8 +39,7 @@ def build_parser() -> argparse.ArgumentParser:
     )
     subparsers = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
     for name in COMMAND_MODULES:
-        if importlib.util.find_spec(f"streamscale.cli.{name}"):
-            importlib.import_module(f"streamscale.cli.{name}").add_parser(subparsers)
+        importlib.import_module(f"streamscale.cli.{name}").add_parser(subparsers)
     return parser
 
 

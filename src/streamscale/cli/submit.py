@@ -41,7 +41,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 def run(arguments: argparse.Namespace) -> None:
     from streamscale.cli.tables import print_json
-    from streamscale.cluster.api import SubmitRequest
+    from streamscale.cluster.submission import SubmitRequest
     from streamscale.engine.program import load_job, read_program
 
     program = read_program(arguments.file, dict(arguments.parameter))

@@ -1,14 +1,12 @@
 """The request and response bodies of the controller's HTTP API. Times are Unix seconds."""
 
-from typing import Any, Literal, Self
+from typing import Literal, Self
 
 import msgspec
 
 from streamscale.autoscaler.decision import OperatorExplanation, Parallelism
 from streamscale.autoscaler.settings import JobSettings
-from streamscale.engine.protocol import JobProgram
 from streamscale.graph.spec import JobGraph
-from streamscale.scheduler.demand import JobDemand
 
 API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 8 * 2**20
@@ -19,20 +17,6 @@ AutoscalingMode = Literal["on", "paused", "advisory"]
 
 def get_autoscaling_mode(settings: JobSettings) -> AutoscalingMode:
     return "paused" if settings.paused else "advisory" if settings.advisory else "on"
-
-
-class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """Creates a job, or replaces the code of an existing one. None keeps the existing value or the default."""
-
-    graph: JobGraph
-    program: JobProgram
-    settings: JobSettings | None = None
-    settings_patch: dict[str, Any] = {}  # a JSON merge patch, applied to settings or to the existing ones
-    checkpoint_interval_s: float | None = None
-    rescale_mode: Literal["live", "restart"] | None = None
-    output_retention_s: float | None = None  # 0 keeps committed output forever, which is the default
-    variables: dict[str, str] | None = None
-    initial_demand: JobDemand | None = None  # reserved until the job has been measured
 
 
 class RescaleRequest(msgspec.Struct, forbid_unknown_fields=True):

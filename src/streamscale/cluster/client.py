@@ -5,7 +5,7 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -16,6 +16,9 @@ from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from streamscale.graph.spec import validate_name
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import format_address
+
+if TYPE_CHECKING:
+    from streamscale.cluster.submission import SubmitRequest
 
 Response = TypeVar("Response")
 
@@ -63,7 +66,7 @@ class ClusterClient:
         validate_name("node ID", node_id)
         return self._send_request("POST", f"/nodes/{node_id}/drain", list[api.NodeStatus])
 
-    def submit_job(self, name: str, request: api.SubmitRequest) -> api.JobDetail:
+    def submit_job(self, name: str, request: "SubmitRequest") -> api.JobDetail:
         return self._send_request("PUT", _get_job_path(name), api.JobDetail, request)
 
     def cancel_job(self, name: str) -> api.JobDetail:

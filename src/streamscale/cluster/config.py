@@ -27,7 +27,6 @@ class LocalProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="local"
     """Nodes are agent processes on the controller's machine."""
 
     cluster_directory: str
-    startup_delay_s: float = 0.0  # wall-clock time from the request until the agent starts
     seed: int = 0  # of injected provisioning failures
 
 

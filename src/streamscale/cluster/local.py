@@ -88,6 +88,7 @@ class LocalCluster:
             self._acquire_directory(resources)
             resources.callback(self._remove_processes)
             self.set_provisioning_failure_fraction(0.0)
+            self.set_node_startup_delay(self.options.node_startup_s)
             for _ in range(self.options.coordinator_count):
                 self.start_coordinator()
             for _ in range(self.options.controller_count):
@@ -104,9 +105,7 @@ class LocalCluster:
 
     def start_controller(self) -> RoleProcess:
         options, name = self.options, f"controller-{len(self.controllers)}"
-        local_provider = LocalProviderConfig(
-            cluster_directory=str(self.directory.root), startup_delay_s=options.node_startup_s, seed=options.seed
-        )
+        local_provider = LocalProviderConfig(cluster_directory=str(self.directory.root), seed=options.seed)
         config = ControllerConfig(
             access=self.access,
             controller_id=name,
@@ -144,6 +143,10 @@ class LocalCluster:
 
     def set_provisioning_failure_fraction(self, fraction: float) -> None:
         write_atomically(self.directory.provisioning_failure_fraction, str(fraction).encode())
+
+    def set_node_startup_delay(self, delay_s: float) -> None:
+        """Change the delay of later node requests. Controllers still expect options.node_startup_s."""
+        write_atomically(self.directory.node_startup_delay, str(delay_s).encode())
 
     def _acquire_directory(self, resources: ExitStack) -> None:
         directory = self.directory

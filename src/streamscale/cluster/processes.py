@@ -62,6 +62,10 @@ class ClusterDirectory:
     def provisioning_failure_fraction(self) -> Path:
         return self.processes / "provisioning-failure-fraction.txt"
 
+    @property
+    def node_startup_delay(self) -> Path:
+        return self.processes / "node-startup-delay-s.txt"
+
     def read_controller_urls(self) -> list[str]:
         with contextlib.suppress(FileNotFoundError):
             return self.controller_urls.read_text().split()

@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from streamscale.cluster.api import MAX_REQUEST_BYTES, SubmitRequest
+from streamscale.cluster.api import MAX_REQUEST_BYTES
 from streamscale.cluster.controller.endpoints import ENDPOINTS
 from streamscale.cluster.controller.prometheus import MAX_LABELLED_JOB_COUNT
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.cluster.viewer_token import derive_viewer_credentials
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
@@ -61,6 +62,15 @@ def test_standby_is_healthy_but_not_ready_and_names_the_leader(cluster, client):
     wait_until(names_leader)
     assert json.loads(send_request(f"{standby_url}/healthz", client.credentials.token)[1])["is_leader"] is False
     assert b"streamscale_controller_leader 0" in send_request(f"{standby_url}/metrics", client.credentials.token)[1]
+
+
+def test_paused_leader_is_replaced_and_returns_as_a_standby(cluster, client):
+    old_url = client.leader_url
+    old_leader = cluster.controllers[cluster.controller_urls.index(old_url)]
+    old_leader.pause()
+    assert client.get_cluster_status().controller_id != old_leader.name
+    old_leader.resume()
+    wait_until(lambda: client.leader_url.encode() in send_request(f"{old_url}/readyz", client.credentials.token)[1])
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,6 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import Bounds, JobSettings
-from streamscale.cluster.api import SubmitRequest
 from streamscale.cluster.controller.job_changes import (
     apply_submission,
     get_changed_bounds,
@@ -10,6 +9,7 @@ from streamscale.cluster.controller.job_changes import (
     resolve_manual_parallelism,
 )
 from streamscale.cluster.records import JobRecord, ProgramRef
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec

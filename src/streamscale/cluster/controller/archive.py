@@ -25,6 +25,8 @@ IO_THREAD_COUNT = 16
 RETRY_INTERVAL_S = 1.0
 
 logger = structlog.get_logger()
+# Separate from the default executor, so that a slow store does not delay node requests and submissions.
+_executor = ThreadPoolExecutor(IO_THREAD_COUNT, "archive")
 
 
 class ArchiveRecord(msgspec.Struct):
@@ -47,10 +49,6 @@ class Archive:
         self._term_revision = term_revision
         self._write_count = 0
         self._paths: defaultdict[str, list[str]] = defaultdict(list)
-        self._executor = ThreadPoolExecutor(IO_THREAD_COUNT, "archive")
-
-    def close(self) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
 
     def add_entry(self, job: str, entry: HistoryEntry) -> None:
         """Append entry to the job's history, or replace the one with its ID."""
@@ -75,7 +73,7 @@ class Archive:
 
         async def load_record(name: str, path: str) -> None:
             try:
-                data = await loop.run_in_executor(self._executor, self._store.get, path)
+                data = await loop.run_in_executor(_executor, self._store.get, path)
                 record = decode_versioned(data, ArchiveRecord, ARCHIVE_FORMAT_VERSION)
                 record.history |= self.records[name].history
                 self.records[name] = record
@@ -90,7 +88,7 @@ class Archive:
 
         while True:
             try:
-                objects = await loop.run_in_executor(self._executor, self._store.list_objects, ARCHIVE_PREFIX)
+                objects = await loop.run_in_executor(_executor, self._store.list_objects, ARCHIVE_PREFIX)
             except StoreError as error:
                 logger.warning("cannot list the archive", error=str(error))
             else:
@@ -114,8 +112,8 @@ class Archive:
         paths = self._paths[name]
         paths.append(path)
         try:
-            await loop.run_in_executor(self._executor, self._store.put, path, data)
-            await loop.run_in_executor(self._executor, self._store.delete, paths[:-1])
+            await loop.run_in_executor(_executor, self._store.put, path, data)
+            await loop.run_in_executor(_executor, self._store.delete, paths[:-1])
             del paths[:-1]
         except StoreError as error:
             self.unsaved_names.add(name)

@@ -23,6 +23,7 @@ from streamscale.cluster.controller.job_changes import (
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
 from streamscale.cluster.controller.saving import compute_saving
 from streamscale.cluster.records import JobRecord, choose_shard, encode_program
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
 from streamscale.scheduler.demand import Footprint
@@ -169,7 +170,7 @@ async def get_output_location(leader: Leader, name: str) -> api.OutputLocation:
 
 
 @register_endpoint("PUT", "/jobs/{name}")
-async def submit_job(leader: Leader, name: str, body: api.SubmitRequest) -> api.JobDetail:
+async def submit_job(leader: Leader, name: str, body: SubmitRequest) -> api.JobDetail:
     """Start a job, resume a cancelled one, or replace a job's code and keep its state."""
     validate_name("job name", name)
     if name in leader.external.jobs:

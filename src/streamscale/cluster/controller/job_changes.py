@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings, get_group_bounds, validate_settings
 from streamscale.checkpoint.manifest import Bounds
-from streamscale.cluster.api import SubmitRequest
 from streamscale.cluster.records import JobRecord, ProgramRef, apply_bounds, get_bounds
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
 

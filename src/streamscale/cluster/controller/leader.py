@@ -5,6 +5,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 
+import structlog
 from msgspec.structs import replace
 
 from streamscale.cluster.api import JobStatus, TimelinePoint
@@ -26,6 +27,7 @@ TICK_INTERVAL_S = 0.1
 MAX_BLOCKING_S = 0.01
 # Planning pauses for this multiple of its own duration, which bounds its share of the process.
 PLANNING_PAUSE_FACTOR = 9.0
+SLOW_CYCLE_S = 0.5
 MAX_EVALUATIONS_PER_S = 600.0
 MAX_EVALUATION_INTERVAL_S = 7.0
 # A job without new metrics is still evaluated, so that its policy can defer or follow a schedule.
@@ -34,6 +36,8 @@ MAX_HISTORY_WRITES_PER_S = 100
 MAX_PERIODIC_WRITES_PER_S = 10
 PERIODIC_WRITE_INTERVAL_S = 10.0
 MANUAL_RESCALE_TIMEOUT_S = 60.0  # plus three node start-ups
+
+logger = structlog.get_logger()
 
 
 class Leader:
@@ -91,7 +95,10 @@ class Leader:
         while True:
             started_s = time.thread_time()
             self.driver.run_cycle(time.time())
-            pause_s = (time.thread_time() - started_s) * PLANNING_PAUSE_FACTOR
+            cpu_s = time.thread_time() - started_s
+            if cpu_s > SLOW_CYCLE_S:
+                logger.warning("slow planning cycle", cpu_s=cpu_s)
+            pause_s = cpu_s * PLANNING_PAUSE_FACTOR
             await asyncio.sleep(min(max(TICK_INTERVAL_S, pause_s), IDLE_EVALUATION_INTERVAL_S))
 
     async def _sample_fleet(self) -> None:
@@ -160,7 +167,7 @@ async def start_leader(
     try:
         async with asyncio.TaskGroup() as tasks:
             leader = Leader(config, term, store, credentials, tasks)
-            with closing(leader.table.mirror), closing(leader.nodes.mirror), closing(leader.archive):
+            with closing(leader.table.mirror), closing(leader.nodes.mirror):
                 await leader.table.mirror.start()
                 await leader.nodes.load_allocations()
                 tasks.create_task(follow_summaries(term.metadata, credentials, leader.table.accept_summary))

@@ -13,7 +13,6 @@ from streamscale.cluster.providers.base import NodeProvider, ProviderError
 class LocalProvider(NodeProvider):
     def __init__(self, config: LocalProviderConfig, access: ClusterAccess, size: NodeSize) -> None:
         self._directory = ClusterDirectory(Path(config.cluster_directory))
-        self._startup_delay_s = config.startup_delay_s
         self._access = access
         self._size = size
         self._random = random.Random(config.seed)
@@ -21,7 +20,8 @@ class LocalProvider(NodeProvider):
     async def start_node(self, node_id: str) -> None:
         if self._random.random() < float(self._directory.provisioning_failure_fraction.read_text()):
             raise ProviderError(f"the request for {node_id} met an injected provisioning failure")
-        await asyncio.to_thread(self._get_process(node_id).start)
+        start_time_s = time.time() + float(self._directory.node_startup_delay.read_text())
+        await asyncio.to_thread(self._get_process(node_id, start_time_s).start)
 
     async def stop_node(self, node_id: str) -> None:
         await asyncio.to_thread(self._get_process(node_id).remove)
@@ -29,6 +29,5 @@ class LocalProvider(NodeProvider):
     def is_node_stopped(self, node_id: str) -> bool:
         return not self._get_process(node_id).is_running()
 
-    def _get_process(self, node_id: str) -> RoleProcess:
-        start_time_s = time.time() + self._startup_delay_s
+    def _get_process(self, node_id: str, start_time_s: float = 0.0) -> RoleProcess:
         return create_agent_process(self._directory, self._access, node_id, self._size, start_time_s)

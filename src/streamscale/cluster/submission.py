@@ -1,0 +1,25 @@
+"""The body of a job submission. It imports NumPy, which the other API types, and so `status`, do without."""
+
+from typing import Any
+
+import msgspec
+
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.checkpoint.manifest import RescaleMode
+from streamscale.engine.protocol import JobProgram
+from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.demand import JobDemand
+
+
+class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """Creates a job, or replaces the code of an existing one. None keeps the existing value or the default."""
+
+    graph: JobGraph
+    program: JobProgram
+    settings: JobSettings | None = None
+    settings_patch: dict[str, Any] = {}  # a JSON merge patch, applied to settings or to the existing ones
+    checkpoint_interval_s: float | None = None
+    rescale_mode: RescaleMode | None = None
+    output_retention_s: float | None = None  # 0 keeps committed output forever, which is the default
+    variables: dict[str, str] | None = None
+    initial_demand: JobDemand | None = None  # reserved until the job has been measured
