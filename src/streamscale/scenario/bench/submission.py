@@ -8,7 +8,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import PolicyName
 from streamscale.checkpoint.manifest import RescaleMode
-from streamscale.cluster.api import SubmitRequest
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import ClusterUnavailableError
 from streamscale.scenario.bench.cluster import BenchCluster
 from streamscale.scenario.bench.observer import ClusterObserver
