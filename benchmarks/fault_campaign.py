@@ -16,6 +16,7 @@ import shutil
 import statistics
 import subprocess
 import sys
+import threading
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -26,6 +27,8 @@ from streamscale.scenario.report import count_violations
 from tests.support.scenarios import build_event, build_operator, write_scenario
 from tests.support.services import MinioServer
 
+# MinioServer.start changes os.environ while it waits for the server.
+ENVIRONMENT_LOCK = threading.Lock()
 MAX_OUTPUT_GAP_S = 10
 FAULT_SPACING_S = 20
 PHASES = ("reserve", "prefetch", "switch", "commit")
@@ -92,12 +95,14 @@ def run_scenario(arguments, seed):
     directory.mkdir(parents=True)
     scenario_path = write_campaign_scenario(directory, seed, arguments.faults_per_run)
     server = MinioServer(directory.resolve() / "minio")
-    server.start()
+    with ENVIRONMENT_LOCK:
+        server.start()
+        environment = os.environ | server.environment
     command = [sys.executable, "-m", "streamscale", "bench", scenario_path, "--output", directory]
     command += ["--etcd", "--store", server.create_url(), "--rescale-mode", arguments.rescale_mode]
     try:
         with (directory / "bench.log").open("w") as log:
-            subprocess.run(command, env=os.environ | server.environment, stdout=log, stderr=log)
+            subprocess.run(command, env=environment, stdout=log, stderr=log)
     finally:
         server.stop()
         shutil.rmtree(directory / "minio")

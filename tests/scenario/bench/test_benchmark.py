@@ -6,7 +6,9 @@ import psutil
 import pytest
 
 from streamscale.cli.main import main
+from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from tests.support.scenarios import build_event, build_operator, write_scenario
+from tests.support.waiting import wait_until
 
 
 def run_bench(scenario_path, *options):
@@ -63,3 +65,15 @@ def test_fault_of_each_role_leaves_output_correct(tmp_path):
     report = run_bench(write_scenario(tmp_path, duration_s=12, counter=counter, events=events))
     assert [len(fault["processes"]) for fault in report["faults"]] == [1, 1, 1, 1, 0]
     assert report["faults"][-1]["fired_at_s"] is None
+
+
+def test_running_cluster_is_reused_and_left_without_jobs(tmp_path):
+    scenario_path = write_scenario(tmp_path, duration_s=1)
+    with LocalCluster(tmp_path / "cluster", LocalClusterOptions()) as cluster:
+        options = [
+            *("--controller", cluster.controller_urls[0], "--credentials", cluster.access.credentials_directory),
+            *("--metadata", cluster.access.metadata_url, "--store", cluster.access.store_url),
+        ]
+        for _ in range(2):
+            assert run_bench(scenario_path, *options)["events_appended"] == pytest.approx(1000, abs=8)
+        wait_until(lambda: [job.state for job in cluster.create_client().list_jobs()] == ["cancelled"] * 2)
