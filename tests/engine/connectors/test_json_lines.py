@@ -29,8 +29,8 @@ def test_partitions_are_the_visible_json_lines_files(tmp_path):
         (tmp_path / name).write_text("{}\n")
     (tmp_path / "half-written.jsonl").write_text("{")
     (tmp_path / "directory.jsonl").mkdir()
-    assert JsonLinesSource(tmp_path).list_partitions() == ["A.NDJSON@5d775646", "b.jsonl@5d775646"]
-    assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log@5d775646"]
+    assert JsonLinesSource(tmp_path).list_partitions() == ["A.NDJSON@18473489", "b.jsonl@18473489"]
+    assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log@18473489"]
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -45,7 +45,7 @@ def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed):
         while offset < len(content):
             file.write(content[file.tell() : file.tell() + generator.randrange(200)])
             (end,) = source.get_end_offsets([partition])
-            assert end == content.rfind(b"\n", 0, file.tell()) + 1
+            assert end == max(content.rfind(last_byte, 0, file.tell()) for last_byte in b"}\n") + 1
             result = source.read([OffsetRange(partition, offset, generator.randint(offset, end))])
             assert not result.dead_letters
             records += result.batch.to_records()
@@ -56,6 +56,16 @@ def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed):
 def test_byte_order_mark_crlf_and_blank_lines_are_accepted(tmp_path):
     result = read_content(tmp_path, b'\xef\xbb\xbf{"id": 1}\r\n\r\n  \n {"id": "a"} \r\n', key="id")
     assert (result.batch.keys.tolist(), result.offsets.tolist(), result.dead_letters) == ([1, "a"], [0, 19], [])
+
+
+def test_whole_last_record_needs_no_newline(tmp_path):
+    source = JsonLinesSource(tmp_path)
+    (tmp_path / NAME).write_bytes(b'{"id": 1}')
+    partitions, first = source.list_partitions(), read_to_end(source)
+    (tmp_path / NAME).write_bytes(b'{"id": 1}\r\n{"id": 2}\r\n{"id": {}')
+    second = read_to_end(source, *first.next_offsets)
+    assert (source.list_partitions(), second.dead_letters) == (partitions, [])
+    assert (first.batch.to_records(), second.batch.to_records()) == ([{"id": 1}], [{"id": 2}])
 
 
 MALFORMED_LINES = {

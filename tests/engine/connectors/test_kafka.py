@@ -10,6 +10,7 @@ from streamscale import OffsetRange
 from streamscale.connectors import KafkaSource
 from streamscale.engine.connectors import kafka_fetcher
 from streamscale.engine.connectors.json_source import InputDeletedError
+from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
 from tests.support.waiting import wait_until
 
 
@@ -91,3 +92,29 @@ def test_input_deleted_by_retention_is_an_error_unless_skipped(broker):
         read_partition(source, 0)
     results = read_partition(KafkaSource(broker.servers, "events", skip_deleted=True), 0)
     assert [offset for result in results for offset in result.offsets] == [*range(first_offset, 16)]
+
+
+def test_cluster_reads_each_record_once_through_a_rescale_and_a_node_kill(broker, tmp_path):
+    (tmp_path / "job.py").write_text(
+        "from streamscale import Job\n"
+        "from streamscale.connectors import KafkaSource\n"
+        "job = Job('copy')\n"
+        f"job.source('events', KafkaSource({broker.servers!r}, 'events')).key_by().sink('output')\n"
+    )
+    with start_cluster(tmp_path, min_nodes=2) as cluster:
+        client = cluster.create_client()
+        submit_file(client, tmp_path / "job.py", settings_patch={"paused": True}, rescale_mode="live")
+        output = OutputReader(client, "copy", "output")
+
+        def produce_and_wait(indexes):
+            for number in range(4):
+                broker.produce_values(number, [json.dumps({"number": number, "index": index}) for index in indexes])
+            wait_until(lambda: len(output.read_records()) >= 4 * indexes.stop)
+
+        produce_and_wait(range(500))
+        rescale_and_wait(client, "copy", {"events": 2})
+        produce_and_wait(range(500, 1000))
+        cluster.get_agents()[next(node.node_id for node in client.list_nodes() if node.jobs)].kill()
+        produce_and_wait(range(1000, 1500))
+        for number in range(4):
+            assert [record["index"] for record in output.read_records() if record["number"] == number] == [*range(1500)]

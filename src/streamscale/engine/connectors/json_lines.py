@@ -7,6 +7,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Unpack
 
+import msgspec
 import xxhash
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, OffsetRange, SourceBatch
@@ -30,6 +31,7 @@ class _FileStatus(NamedTuple):
     size_bytes: int = 0
     partition: str = ""  # empty until the first line is complete
     end_offset: int = 0  # after the last newline
+    unterminated_bytes: int = 0  # of a whole JSON object that follows it
 
 
 class JsonLinesSource(JsonSource):
@@ -54,7 +56,7 @@ class JsonLinesSource(JsonSource):
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
         statuses = [self._inspect_file(_get_file_name(partition)) for partition in partitions]
-        end_offsets = {status.partition: status.end_offset for status in statuses}
+        end_offsets = {status.partition: status.end_offset + status.unterminated_bytes for status in statuses}
         return [end_offsets.get(partition, DELETED_OFFSET) for partition in partitions]
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
@@ -93,7 +95,8 @@ class JsonLinesSource(JsonSource):
                     if partition != status.partition or size_bytes <= status.size_bytes:
                         status = _FileStatus()
                     end_offset = _find_line_end(file, status.size_bytes, size_bytes) or status.end_offset
-                status = _FileStatus(version, size_bytes, partition, end_offset)
+                    last_line = os.pread(file.fileno(), min(size_bytes - end_offset, _MAX_LINE_BYTES), end_offset)
+                status = _FileStatus(version, size_bytes, partition, end_offset, _measure_whole_object(last_line))
         except FileNotFoundError:
             self._verify_directory()
             return _FileStatus()
@@ -105,7 +108,7 @@ class JsonLinesSource(JsonSource):
         name = _get_file_name(partition)
         is_same_file = _read_partition_name(file, name) == partition
         file.seek(max(offset - 1, 0))
-        if not is_same_file or (offset and file.read(1) != b"\n"):
+        if not is_same_file or (offset and file.read(1) not in (b"\n", b"}")):
             raise InputDeletedError(
                 f"{self._directory / name} was truncated or replaced after {offset} bytes were read; "
                 "restore it, or rename it and set skip_deleted=True"
@@ -118,8 +121,8 @@ def _get_file_name(partition: str) -> str:
 
 def _read_partition_name(file: BinaryIO, file_name: str) -> str:
     prefix = file.readline(_FINGERPRINT_BYTES)
-    is_complete = prefix.endswith(b"\n") or len(prefix) == _FINGERPRINT_BYTES
-    return f"{file_name}@{xxhash.xxh32_hexdigest(prefix)}" if is_complete else ""
+    is_complete = prefix.endswith(b"\n") or len(prefix) == _FINGERPRINT_BYTES or _measure_whole_object(prefix)
+    return f"{file_name}@{xxhash.xxh32_hexdigest(prefix.rstrip())}" if is_complete else ""
 
 
 def _find_line_end(file: BinaryIO, start: int, end: int) -> int:
@@ -132,13 +135,24 @@ def _find_line_end(file: BinaryIO, start: int, end: int) -> int:
     return 0
 
 
+def _measure_whole_object(line: bytes) -> int:
+    """Return the length of the JSON object in a line without a newline, or 0 if the line may be half-written."""
+    if len(line) > MAX_RECORD_BYTES or not line.rstrip().endswith(b"}"):
+        return 0
+    try:
+        msgspec.json.decode(line.removeprefix(codecs.BOM_UTF8), type=msgspec.Raw)
+    except (msgspec.DecodeError, RecursionError):
+        return 0
+    return len(line.rstrip())
+
+
 def _read_line(file: BinaryIO) -> tuple[bytes, int]:
-    """Return up to _MAX_LINE_BYTES of the next line and its full length, which is 0 if it has no newline yet."""
+    """Return up to _MAX_LINE_BYTES of the next line and its full length, which is 0 if it may be half-written."""
     line = chunk = file.readline(_MAX_LINE_BYTES)
     length = len(line)
-    while chunk and not chunk.endswith(b"\n"):
+    while not chunk.endswith(b"\n"):
         if len(chunk) < _MAX_LINE_BYTES:
-            return line, 0
+            return line.rstrip(), _measure_whole_object(line)
         chunk = file.readline(_MAX_LINE_BYTES)
         length += len(chunk)
-    return line, length if chunk else 0
+    return line, length

@@ -50,9 +50,11 @@ class TopicFetcher:
             "auto.offset.reset": "earliest" if skips_deleted_input else "error",
         }
         self._consumer: Any = Consumer({**_DEFAULT_CONFIG, **config, **required_config})
+        # A broker answers each connection in order, so a query must not share one with a waiting fetch.
+        self._query_client: Any = Consumer({**_DEFAULT_CONFIG, **config, **required_config})
 
     def list_partition_numbers(self) -> list[int]:
-        topic = self._consumer.list_topics(self._topic, timeout=_REQUEST_TIMEOUT_S).topics[self._topic]
+        topic = self._query_client.list_topics(self._topic, timeout=_REQUEST_TIMEOUT_S).topics[self._topic]
         if topic.error:
             raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {topic.error.str()}")
         return sorted(topic.partitions)
@@ -89,7 +91,7 @@ class TopicFetcher:
         # In a ListOffsets request the timestamps -2 and -1 mean the start and the end, like these constants.
         requests = [TopicPartition(self._topic, number, position) for number in numbers]
         offsets = {}
-        for result in self._consumer.offsets_for_times(requests, timeout=_REQUEST_TIMEOUT_S):
+        for result in self._query_client.offsets_for_times(requests, timeout=_REQUEST_TIMEOUT_S):
             if result.error or result.offset < 0:
                 raise ConnectionError(f"cannot query the offsets of {self._topic}-{result.partition}: {result.error}")
             offsets[result.partition] = result.offset
