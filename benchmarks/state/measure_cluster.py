@@ -6,6 +6,7 @@ Rescales alternate between 3 and 4 subtasks. Prints one JSON line for each resou
 import argparse
 import asyncio
 import json
+import os
 import tempfile
 from contextlib import suppress
 from itertools import cycle, pairwise
@@ -84,6 +85,7 @@ DEFAULTS = {
     "rescale_interval_s": 8,
     "kill_interval_s": 0,
     "sample_interval_s": 0,
+    "evict_interval_s": 0,
 }
 
 
@@ -132,12 +134,30 @@ async def sample_resources(run, interval_s):
         await asyncio.to_thread(print_resources, run)
 
 
+def evict_cached_pages(directory):
+    """Node memory limits do not cover the machine's page cache, so this makes reads go to the disk."""
+    for parent, _, names in os.walk(directory):
+        for name in names if "values-" in parent or parent.endswith("/state") else []:
+            with suppress(FileNotFoundError), open(Path(parent, name), "rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+async def evict_repeatedly(run, interval_s):
+    while True:
+        await asyncio.to_thread(evict_cached_pages, run.cluster.local.directory.root)
+        await asyncio.sleep(interval_s)
+
+
 async def execute_run(run, arguments):
     async with asyncio.TaskGroup() as tasks:
         execution = tasks.create_task(run.execute())
         while not run.samples:
             await asyncio.sleep(0.2)
-        actions = {request_rescales: arguments.rescale_interval_s, sample_resources: arguments.sample_interval_s}
+        actions = {
+            request_rescales: arguments.rescale_interval_s,
+            sample_resources: arguments.sample_interval_s,
+            evict_repeatedly: arguments.evict_interval_s,
+        }
         running = [tasks.create_task(action(run, interval_s)) for action, interval_s in actions.items() if interval_s]
         await execution
         for task in running:

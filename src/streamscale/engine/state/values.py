@@ -260,6 +260,9 @@ def _split_at_changes(labels: NDArray[Any]) -> list[slice]:
 
 
 def _read_file_ranges(descriptor: int, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+    # Announced reads run in parallel, which is several times faster when the state exceeds the page cache.
+    for offset, length in ranges[1:]:
+        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
     return [os.pread(descriptor, length, offset) for offset, length in ranges]
 
 
