@@ -59,9 +59,8 @@ def measure_uploads(name, store):
         start_s = time.monotonic()
         store.put(f"state/{index}", bytes(10_000))
         latencies_ms.append(1000 * (time.monotonic() - start_s))
-    print(
-        f"{name}: median {statistics.median(latencies_ms):.1f} ms, max {max(latencies_ms):.0f} ms, {store.put_count} PUTs"
-    )
+    median_ms = statistics.median(latencies_ms)
+    print(f"{name}: median {median_ms:.1f} ms, max {max(latencies_ms):.0f} ms, {store.put_count} PUTs")
 
 
 async def measure_store(directory):

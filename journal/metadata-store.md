@@ -1,0 +1,35 @@
+# The metadata store clients
+
+## Problem
+
+A write that timed out can apply later, and a paused etcd member accepts connections without ever replying.
+
+## Every write is conditional
+
+There is no blind put, so a late write cannot replace a newer value. The etcd client repeats a timed-out transaction on
+the next member. If it then conflicts, the same transaction reads the key: the caller's own value and lease mean
+success, and anything else is reported as an unknown outcome, never as a conflict. One case remains: a late creation
+can apply after the key was created and deleted again.
+
+## etcd
+
+`aetcd.Client` has one endpoint and no TLS, so only its generated stubs are used. gRPC keepalive cannot detect a paused
+member quickly, because etcd refuses pings less than 5 s apart. Requests therefore start with a 0.6 s deadline and
+rotate, and an idle watch probes its member with a read every 1.5 s. That costs 670 reads a second at 1,000 agents
+(calculated).
+
+Time from a fault of the leader to the next successful write, measured with
+`python -m benchmarks.infrastructure metadata` (etcd 3.4, three members, an 8-core machine shared with other work):
+
+| Fault | Four runs |
+| --- | --- |
+| Kill | 1.5, 1.0, 1.2, 1.2 s |
+| Pause | 1.1, 1.9, 1.0, 1.5 s |
+| Partition | 2.2, 1.5, 1.8, 2.2 s |
+
+## SQLite
+
+A process that is stopped inside a write transaction blocks all other writers until it resumes. With lease renewals as
+transactions, every process would hold that lock several times per lease period. A renewal therefore touches a file, and
+a failing compare-and-swap takes no lock. The window remains for real writes. It delays takeovers and rescales, but not
+the commits of running coordinators, which never write metadata per checkpoint.

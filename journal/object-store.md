@@ -1,0 +1,48 @@
+# The object store
+
+Figures are single measured runs of `python -m benchmarks.infrastructure store` on an 8-core machine shared with other
+work.
+
+## Problem
+
+A commit is the conditional creation of a manifest, so the store must be atomic and durable. The slowest upload of a
+checkpoint sets its commit time.
+
+## Directory
+
+obstore's `LocalStore` never calls fsync, so the directory store is our own: write and sync a staged file, link it into
+place, sync the directory. A 10 kB write takes 3.3 ms (median; maximum 18 ms).
+
+A link is visible before its directory is synced. A reader could act on a manifest that a power loss then removes.
+
+| Option | Outcome |
+| --- | --- |
+| The writer locks the file until the sync | Not built: a paused writer would block all readers |
+| Readers always sync the directory | Not built: every read would pay for a disk flush |
+| The staged link stays until the sync, and a reader that sees two links syncs the directory itself | Chosen |
+
+## Hedged uploads
+
+300 uploads of 10 kB to MinIO, through a proxy that holds 1% of them for 2 s:
+
+| Design | Median | Maximum | PUTs |
+| --- | --- | --- | --- |
+| One request | 6.1 ms | 2,022 ms | 300 |
+| A second request after 4 times the recent median for the size, at least 0.25 s | 7.9 ms | 267 ms | 303 |
+
+The delay follows the median so that a store which is slow for everyone does not get twice the load. Conditional writes
+are neither hedged nor retried: the second request would report the first one's object as a rival's.
+
+## What failed
+
+- We expected obstore's `get_ranges` to return short data for a truncated object. It merges nearby ranges and then
+  panics in Rust when one starts past the end. We now merge ranges ourselves and report corruption.
+- A missing bucket has the same HTTP status as a missing object, and an unmounted directory lists as empty. Either
+  would look like a log without manifests, so both are reported as an unavailable store.
+- S3 documents a 409 reply while a competing conditional write is unfinished. The object may never appear, so that
+  reply is a retryable failure and not a lost race. This path has not run against AWS.
+
+## Counting writes
+
+`bench` needs the writes of processes that it kills, whose counters die with them. With
+`STREAMSCALE_STORE_WRITE_LOG`, each write appends 8 bytes to one file. It is off otherwise, because the file only grows.

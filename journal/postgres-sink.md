@@ -1,0 +1,24 @@
+# The PostgreSQL sink is one statement
+
+## Problem
+
+Any worker may repeat a committed part, and a paused worker may repeat it much later. A cursor per key group, advanced
+in the same transaction as the rows, makes that harmless. But a transaction that holds a cursor's lock blocks the worker
+that takes over.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| `BEGIN`, lock cursors, `COPY`, `COMMIT` | Not built: a worker that is paused between two round trips keeps the locks |
+| One statement that advances the cursors and inserts the rows of the key groups that advanced | Chosen: 55,000 rows/s per worker |
+
+The figure is one measured run of `python -m benchmarks.infrastructure connectors` on an 8-core machine shared with
+other work. Records travel as one JSON parameter, and PostgreSQL casts them to the table's types. Cursors are locked in
+key-group order, so concurrent publishers cannot deadlock on them.
+
+## Wrong guess
+
+The first interface identified a part by job, sink and epoch. A new cluster that runs a job of the same name starts
+again at epoch 1, and the old cursors would have silently dropped its output. Each checkpoint store now has a random
+ID, which cursors and output file names include.

@@ -1,0 +1,31 @@
+# Deleted and replaced input
+
+## Problem
+
+Deleting a file that was fully read is routine. Deleting one with unread records must stop the job. A checkpoint holds
+only an offset, so a new worker cannot tell the two apart, or tell a rotated file from the one that it was reading.
+
+## Deleted files
+
+| Option | Outcome |
+| --- | --- |
+| Any missing file is an error | Routine retention stops the job |
+| The worker remembers each file's last size | The next attempt has forgotten it, and must either always fail or silently continue |
+| The worker that saw the file's end commits the offset -1 | Chosen. A file that disappears while the job is down is still an error |
+
+## Replaced files
+
+We first kept a fingerprint of each file in the worker's memory. Once failed workers were replaced, the retry lost the
+fingerprint; with lines of equal length it would have continued in the middle of the new file. The hash of the first
+line is now part of the partition's name, which checkpoints store.
+
+## The last line
+
+We first required a newline. A trial with files as editors save them showed the last record silently waiting forever.
+No prefix of a JSON object is itself an object, so a last line that parses is now read at once.
+
+## Kafka end offsets
+
+End offsets were first queried through the fetching consumer. Each query waited behind a long poll on the same
+connection: a median of 64 ms, which counted as the source's busy time in every epoch. A second client for queries takes
+0.8 ms (measured, 20 queries to the mock broker, an 8-core machine shared with other work).
