@@ -200,7 +200,9 @@ class ValueLog:
             elif file not in self._active_files.values():
                 candidates.append(file)
         garbage_bytes = sum(file.size_bytes - live_bytes[file.file_id] for file in candidates)
-        allowed_bytes = _MAX_GARBAGE_RATIO * sum(live_bytes) + MIN_FILE_BYTES
+        # The rows count as state too, so that files of tiny values are not rewritten for a negligible gain.
+        row_bytes = len(self._get_column()) * self._get_column().strides[0]
+        allowed_bytes = _MAX_GARBAGE_RATIO * (sum(live_bytes) + row_bytes) + MIN_FILE_BYTES
         # A value that is being copied is on the disk twice, so that amount is bounded too.
         if garbage_bytes <= allowed_bytes or copying_bytes > allowed_bytes / 2:
             return None
