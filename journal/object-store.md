@@ -31,12 +31,15 @@ A link is visible before its directory is synced. A reader could act on a manife
 | A second request after 4 times the recent median for the size, at least 0.25 s | 7.9 ms | 267 ms | 303 |
 
 The delay follows the median so that a store which is slow for everyone does not get twice the load. Conditional writes
-are neither hedged nor retried: the second request would report the first one's object as a rival's.
+are not hedged, and obstore does not retry them: a second request would report the first one's object as a rival's.
 
 ## What failed
 
 - We expected obstore's `get_ranges` to return short data for a truncated object. It merges nearby ranges and then
   panics in Rust when one starts past the end. We now merge ranges ourselves and report corruption.
+- With no retry at all, racing conditional writes to MinIO sometimes failed to send, apparently on pooled connections
+  that it had closed after a lost race. They are now repeated for 1 s, and a conflict after a failed request counts as a
+  lost race only if the object's content differs.
 - A missing bucket has the same HTTP status as a missing object, and an unmounted directory lists as empty. Either
   would look like a log without manifests, so both are reported as an unavailable store.
 - S3 documents a 409 reply while a competing conditional write is unfinished. The object may never appear, so that

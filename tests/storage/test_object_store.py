@@ -99,6 +99,25 @@ def test_removed_directory_is_not_an_empty_store(object_store):
         object_store.list_objects("manifests")
 
 
+def test_create_whose_reply_is_lost_is_not_a_lost_race(s3_url, minio_server, monkeypatch):
+    first_reply = threading.Lock()
+
+    def drop_first_reply(chunk):
+        if chunk.startswith(b"HTTP/1.1") and first_reply.acquire(blocking=False):
+            raise ConnectionResetError
+        return False
+
+    proxy = TcpProxy(minio_server.port, lambda: drop_first_reply)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.port}")
+    store = open_store(s3_url)
+    with pytest.raises(StoreUnavailableError):
+        store.create("a", b"first")
+    first_reply.release()
+    assert not store.create("a", b"second")
+    assert store.get("a") == b"first"
+    proxy.close()
+
+
 def test_stalled_upload_is_hedged(s3_url, minio_server, monkeypatch):
     first_connection = threading.Lock()
 

@@ -1,6 +1,7 @@
 """An object store on S3. Credentials, region and endpoint come from the standard AWS_* variables."""
 
 import os
+import time
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -23,6 +24,8 @@ _CONNECT_TIMEOUT = timedelta(seconds=2)
 _TRANSFER_TIMEOUT = timedelta(seconds=60)
 _CREATE_TIMEOUT = timedelta(seconds=10)
 _RETRY_TIMEOUT = timedelta(seconds=5)
+_CREATE_RETRY_WINDOW_S = 1.0
+_CREATE_RETRY_DELAY_S = 0.1
 _MAX_MERGED_GAP_BYTES = 256 << 10
 
 
@@ -55,9 +58,26 @@ class S3Store(ObjectStore):
         self._hedger.run_upload(upload, len(content))
 
     def _create(self, path: str, buffers: Sequence[Buffer]) -> bool:
-        self._count_write(buffers)
+        content = b"".join(buffers)
+        deadline_s = time.monotonic() + _CREATE_RETRY_WINDOW_S
+        failure: BaseError | None = None
+        while failure is None or time.monotonic() < deadline_s:
+            try:
+                is_created = self._send_conditional_put(path, content)
+            except BaseError as error:
+                # Typically a pooled connection that the server has closed, as MinIO does after a lost race.
+                failure = error
+                time.sleep(_CREATE_RETRY_DELAY_S)
+                continue
+            if is_created or failure is None or self._get(path, None) != content:
+                return is_created
+            break  # The failed request may have created the object, so the outcome is unknown.
+        raise failure
+
+    def _send_conditional_put(self, path: str, content: bytes) -> bool:
+        self._count_write([content])
         try:
-            self._conditional_client.put(path, b"".join(buffers), mode="create", use_multipart=False)
+            self._conditional_client.put(path, content, mode="create", use_multipart=False)
         except AlreadyExistsError as error:
             # obstore also raises this for status 409, which S3 sends while a competing write is unfinished.
             if "ConditionalRequestConflict" in str(error):
