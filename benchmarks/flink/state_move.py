@@ -103,11 +103,11 @@ def measure_flink(directory: Path, arguments: argparse.Namespace) -> dict:
         vertex_id = cluster.get_vertex(job_id, "keyed")["id"]
         run.wait_for_steady_state(rate)
         state_bytes = cluster.get_json(f"/jobs/{job_id}/checkpoints")["latest"]["completed"]["state_size"]
-        for index in range(arguments.flink_rescales + arguments.flink_kills):
+        for index in range(2 * arguments.flink_rescale_pairs + arguments.flink_kills):
             traffic.set_rate(rate)
             time.sleep(COMPACTION_DELAY_S)
             run.wait_for_steady_state(rate)
-            if index >= arguments.flink_rescales:
+            if index >= 2 * arguments.flink_rescale_pairs:
                 subtask = cluster.get_json(f"/jobs/{job_id}/vertices/{vertex_id}")["subtasks"][index % low]
                 kills.append(run.measure_restart(cluster.processes[subtask["taskmanager-id"]].kill))
                 cluster.start_taskmanager()
@@ -147,7 +147,7 @@ def main() -> None:
     systems = {"flink": measure_flink, "streamscale": measure_streamscale}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--systems", nargs="+", choices=systems, default=list(systems))
-    parser.add_argument("--flink-rescales", type=int, default=6)
+    parser.add_argument("--flink-rescale-pairs", type=int, default=3, help="each scales up, then down")
     parser.add_argument("--flink-kills", type=int, default=3)
     parser.add_argument("--flink-key-count", type=int, help="default: the scenario's key_count")
     parser.add_argument("--flink-config", action="append", default=[], metavar="KEY=VALUE")
