@@ -5,13 +5,11 @@ from streamscale.control.job import ManagedJob
 from streamscale.control.views import ClusterSettings
 from streamscale.scheduler.ledger import LedgerNode
 
-# Below the overload limit, so that a consolidated node is not relieved again at once.
-CONSOLIDATION_FILL_LIMIT = 1.0
 MAX_FAILURES_PER_CYCLE = 8
 # (curve seconds, minimum in wall-clock seconds)
 INTERVAL_S = (60.0, 1.0)
 JOB_COOLDOWN_S = (300.0, 5.0)
-NODE_RETRY_DELAY_S = (600.0, 3.0)
+RETRY_DELAY_S = (600.0, 3.0)  # for a job whose subtasks found no room
 GROWTH_COOLDOWN_S = (600.0, 10.0)
 
 
@@ -21,7 +19,6 @@ class Consolidator:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
         self._next_run_s: float | None = None
-        self._node_retry_times_s: dict[str, float] = {}
 
     def record_growth(self, now_s: float) -> None:
         """Postpone consolidation: capacity that is free while nodes are being requested will soon be needed."""
@@ -35,7 +32,6 @@ class Consolidator:
         if now_s < self._next_run_s:
             return
         self._next_run_s = now_s + self._settings.compress_duration(*INTERVAL_S)
-        self._node_retry_times_s = {key: time_s for key, time_s in self._node_retry_times_s.items() if time_s > now_s}
         nodes = [node for node in cycle.ledger.nodes.values() if node.is_in_use and node.is_ready]
         free_slots = sum(max(0.0, node.free_slots) for node in nodes)
         surplus_count, failure_count = len(nodes) - self._settings.min_nodes, 0
@@ -43,25 +39,25 @@ class Consolidator:
             if free_slots < node.capacity.slot_count or surplus_count <= 0 or failure_count == MAX_FAILURES_PER_CYCLE:
                 return
             jobs = [cycle.jobs[name] for name, footprint in node.footprints.items() if footprint.final_worker_count]
-            is_candidate = node.node_id in releasable_node_ids and node.node_id not in self._node_retry_times_s
-            if not (is_candidate and all(self._can_move(cycle, job) for job in jobs)):
+            if not (node.node_id in releasable_node_ids and all(self._can_move(cycle, job) for job in jobs)):
                 continue
             if _empty_node(cycle, node, jobs):
                 free_slots -= node.capacity.slot_count
                 surplus_count -= 1
             else:
-                self._node_retry_times_s[node.node_id] = now_s + self._settings.compress_duration(*NODE_RETRY_DELAY_S)
                 failure_count += 1
 
     def _can_move(self, cycle: Cycle, job: ManagedJob) -> bool:
-        if job.view.name in cycle.accepted:
+        if cycle.now_s < job.unconsolidated_until_s or job.view.settings.policy == "static":
+            return False
+        accepted = cycle.accepted.get(job.view.name)
+        if accepted and accepted[1] != job.view.placement:  # it moves anyway
             return bool(job.view.placement)
         return (
             cycle.is_movable(job)
             and job.is_measured
             and job.decision is not None
             and job.decision.deferral is None
-            and job.view.settings.policy != "static"
             and not job.view.restarts_to_rescale
             and cycle.now_s - job.moved_at_s >= self._settings.compress_duration(*JOB_COOLDOWN_S)
         )
@@ -75,9 +71,10 @@ def _empty_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:
         previous = cycle.accepted.get(job.view.name)
         with isolate_errors(job.view.name, cycle.errors):
             move = cycle.build_eviction(job, "consolidation", reason, node.node_id, 0.0)
-            if cycle.try_move(job, move, CONSOLIDATION_FILL_LIMIT, use_empty_nodes=False):
+            if cycle.try_move(job, move, use_empty_nodes=False):
                 moved.append((job, previous))
                 continue
+        job.unconsolidated_until_s = cycle.now_s + cycle.settings.compress_duration(*RETRY_DELAY_S)
         for moved_job, previous in moved:
             cycle.restore_move(moved_job, previous)
         return False

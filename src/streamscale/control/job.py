@@ -34,6 +34,7 @@ class ManagedJob:
         self.refusal: RefusalReason = "cluster_capacity"
         self.refused_until_s = -math.inf
         self.overcommitted_until_s = -math.inf  # the same, for relief of its workers
+        self.unconsolidated_until_s = -math.inf  # the same, for consolidation
         self._retry_at_s = -math.inf
         self._failure_count = 0
 
