@@ -140,7 +140,14 @@ const TIMELINE_CHARTS = {
 
 function getParallelismSeries(points) {
   const names = [...new Set(points.flatMap((point) => Object.keys(point.parallelism)))];
-  const series = names.map((name) => ({ name, values: points.map((point) => point.parallelism[name]) }));
+  // Operators with identical values, such as a forward group, share one line.
+  const lines = new Map();
+  for (const name of names) {
+    const values = points.map((point) => point.parallelism[name]);
+    const line = lines.get(values.join());
+    lines.set(values.join(), { name: line ? `${line.name}, ${name}` : name, values });
+  }
+  const series = [...lines.values()];
   if (series.length > SERIES_COLOR_COUNT) series.sort((a, b) => getMaximum(b.values) - getMaximum(a.values));
   return series.map((entry, index) =>
     ({ ...entry, color: index < SERIES_COLOR_COUNT ? getSeriesColor(index) : "var(--border)" }));

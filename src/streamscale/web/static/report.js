@@ -1,6 +1,8 @@
 // Renders the report.json that is embedded in report.html.
 "use strict";
 
+const REQUIRED_WITHIN_TARGET = 0.999;
+
 function formatReasonCounts(counts) {
   return Object.entries(counts).map(([reason, count]) => `${reason.replaceAll("_", " ")} ${count}`).join(", ") || "none";
 }
@@ -8,11 +10,12 @@ function formatReasonCounts(counts) {
 function createReportTiles(report) {
   const { freshness, rescales } = report;
   const violationCount = Object.values(report.violations).reduce((sum, count) => sum + (count ?? 0), 0);
+  const isFresh = freshness.worst_job_within_target >= REQUIRED_WITHIN_TARGET;
   return createElement("div", { class: "tiles" },
     createTile("Machine time saved", formatPercent(report.machine_saving, 1),
-      `ideal ${formatPercent(report.ideal_saving, 1)}`, report.machine_saving > 0 ? "good" : ""),
+      `ideal ${formatPercent(report.ideal_saving, 1)}`, isFresh && report.machine_saving > 0 ? "good" : ""),
     createTile("Within freshness target", formatPercent(freshness.within_target, 2),
-      `worst job ${formatPercent(freshness.worst_job_within_target, 2)}`),
+      `worst job ${formatPercent(freshness.worst_job_within_target, 2)}`, isFresh ? "good" : "warning"),
     createTile("Rescales", formatCount(rescales.count), `longest pause ${formatDuration(rescales.max_pause_s)}`),
     createTile("Mean utilization", formatPercent(report.utilization.mean), `peak of ${report.peak_node_count} nodes`),
     createTile("Violations", formatCount(violationCount),
