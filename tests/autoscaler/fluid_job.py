@@ -44,6 +44,7 @@ class FluidJob:
     cost_exponents: dict = field(default_factory=dict)
     fixed_loads: dict = field(default_factory=dict)
     max_rates: dict = field(default_factory=dict)  # external limits; waiting for them is busy time
+    waiting_share: float = 1.0  # the mean busy fraction of an operator that is at its max_rate
     fetch_rates: dict = field(default_factory=dict)  # per source subtask; waiting for them is idle time
     windows: dict = field(default_factory=dict)  # operator -> (window_s, result count)
     busiest_shares: dict = field(default_factory=dict)  # of a group's load; a reassignment removes it
@@ -160,14 +161,15 @@ class FluidJob:
         for name, (count, output_count, work_s) in self._compute_flows(fraction).items():
             counters, group = self._counters[name], self.graph.group_names[name]
             elapsed_s = self.parallelism[group] * self.step_s
+            busiest_s = work_s * self._get_busiest_share(group)
             if count >= 0.999 * self.max_rates.get(name, math.inf) * self.step_s:
-                work_s = elapsed_s
+                work_s, busiest_s = max(work_s, self.waiting_share * elapsed_s), self.step_s
             counters.subtask_count = self.parallelism[group]
             counters.elapsed_s += elapsed_s
             counters.busy_s += work_s + self.fixed_loads.get(name, 0) * elapsed_s
             counters.records_in += count
             counters.records_out += output_count
-            counters.max_busy_fraction = work_s * self._get_busiest_share(group) / self.step_s
+            counters.max_busy_fraction = busiest_s / self.step_s
             if name in self.hot_key_shares:
                 counters.max_key_group_busy_fraction = work_s * self.hot_key_shares[name] / self.step_s
                 counters.hot_key = "viewer-7"

@@ -121,8 +121,9 @@ def test_short_outage_keeps_the_capacity_and_a_long_one_releases_it():
     assert set(job.run_for(60).parallelism.values()) == {1}
 
 
-def test_external_limit_is_found_probed_and_released():
-    job = FluidJob(noise=0.03).run_for(20)
+@pytest.mark.parametrize("waiting_share", [1.0, 0.4])
+def test_external_limit_is_found_probed_and_released(waiting_share):
+    job = FluidJob(noise=0.03, waiting_share=waiting_share).run_for(20)
     job.max_rates = {"store": 2000}
     job.run_for(60).fail_over()
     job.run_for(10)

@@ -23,7 +23,6 @@ from streamscale.autoscaler.saved_state import SavedState, decode_state
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.graph.spec import JobGraph
 
-RESCALE_COST_WEIGHT = 0.3
 REFUSAL_DESCRIPTIONS = {
     "state_fit": "The state would not fit on fewer subtasks.",
     "slot_quota": "The job needs more slots than its quota.",
@@ -86,12 +85,7 @@ class JobAutoscaler:
 
     def record_rescale(self, duration_s: float, pause_s: float) -> None:
         """Report the measured cost of a completed rescale."""
-        learned = self._model.learned
-        mean_duration_s, mean_pause_s = learned.rescale_cost or (duration_s, pause_s)
-        learned.rescale_cost = (
-            mean_duration_s + RESCALE_COST_WEIGHT * (duration_s - mean_duration_s),
-            mean_pause_s + RESCALE_COST_WEIGHT * (pause_s - mean_pause_s),
-        )
+        self._model.record_rescale(duration_s, pause_s)
 
     def export_state(self) -> bytes:
         """Return what has been learned, as a few KB of versioned JSON."""

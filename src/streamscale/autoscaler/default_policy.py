@@ -130,6 +130,8 @@ class DefaultPolicy:
             return f"A schedule requires more subtasks of {name}."
         if self._get_drain_parallelism(name, sizer, demand) > count * (1 + 2 * band.width):
             return f"The backlog would drain too slowly through {name}."
+        if sizer.upper_constraint == "external_limit" and self._model.limits[name].bottleneck_s:
+            return f"The external limit of {name} is probed."
         if sizer.burst_parallelism > BURST_TOLERANCE * count:
             return f"The results of one window keep {name} busy for too long."
         if self._model.settings.policy == "whole-job" and count < max(parallelism.values()):
@@ -141,9 +143,8 @@ class DefaultPolicy:
         change, band = self._damping.changes[name], self._model.band
         if change.direction != -direction:
             return False
-        utilization = sizer.predict_utilization(demand.denoised[name], change.parallelism)
         if direction > 0:
-            is_justified = utilization > (band.target + band.upper) / 2
+            is_justified = sizer.predict_utilization(demand.denoised[name], change.parallelism) > band.upper
         else:
             is_justified = sizer.find_required_parallelism(demand.denoised[name], band.target) < change.parallelism
         return not is_justified or change.is_similar(now_s, demand.current[name], self._model.timing)
@@ -168,6 +169,8 @@ class DefaultPolicy:
                 count, constraint = drain_count, "backlog"
             if sizer.has_hot_key(demand.current[name]):
                 constraint = "hot_key"
+            if model.is_lagging and sizer.upper_constraint == "external_limit":
+                count, constraint = max(count, sizer.maximum), "external_limit"
             if count > sizer.maximum:
                 count, constraint = sizer.maximum, sizer.upper_constraint
             elif count < sizer.minimum:

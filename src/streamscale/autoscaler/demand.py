@@ -110,6 +110,7 @@ def _estimate_rates(model: JobModel, source: str, now_s: float) -> _Rates:
         scale_up=up_rate,
         scale_down=max(
             down_rate * (1 + noise_margin / 2),
+            forecast.mean_rate * math.sqrt(band.target / band.upper) if is_steady else 0.0,
             forecast.get_outage_rate(),
             max(surge_rate, later_pattern_rate) * band.target / band.upper,
             get_scheduled_rate(model, source, now_s, timing.reversal_window_s),

@@ -13,7 +13,7 @@ def describe_constraint(model: JobModel, group: str, constraint: Constraint) -> 
     if constraint == "partition_backlog":
         partitions = [model.sources[name].lagging_partition for name in names if name in model.sources]
         return f"most of the backlog is in partition {', '.join(filter(None, partitions))}"
-    if constraint == "external_limit" and (limit := model.scaling[group].limit):
+    if constraint == "external_limit" and (limit := model.limits[group].limit):
         return f"throughput is limited to {limit.rate:,.0f} records/s"
     if constraint == "state_fit":
         return f"{model.get_state_bytes(group) / 1e6:,.0f} MB of state would not fit on the disks of fewer subtasks"

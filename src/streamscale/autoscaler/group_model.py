@@ -1,4 +1,4 @@
-"""Learns how a forward group's capacity departs from linear: contention, external limits and skew."""
+"""Learns how a forward group's capacity departs from linear: contention and skew."""
 
 import math
 
@@ -12,64 +12,36 @@ EXPONENT_PRIOR_WEIGHT = 0.05
 EXPONENT_DECAY = 0.85
 # Below this busy fraction the fixed cost hides the cost per record.
 MIN_INFORMATIVE_BUSY_FRACTION = 0.15
-# A scale-up by MIN_LIMIT_RATIO or more that leaves the group this busy, at this cost exponent, met an external limit.
-MIN_LIMIT_RATIO = 1.15
-LIMIT_BUSY_FRACTION = 0.7
-LIMIT_EXPONENT = 0.75
-LIMIT_LIFTED_RATIO = 1.25
-PROBE_RATIO = 1.3
+MAX_SAMPLE_EXPONENT = 0.75  # a larger one means an external limit or a change of the cost
 MIN_SKEW = 1.15
 MAX_RESIDUAL_SKEW = 1.5
 SKEW_CONFIRMATION_S = 4.0
 
 
-class ExternalLimit(msgspec.Struct):
-    rate: float  # input records/s of the group
-    parallelism: int  # the fewest subtasks known to reach rate
-    probe_time_s: float
-    probe_interval_s: float
-
-    def get_max_parallelism(self, now_s: float) -> int:
-        return self.parallelism if now_s < self.probe_time_s else math.ceil(self.parallelism * PROBE_RATIO)
-
-
-class ScalingModel(msgspec.Struct):
-    """The cost per record is proportional to parallelism ** cost_exponent, up to an external limit."""
+class ScalingModel(msgspec.Struct, gc=False):
+    """The cost per record is proportional to parallelism ** cost_exponent."""
 
     parallelism: int = 0  # of the last complete measurement
     busy_fraction: float = 0.0
     cost_exponent: float = 0.0
     sum_of_products: float = 0.0
     sum_of_squares: float = 0.0
-    limit: ExternalLimit | None = None
 
-    def compare_sizes(
-        self, time_s: float, parallelism: int, cost_ratio: float, busy_fraction: float, capacity: float, timing: Timing
-    ) -> None:
+    def learn_exponent(self, parallelism: int, cost_ratio: float, busy_fraction: float) -> None:
         """Learn from a rescale to parallelism that multiplied the cost per record by cost_ratio."""
-        size_ratio = parallelism / self.parallelism
-        size_change = math.log(size_ratio)
+        size_change = math.log(parallelism / self.parallelism)
         exponent = math.log(cost_ratio) / size_change
-        if exponent < LIMIT_EXPONENT:
-            self.limit = None
-            if exponent > -LIMIT_EXPONENT and min(busy_fraction, self.busy_fraction) > MIN_INFORMATIVE_BUSY_FRACTION:
-                self.sum_of_products = EXPONENT_DECAY * self.sum_of_products + exponent * size_change**2
-                self.sum_of_squares = EXPONENT_DECAY * self.sum_of_squares + size_change**2
-        elif size_ratio >= MIN_LIMIT_RATIO and busy_fraction >= LIMIT_BUSY_FRACTION:
-            interval_s = (
-                min(2 * self.limit.probe_interval_s, timing.memory_s) if self.limit else timing.probe_interval_s
-            )
-            gain = size_ratio / cost_ratio
-            sufficient = math.ceil(self.parallelism * gain) if gain > MIN_LIMIT_RATIO else self.parallelism
-            self.limit = ExternalLimit(capacity, sufficient, time_s + interval_s, interval_s)
-            self.sum_of_products = self.sum_of_squares = 0.0
-        estimate = self.sum_of_products / (self.sum_of_squares + EXPONENT_PRIOR_WEIGHT)
-        self.cost_exponent = min(max(estimate, 0.0), MAX_COST_EXPONENT)
+        if (
+            abs(exponent) < MAX_SAMPLE_EXPONENT
+            and min(busy_fraction, self.busy_fraction) > MIN_INFORMATIVE_BUSY_FRACTION
+        ):
+            self.sum_of_products = EXPONENT_DECAY * self.sum_of_products + exponent * size_change**2
+            self.sum_of_squares = EXPONENT_DECAY * self.sum_of_squares + size_change**2
+            estimate = self.sum_of_products / (self.sum_of_squares + EXPONENT_PRIOR_WEIGHT)
+            self.cost_exponent = min(max(estimate, 0.0), MAX_COST_EXPONENT)
 
-    def check_limit(self, capacity: float) -> None:
-        """Forget the external limit if capacity, in input records/s, clearly exceeds it."""
-        if self.limit and capacity > LIMIT_LIFTED_RATIO * self.limit.rate:
-            self.limit = None
+    def reset_exponent(self) -> None:
+        self.cost_exponent = self.sum_of_products = self.sum_of_squares = 0.0
 
 
 class SkewModel(msgspec.Struct, gc=False):

@@ -1,8 +1,11 @@
 """Folds a job's metrics into the models of its sources, operators and forward groups."""
 
+import statistics
+
 import msgspec
 
 from streamscale.autoscaler.decision import Environment, Parallelism
+from streamscale.autoscaler.external_limit import Capacity, LimitDetector
 from streamscale.autoscaler.group_model import ScalingModel, SkewModel
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.operator_model import MIN_MEASURED_S, OperatorModel
@@ -15,6 +18,9 @@ from streamscale.autoscaler.window_cycles import WindowCycles
 from streamscale.graph.spec import JobGraph
 
 BURST_DECAY = 0.9
+RESCALE_COST_COUNT = 5
+MIN_BOTTLENECK_BUSY_FRACTION = 0.35
+HOT_KEY_SHARE = 0.6  # of the busiest subtask's load
 SATURATED_BUSY_FRACTION = 0.7
 # Up to one epoch of input is unread at any time.
 MIN_TOLERATED_LAG_S = 1.5
@@ -32,8 +38,9 @@ class LearnedModels(msgspec.Struct):
     operators: dict[str, OperatorModel] = {}
     scaling: dict[str, ScalingModel] = {}
     skew: dict[str, SkewModel] = {}
+    limits: dict[str, LimitDetector] = {}
     burst_work_s: dict[str, float] = {}  # by operator, once a whole window has been measured
-    rescale_cost: tuple[float, float] | None = None  # measured (duration_s, pause_s)
+    rescale_costs: list[tuple[float, float]] = []  # (duration_s, pause_s) of the last few rescales
 
 
 class JobModel:
@@ -46,14 +53,16 @@ class JobModel:
         self.operators = {name: saved.operators.get(name, OperatorModel()) for name in graph.operators_by_name}
         self.scaling = {name: saved.scaling.get(name, ScalingModel()) for name in graph.groups}
         self.skew = {name: saved.skew.get(name, SkewModel()) for name in graph.groups}
+        self.limits = {name: saved.limits.get(name, LimitDetector()) for name in graph.groups}
         self.learned = LearnedModels(
-            self.sources, self.operators, self.scaling, self.skew, saved.burst_work_s, saved.rescale_cost
+            self.sources, self.operators, self.scaling, self.skew, self.limits, saved.burst_work_s, saved.rescale_costs
         )
         self.members = {
             name: [self.operators[operator] for operator in group.operators] for name, group in graph.groups.items()
         }
         self.is_lagging = False
         self._is_measured = False
+        self._rescale_cost: tuple[float, float] | None = None
         for operator in self.operators.values():
             operator.measured_s = 0.0  # saved costs can be old
         self._cycles = WindowCycles(graph, self.timing.max_window_s)
@@ -69,9 +78,25 @@ class JobModel:
         self.band = build_band(settings.target_utilization)
         self.tolerated_lag_s = max(settings.freshness_target_s / 2, MIN_TOLERATED_LAG_S)
 
+    def record_rescale(self, duration_s: float, pause_s: float) -> None:
+        self.learned.rescale_costs = [*self.learned.rescale_costs, (duration_s, pause_s)][-RESCALE_COST_COUNT:]
+        self._rescale_cost = None
+
     def get_rescale_cost(self) -> tuple[float, float]:
-        """Return the expected (duration_s, pause_s) of a rescale."""
-        return self.learned.rescale_cost or (self.environment.rescale_duration_s, self.environment.rescale_pause_s)
+        """Return the expected (duration_s, pause_s) of a rescale. Medians ignore one that coincided with a stall."""
+        if self._rescale_cost is None:
+            assumed = (self.environment.rescale_duration_s, self.environment.rescale_pause_s)
+            durations_s, pauses_s = zip(*self.learned.rescale_costs or [assumed], strict=True)
+            self._rescale_cost = (statistics.median_high(durations_s), statistics.median_low(pauses_s))
+        return self._rescale_cost
+
+    def get_burst_work_s(self, group: str) -> float:
+        """Return the busy time that the results of one window cause in the group."""
+        cycles, measured = self._cycles, self.learned.burst_work_s
+        if not cycles.open_cycles:
+            return 0.0
+        names = [name for name in self.graph.groups[group].operators if name in cycles.totals]
+        return sum(measured[name] if name in measured else cycles.measure_burst_s(name) for name in names)
 
     def get_lead_s(self) -> float:
         """Return the time from a decision to scale up until the capacity is in use."""
@@ -91,9 +116,17 @@ class JobModel:
                 if upstreams:
                     offered_count = sum(intervals[upstream].records_out for upstream in upstreams)
                     operator.add_edge_counts(intervals[name], offered_count, self.timing.max_window_s)
-        for name, subtask_count in parallelism.items():
-            if name in intervals:
-                self._update_group(time_s, name, subtask_count, intervals)
+        bottleneck = self._find_bottleneck(intervals, parallelism)
+        for name, count in parallelism.items():
+            if interval := intervals.get(name):
+                throughput = Capacity(count, interval.records_in / interval.duration_s)
+                self.limits[name].add_throughput(
+                    time_s, interval.duration_s, throughput, name == bottleneck, self.timing
+                )
+                busy_fraction = sum([operator.busy_fraction for operator in self.members[name]])
+                self._update_scaling(time_s, name, count, busy_fraction)
+                if count > 1 or busy_fraction > SATURATED_BUSY_FRACTION:
+                    self._update_skew(name, count, busy_fraction, intervals)
         return intervals
 
     def has_usable_metrics(self, now_s: float) -> bool:
@@ -106,6 +139,8 @@ class JobModel:
 
     def is_group_ready(self, group: str, parallelism: int) -> bool:
         """Return whether a rescale may rely on the group's costs. It does not wait for the end of a window."""
+        if self.is_lagging and self.limits[group].previous:
+            return False
         return all(
             name in self.learned.burst_work_s or self.operators[name].is_measured_at(parallelism)
             for name in self.graph.groups[group].operators
@@ -197,7 +232,9 @@ class JobModel:
                 if name not in burst_work_s:
                     operator.measured_s = 0.0
                 # A cycle can miss a burst that coincides with a rescale.
-                burst_work_s[name] = max(cycles[name].get_burst_work_s(), BURST_DECAY * burst_work_s.get(name, 0.0))
+                burst_work_s[name] = max(
+                    self._cycles.measure_burst_s(name, cycles[name]), BURST_DECAY * burst_work_s.get(name, 0.0)
+                )
                 operator.add_interval(cycles[name].total, parallelism[group], smoothing_s, self.is_lagging)
                 if not self.is_lagging:
                     operator.learn_output_exponent()
@@ -206,32 +243,57 @@ class JobModel:
                 operator.measured_s = 0.0
                 operator.add_interval(self._cycles.totals[name], parallelism[group], smoothing_s, is_lagging=True)
 
-    def _update_group(self, time_s: float, name: str, parallelism: int, intervals: dict[str, Interval]) -> None:
-        scaling, skew, members = self.scaling[name], self.skew[name], self.members[name]
-        busy_fraction = 0.0
-        for operator in members:
-            busy_fraction += operator.busy_fraction
-        if parallelism == scaling.parallelism and scaling.limit is None:
+    def _find_bottleneck(self, intervals: dict[str, Interval], parallelism: Parallelism) -> str | None:
+        """Return the group that has the busiest subtask, if the job cannot read all of its input."""
+        is_backlogged = self.is_lagging
+        for name in self.sources:
+            if interval := intervals.get(name):
+                elapsed_s = interval.duration_s * parallelism[self.graph.group_names[name]]
+                is_backlogged |= interval.backpressured_s > elapsed_s / 2
+        if not is_backlogged:
+            return None
+        bottleneck = max(parallelism, key=self.get_busiest_fraction)
+        busiest = self.get_busiest_fraction(bottleneck)
+        is_divisible = self._get_hottest_fraction(bottleneck) < HOT_KEY_SHARE * busiest
+        return bottleneck if busiest >= MIN_BOTTLENECK_BUSY_FRACTION and is_divisible else None
+
+    def _get_hottest_fraction(self, group: str) -> float:
+        latest, names = self.samples.latest, self.graph.groups[group].operators
+        return sum([latest[name].max_key_group_busy_fraction for name in names if name in latest])
+
+    def _update_scaling(self, time_s: float, name: str, parallelism: int, busy_fraction: float) -> None:
+        scaling, detector, members = self.scaling[name], self.limits[name], self.members[name]
+        if parallelism == scaling.parallelism and detector.limit is None:
             scaling.busy_fraction = busy_fraction
-        elif all(operator.is_measured_at(parallelism) for operator in members):
-            load = sum(operator.cost_s * operator.input_rate for operator in members)
-            previous_load = sum(operator.previous_cost_s * operator.input_rate for operator in members)
-            if load > 0:
-                capacity = members[0].input_rate * parallelism / load
-                if scaling.parallelism not in (0, parallelism) and previous_load > 0:
-                    scaling.compare_sizes(
-                        time_s, parallelism, load / previous_load, busy_fraction, capacity, self.timing
-                    )
-                scaling.check_limit(capacity)
-            scaling.parallelism, scaling.busy_fraction = parallelism, busy_fraction
-        if parallelism > 1 or busy_fraction > SATURATED_BUSY_FRACTION:
-            latest, duration_s = self.samples.latest, intervals[name].duration_s
-            names = self.graph.groups[name].operators
-            hottest = sum(latest[member].max_key_group_busy_fraction for member in names if member in latest)
-            mean = max(self._get_busy_slots(name, intervals) / parallelism, busy_fraction)
-            if mean > 0:
-                weight = duration_s / (duration_s + MIN_MEASURED_S)
-                skew.hot_share += weight * (min(hottest / (mean * parallelism), 1.0) - skew.hot_share)
-            skew.add_gauges(duration_s, mean, self.get_busiest_fraction(name), hottest, self.band.risk, self.timing)
-            if skew.is_skewed and (skew.rebalance_count or not self.environment.can_rebalance):
-                skew.accept_skew(mean, self.get_busiest_fraction(name))
+            return
+        if not all(operator.is_measured_at(parallelism) for operator in members):
+            return
+        load = sum(operator.cost_s * operator.input_rate for operator in members)
+        previous_load = sum(operator.previous_cost_s * operator.input_rate for operator in members)
+        is_resized = scaling.parallelism not in (0, parallelism) and load > 0 and previous_load > 0
+        if is_resized:
+            scaling.learn_exponent(parallelism, load / previous_load, busy_fraction)
+        if load > 0 and not self.is_lagging:
+            # Throughput equals demand, so only busy time can show the capacity.
+            after = Capacity(parallelism, members[0].input_rate * parallelism / load)
+            if is_resized and (detector.limit or busy_fraction > self.band.upper):
+                before = Capacity(scaling.parallelism, members[0].input_rate * scaling.parallelism / previous_load)
+                detector.compare_capacities(time_s, before, after, self.timing)
+            detector.check_limit(after.rate)
+        if detector.limit:
+            scaling.reset_exponent()
+        scaling.parallelism, scaling.busy_fraction = parallelism, busy_fraction
+
+    def _update_skew(self, name: str, parallelism: int, busy_fraction: float, intervals: dict[str, Interval]) -> None:
+        skew, duration_s = self.skew[name], intervals[name].duration_s
+        busiest, hottest = self.get_busiest_fraction(name), self._get_hottest_fraction(name)
+        mean = max(self._get_busy_slots(name, intervals) / parallelism, busy_fraction)
+        if mean > 0:
+            weight = duration_s / (duration_s + MIN_MEASURED_S)
+            skew.hot_share += weight * (min(hottest / (mean * parallelism), 1.0) - skew.hot_share)
+        skew.add_gauges(duration_s, mean, busiest, hottest, self.band.risk, self.timing)
+        if self.limits[name].limit:
+            # The subtask that waits for the external system is not overloaded by its key groups.
+            skew.skewed_s, skew.residual_skew = 0.0, 1.0
+        elif skew.is_skewed and (skew.rebalance_count or not self.environment.can_rebalance):
+            skew.accept_skew(mean, busiest)

@@ -27,6 +27,7 @@ class OperatorModel(msgspec.Struct, gc=False):
     busy_fraction: float = 0.0  # smoothed over all intervals
     parallelism: int = 0  # at which the values above were measured
     measured_s: float = 0.0  # since the parallelism or the cost last changed
+    unchanged_s: float = 0.0  # since the parallelism last changed
     previous_cost_s: float = 0.0  # at the previous parallelism
     output_exponent: float = 1.0  # the output rate is proportional to the input rate ** output_exponent
     # Decaying sums of the records received, and of those that the upstream operators emitted.
@@ -41,7 +42,7 @@ class OperatorModel(msgspec.Struct, gc=False):
         input_rate, busy_slots = interval.records_in / duration_s, interval.busy_s / duration_s
         if parallelism != self.parallelism:
             self.parallelism, self.previous_cost_s = parallelism, self.cost_s
-            self.measured_s, self.cost_error_sign = 0.0, 0
+            self.measured_s, self.unchanged_s, self.cost_error_sign = 0.0, 0.0, 0
             if self.busy_fraction > MAX_FIXED_LOAD:
                 self.cost_anchor = None
         else:
@@ -57,6 +58,7 @@ class OperatorModel(msgspec.Struct, gc=False):
                 self.cost_error_sign = 0
         weight = duration_s / (min(self.measured_s, smoothing_s) + duration_s)
         self.measured_s += duration_s
+        self.unchanged_s += duration_s
         self.busy_fraction += weight * (busy_slots / parallelism - self.busy_fraction)
         if input_rate <= 0:
             if busy_slots <= MAX_FIXED_LOAD * parallelism and not is_lagging:
@@ -81,7 +83,7 @@ class OperatorModel(msgspec.Struct, gc=False):
             self.offered_count = max(decay * self.offered_count + offered_count, 1.0)
 
     def is_measured_at(self, parallelism: int) -> bool:
-        return self.parallelism == parallelism and self.measured_s >= MIN_MEASURED_S
+        return self.parallelism == parallelism and min(self.unchanged_s, self.measured_s + 1) >= MIN_MEASURED_S
 
     def learn_output_exponent(self) -> None:
         """Update output_exponent after a whole window: one result per key does not follow the input rate."""

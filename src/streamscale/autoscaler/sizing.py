@@ -26,12 +26,12 @@ class GroupSizer:
         self._partition_count = min(partition_count, model.graph.key_group_count)
         if partition_count and partition_count < self.maximum:
             self.maximum, self.upper_constraint = max(partition_count, self.minimum), "partition_count"
-        if scaling.limit and (limit := scaling.limit.get_max_parallelism(now_s)) < self.maximum:
+        self._limit = model.limits[name].limit
+        if self._limit and (limit := self._limit.get_max_parallelism(now_s)) < self.maximum:
             self.maximum, self.upper_constraint = max(limit, self.minimum), "external_limit"
-        self.burst_parallelism = 0.0
-        if burst_work_s := model.learned.burst_work_s:
-            work_s = sum(burst_work_s.get(operator, 0.0) for operator in model.graph.groups[name].operators)
-            self.burst_parallelism = work_s / (BURST_FRESHNESS_SHARE * model.settings.freshness_target_s)
+        self.burst_parallelism = model.get_burst_work_s(name) / (
+            BURST_FRESHNESS_SHARE * model.settings.freshness_target_s
+        )
 
     def predict_utilization(self, load: float, parallelism: int) -> float:
         """Return the mean busy fraction, raised where skew would take the busiest subtask out of the band."""
@@ -53,6 +53,10 @@ class GroupSizer:
 
     def get_max_capacity(self) -> float:
         """Return the highest load that any permitted parallelism can process."""
+        if self._limit:
+            members = self._model.members[self._name]
+            load = sum(operator.cost_s * operator.input_rate for operator in members)
+            return load * self._limit.rate / members[0].input_rate if members[0].input_rate else 0.0
         return min(self.maximum, 1 / self._hot_share) if self._hot_share > 0 else self.maximum
 
     def has_hot_key(self, load: float) -> bool:

@@ -9,7 +9,7 @@ from streamscale.graph.spec import JobGraph
 MIN_BURST_RECORD_COUNT = 100
 # An operator that has output in this many consecutive intervals fires at least once per interval.
 CONTINUOUS_INTERVAL_COUNT = 4
-BURST_RATIO = 1.25
+BURST_RATIO = 1.6  # to the mean busy time; catching up after a stall usually stays below it
 
 
 class Cycle(msgspec.Struct):
@@ -18,15 +18,6 @@ class Cycle(msgspec.Struct):
     total: Interval = msgspec.field(default_factory=Interval)
     is_whole: bool = False  # False for the first cycle, which starts between two firings
     intervals: list[Interval] = []
-
-    def get_burst_work_s(self) -> float:
-        """Return the busy time above the cycle's mean, in the intervals that are far above it."""
-        mean = self.total.busy_s / self.total.duration_s
-        return sum(
-            interval.busy_s - mean * interval.duration_s
-            for interval in self.intervals
-            if interval.busy_s > BURST_RATIO * mean * interval.duration_s
-        )
 
 
 class _FiringDetector(msgspec.Struct):
@@ -91,6 +82,23 @@ class WindowCycles:
                     total.records_in += interval.records_in
                     total.records_out += interval.records_out
         return completed
+
+    def measure_burst_s(self, name: str, cycle: Cycle | None = None) -> float:
+        """Return the operator's busy time above its mean in the largest burst of cycle, by default the open one."""
+        total = cycle.total if cycle else self.totals[name]
+        mean = total.busy_s / total.duration_s
+        # A window's own burst is its firing. Other intervals only process its input.
+        is_firing_only = not any(edge.upstream in self.totals for edge in self._graph.operators_by_name[name].inputs)
+        longest_s = work_s = 0.0
+        for interval in (cycle or self.open_cycles[name]).intervals:
+            if interval.busy_s > BURST_RATIO * mean * interval.duration_s and (
+                interval.records_out or not is_firing_only
+            ):
+                work_s += interval.busy_s - mean * interval.duration_s
+                longest_s = max(longest_s, work_s)
+            else:
+                work_s = 0.0
+        return longest_s
 
     def _find_slowest_windows(self) -> dict[str, str]:
         """Return, for each operator at or downstream of a window, the one of them with the longest period."""

@@ -1,0 +1,86 @@
+"""Finds a limit on a forward group's throughput that more subtasks cannot raise."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.timing import Timing
+
+# The gain of a rescale is log(capacity ratio) / log(parallelism ratio): 1 for linear scaling, 0 at a limit.
+MAX_LIMITED_GAIN = 0.25
+MIN_UNLIMITED_GAIN = 0.5
+MIN_SIZE_RATIO = 1.15
+LIFTED_RATE_RATIO = 1.35
+PROBE_SIZE_RATIO = 1.3
+THROUGHPUT_SMOOTHING_S = 4.0
+MIN_BOTTLENECK_S = 2.5
+# After a rescale, the group has this long to become the bottleneck again.
+COMPARISON_TIMEOUT_S = 8.0
+
+
+class ExternalLimit(msgspec.Struct):
+    rate: float  # input records/s of the group
+    parallelism: int  # the fewest subtasks known to reach rate
+    probe_time_s: float
+    probe_interval_s: float
+
+    def get_max_parallelism(self, now_s: float) -> int:
+        return self.parallelism if now_s < self.probe_time_s else math.ceil(self.parallelism * PROBE_SIZE_RATIO)
+
+
+class Capacity(msgspec.Struct, gc=False):
+    parallelism: int
+    rate: float
+
+
+class LimitDetector(msgspec.Struct):
+    """Compares the group's throughput before and after a rescale, while it is the bottleneck of a backlogged job.
+
+    Busy time cannot replace throughput here: behind a lock or a rate limiter, most subtasks are idle.
+    """
+
+    limit: ExternalLimit | None = None
+    parallelism: int = 0
+    throughput: float = 0.0
+    measured_s: float = 0.0  # at parallelism
+    bottleneck_s: float = 0.0
+    previous: Capacity | None = None  # at the previous parallelism, until it has been compared
+
+    def add_throughput(
+        self, time_s: float, duration_s: float, current: Capacity, is_bottleneck: bool, timing: Timing
+    ) -> None:
+        if current.parallelism != self.parallelism:
+            self.previous = Capacity(self.parallelism, self.throughput) if self.bottleneck_s else None
+            self.parallelism, self.measured_s, self.bottleneck_s = current.parallelism, 0.0, 0.0
+        # Intervals from before the group became the bottleneck do not show its capacity.
+        history_s = min(self.bottleneck_s if is_bottleneck else self.measured_s, THROUGHPUT_SMOOTHING_S)
+        self.throughput += (current.rate - self.throughput) * duration_s / (history_s + duration_s)
+        self.measured_s += duration_s
+        self.bottleneck_s = self.bottleneck_s + duration_s if is_bottleneck else 0.0
+        if self.previous and self.bottleneck_s >= MIN_BOTTLENECK_S:
+            self.compare_capacities(time_s, self.previous, Capacity(self.parallelism, self.throughput), timing)
+            self.previous = None
+        elif not is_bottleneck and self.measured_s > COMPARISON_TIMEOUT_S:
+            self.previous = None
+        if history_s >= MIN_BOTTLENECK_S:
+            self.check_limit(self.throughput)
+
+    def compare_capacities(self, time_s: float, before: Capacity, after: Capacity, timing: Timing) -> None:
+        size_change = math.log(after.parallelism / before.parallelism)
+        if abs(size_change) < math.log(MIN_SIZE_RATIO) or min(before.rate, after.rate) <= 0:
+            return
+        rate_ratio = after.rate / before.rate
+        gain = math.log(rate_ratio) / size_change
+        if gain >= MIN_UNLIMITED_GAIN:
+            self.limit = None
+        elif gain <= MAX_LIMITED_GAIN and size_change > 0:
+            interval_s = (
+                min(2 * self.limit.probe_interval_s, timing.memory_s) if self.limit else timing.probe_interval_s
+            )
+            sufficient = math.ceil(before.parallelism * (rate_ratio if rate_ratio > MIN_SIZE_RATIO else 1))
+            self.limit = ExternalLimit(max(before.rate, after.rate), sufficient, time_s + interval_s, interval_s)
+
+    def check_limit(self, capacity_rate: float) -> None:
+        """Forget the limit if capacity_rate clearly exceeds it."""
+        if self.limit and capacity_rate > LIFTED_RATE_RATIO * self.limit.rate:
+            self.limit = None
