@@ -16,7 +16,7 @@ from streamscale.graph.assignment import Placement
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand
 
-DEFAULT_RESCALE_MODE: RescaleMode = "restart"
+DEFAULT_RESCALE_MODE: RescaleMode = "live"
 
 # A record's key is its prefix followed by its name or ID.
 JOB_PREFIX = "jobs/"  # JobRecord
