@@ -62,7 +62,6 @@ CASES = {
     },
     "no-coordinator": {"counter": LOADED, "events": [build_event(5, "kill", "coordinator", 9, duration_s=5)]},
     "no-quorum": {"counter": LOADED, "events": [build_event(5, "kill", "metadata", 3, duration_s=15)]},
-    "wiped-quorum": {"counter": LOADED, "events": [build_event(5, "wipe", "metadata", 2, duration_s=5)]},
     "events-during-rescale": {
         "counter": UNDERSIZED,
         "events": [

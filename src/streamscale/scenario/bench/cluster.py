@@ -41,6 +41,12 @@ def start_local_cluster(
     """Start the scenario's cluster. Its objects go to a new prefix of store_url or, by default, into directory."""
     table = scenario.table
     coordinator_fault_count = sum(int(event.get_value()) for event in _list_faults(scenario, "coordinator"))
+    for event in _list_faults(scenario, "metadata"):
+        if event.action == "wipe" and event.get_value() > 1:
+            raise InvalidInputError(
+                f"events[{table.events.index(event)}]: value is {event.value:g}; expected 1, because a three-member "
+                "etcd cannot recover once two members have lost their disks"
+            )
     with ExitStack() as stack:
         etcd = None
         if use_etcd or _list_faults(scenario, "metadata"):

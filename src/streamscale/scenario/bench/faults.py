@@ -47,6 +47,7 @@ class EventDriver:
         self._traces = traces
         self._timer = timer
         self._failed_names: set[str] = set()
+        self._metadata_wipe_lock = asyncio.Lock()
 
     async def run_events(self) -> list[FaultMeasurement]:
         """Return at duration_s at the latest, when every fault is undone so that the jobs can drain."""
@@ -68,7 +69,7 @@ class EventDriver:
             return fault
         end_s = min(event.end_s, duration_s)
         if fault:
-            await self._run_fault(event, fault, jobs, end_s)
+            await self._run_fault(event, fault, jobs)
         elif table.action == "start_controller":
             controllers = [self._cluster.start_controller() for _ in range(int(table.get_value()))]
             if end_s < duration_s:
@@ -95,7 +96,17 @@ class EventDriver:
             share = self._scenario.get_provisioning_failure_share(time_s) if is_running else 0.0
             self._cluster.set_provisioning_failure_fraction(share)
 
-    async def _run_fault(self, event: Event, fault: FaultMeasurement, jobs: list[str], end_s: float) -> None:
+    async def _run_fault(self, event: Event, fault: FaultMeasurement, jobs: list[str]) -> None:
+        if (fault.action, fault.target) == ("wipe", "metadata"):
+            # Two members without their disks would end the quorum for good, so such faults run one at a time.
+            async with self._metadata_wipe_lock:
+                event.start_s = self._timer.get_time_s()
+                if event.start_s < self._scenario.table.duration_s:
+                    await self._apply_fault(event, fault, jobs)
+        else:
+            await self._apply_fault(event, fault, jobs)
+
+    async def _apply_fault(self, event: Event, fault: FaultMeasurement, jobs: list[str]) -> None:
         candidates = await self._rank_targets(event, jobs)
         names = [name for name in candidates if name not in self._failed_names][: int(event.table.get_value())]
         if not names:
@@ -106,7 +117,7 @@ class EventDriver:
         fault.fired_at_s, fault.rescale_phase = self._timer.get_time_s(), rescale[1] if rescale else None
         fault.process_names = names
         await asyncio.gather(*(asyncio.to_thread(apply) for apply, _ in operations))
-        await self._timer.sleep_until(end_s)
+        await self._timer.sleep_until(min(event.end_s, self._scenario.table.duration_s))
         if event.table.duration_s is not None:
             fault.ended_s = self._timer.get_time_s()
         await asyncio.gather(*(asyncio.to_thread(undo) for _, undo in operations))

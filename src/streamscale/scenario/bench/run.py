@@ -93,7 +93,10 @@ class BenchRun:
                 await self._drain_sources()
                 self.nodes = await asyncio.to_thread(self.cluster.client.get_node_ledger)
         except ExceptionGroup as group:
-            raise group.exceptions[0] from None
+            error: Exception = group
+            while isinstance(error, ExceptionGroup):
+                error = error.exceptions[0]
+            raise error from None
         self.busy_slot_s = observer.estimate_busy_slot_s()
         self.unreadable_record_count = follower.unreadable_record_count
 
