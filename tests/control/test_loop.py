@@ -146,6 +146,18 @@ def test_job_with_incomplete_metrics_is_not_moved():
     assert [decision.deferral for _, decision in cluster.recorded] == ["incomplete_metrics"] * 2
 
 
+def test_idle_job_keeps_its_reservation_while_paused_and_just_after():
+    cluster = start_cluster({"job": (4, 3.6)})
+    cluster.set_decision("job", 4, 0.0)
+    cluster.set_view(cluster.views["job"], settings=JobSettings(paused=True))
+    cluster.run_cycles(2000)
+    cluster.set_view(cluster.views["job"], settings=JobSettings())
+    cluster.run_cycles(500)
+    assert not cluster.rescales
+    cluster.run_cycles(500)
+    assert len(cluster.nodes) == 1
+
+
 def test_draining_node_is_replaced_and_released():
     cluster = start_cluster({"first": (1, 0.5), "second": (1, 0.0)})
     cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_draining=True)

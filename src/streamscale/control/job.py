@@ -8,7 +8,7 @@ from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Decision, Environment, Parallelism, RefusalReason
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
-from streamscale.control.views import JobView
+from streamscale.control.views import ClusterSettings, JobView
 from streamscale.graph.assignment import Placement
 from streamscale.scheduler.demand import Footprint, GroupDemand, JobDemand, get_footprints, resize_demand
 
@@ -17,6 +17,9 @@ SMALL_JOB_SLOTS = 0.2
 # A smaller relative change of load or state leaves the job's footprints as they are.
 DEMAND_RESOLUTION = 0.01
 MAX_RETRY_DELAY_S = 60.0
+# Reservations do not fall while a job is paused, nor for this long after it is started or resumed: its input may
+# not have begun yet. See ClusterSettings.compress_duration.
+RESERVATION_HOLD_S = (600.0, 15.0)
 
 
 class ManagedJob:
@@ -35,7 +38,7 @@ class ManagedJob:
         self.refused_until_s = -math.inf
         self.overcommitted_until_s = -math.inf  # the same, for relief of its workers
         self.unconsolidated_until_s = -math.inf  # the same, for consolidation
-        self._retry_at_s = -math.inf
+        self._held_until_s = self._retry_at_s = -math.inf
         self._failure_count = 0
 
     @property
@@ -91,19 +94,23 @@ class ManagedJob:
         self.is_decision_current = False
         self.waiting_since_s = None
 
-    def evaluate(self, metrics: JobMetrics | None, now_s: float, slot_limit: float) -> bool:
+    def evaluate(self, metrics: JobMetrics | None, now_s: float, cluster: ClusterSettings) -> bool:
         """Make a decision. Return whether the job's footprints have changed."""
         parallelism, is_rescaling = self.parallelism, self.view.pending_placement is not None
         self.is_decision_current = False
         if metrics is not None and metrics.generation == self.view.generation:
             self.autoscaler.observe_metrics(metrics, parallelism)
+        slot_limit = cluster.max_nodes * cluster.node_capacity.slot_count
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
+        if self.view.settings.paused or not self.is_measured:
+            self._held_until_s = now_s + cluster.compress_duration(*RESERVATION_HOLD_S)
         if not decision.is_measured or is_rescaling:
             return False
         demand, is_changed = {}, not self.is_measured
         for name, group in decision.groups.items():
-            previous, slots = self.demand[name], group.reserved_slots
+            previous = self.demand[name]
+            slots = max(group.reserved_slots, previous.reserved_slots if now_s < self._held_until_s else 0.0)
             demand[name] = GroupDemand(previous.parallelism, slots, group.state_bytes)
             is_changed |= not (
                 math.isclose(slots, previous.reserved_slots, rel_tol=DEMAND_RESOLUTION, abs_tol=0.002)

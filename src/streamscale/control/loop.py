@@ -76,7 +76,7 @@ class ControlLoop:
         if job is None or not job.view.placement:
             return
         with isolate_errors(name, self._plan.errors):
-            if job.evaluate(metrics, now_s, self.settings.max_nodes * self.settings.node_capacity.slot_count):
+            if job.evaluate(metrics, now_s, self.settings):
                 self._changed_jobs.add(name)
             if needs_resizing(job):
                 self._resizing_jobs.add(name)
