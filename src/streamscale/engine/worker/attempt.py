@@ -155,9 +155,12 @@ class Attempt:
         self._uploader.cancel()
 
     def _activate_plan(self, plan: WorkerPlan) -> None:
-        graph, context = self._environment.graph, get_context()
         self.plan = plan
-        self.meter = Meter(plan, graph.key_group_count)
+        self.meter = Meter(plan, self._environment.graph.key_group_count)
+        self._update_context(plan)
+
+    def _update_context(self, plan: WorkerPlan) -> None:
+        graph, context = self._environment.graph, get_context()
         context.attempt, context.generation = self.number, plan.assignment.generation
         context.parallelism = {name: len(plan.assignment.placement[group]) for name, group in graph.group_names.items()}
         context.subtask_indexes = {operator.name: operator.subtask_indexes for operator in plan.operators.values()}
@@ -196,6 +199,9 @@ class Attempt:
     def _process(self, task: ProcessTask, start_s: float) -> None:
         epoch, busy_start_s = task.epoch, self._clock.get_time_s()
         self.current_operator = epoch.plan.operators[task.operator_index].name
+        # Epochs of the previous generation can still be queued after a switch.
+        if get_context().generation != epoch.plan.assignment.generation:
+            self._update_context(epoch.plan)
         self._executor.process(task)
         self.current_operator = ""
         # Loading the initial state is not a cost of processing records.
