@@ -21,6 +21,9 @@ CONDA_PACKAGES = {
     "javac": "openjdk=17",
 }
 APT_PACKAGES = {"chromium": "chromium", "promtool": "prometheus"}
+if os.geteuid() == 0 and shutil.which("apt-get"):
+    # Root runs PostgreSQL as another user, who may be unable to enter the checkout.
+    APT_PACKAGES["initdb"] = CONDA_PACKAGES.pop("initdb")
 
 
 def extend_path():
