@@ -28,14 +28,17 @@ class HistoryBlock(msgspec.Struct, frozen=True, array_like=True):
     output_paths: set[str]
 
 
+def remove_segments(commit: JobCommit) -> JobCommit:
+    if commit.checkpoint is None:
+        return commit
+    return msgspec.structs.replace(commit, checkpoint=msgspec.structs.replace(commit.checkpoint, segments=[]))
+
+
 def fold_entries(entries: Iterable[Manifest]) -> History:
     history: History = {}
     for entry in entries:
         for commit in entry.commits:
-            if commit.checkpoint is not None:
-                checkpoint = msgspec.structs.replace(commit.checkpoint, segments=[])
-                commit = msgspec.structs.replace(commit, checkpoint=checkpoint)
-            history.setdefault(commit.job, []).append((entry.sequence, commit))
+            history.setdefault(commit.job, []).append((entry.sequence, remove_segments(commit)))
     return history
 
 

@@ -77,7 +77,9 @@ class ManifestLog:
 
         After a StoreUnavailableError the write may still apply, so the caller must repeat it with the same entry.
         """
-        if not self._create_entry_object(entry) or not self._is_above_watermark(entry):
+        path = self.objects.get_path("entries", entry.sequence)
+        is_created = self.objects.store.create(path, encode_versioned(entry, FORMAT_VERSION))
+        if not (is_created or self._is_own_entry(entry.sequence)) or not self._is_above_watermark(entry):
             raise FencedError(f"another coordinator wrote entry {entry.sequence} of shard {self.objects.shard}")
 
     def apply_entry(self, entry: Manifest) -> None:
@@ -105,11 +107,8 @@ class ManifestLog:
         old_snapshots = [sequence for sequence in objects.list_sequences("snapshots") if sequence < watermark]
         store.delete([objects.get_path("snapshots", sequence) for sequence in old_snapshots])
 
-    def _create_entry_object(self, entry: Manifest) -> bool:
-        path = self.objects.get_path("entries", entry.sequence)
-        if self.objects.store.create(path, encode_versioned(entry, FORMAT_VERSION)):
-            return True
-        existing = self.objects.read_entry(entry.sequence)
+    def _is_own_entry(self, sequence: int) -> bool:
+        existing = self.objects.read_entry(sequence)
         return existing is not None and existing.writer_id == self._writer_id
 
     def _is_above_watermark(self, entry: Manifest) -> bool:

@@ -56,6 +56,7 @@ class Attempt:
         self._has_leaving_workers = False
         self._adopt_assignment(self.assignment)
         self._committed_slots = self.slots
+        context.pacer.start_attempt()
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
         for slot in sorted(self.slots):
@@ -180,6 +181,7 @@ class Attempt:
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
+        record_limit = context.pacer.get_record_limit(epoch)
         is_checkpoint = context.pacer.start_epoch(now_s) or self._needs_checkpoint()
         recipients, handover_since_epoch = self._recipients, 0
         if (switch := self._get_pending_switch()) and self.last_checkpoint_epoch == epoch - 1:
@@ -192,7 +194,7 @@ class Attempt:
             generation=self.assignment.generation,
             is_checkpoint=is_checkpoint,
             watermark_ms=self.epochs.watermark_ms,
-            record_limit=context.pacer.get_record_limit(epoch),
+            record_limit=record_limit,
             new_partitions={} if self.is_rescaling else self.epochs.admit_partitions(),
             allow_compaction=not self.is_rescaling,
             handover_since_epoch=handover_since_epoch,

@@ -8,7 +8,7 @@ from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.cluster.coordinator.workers import WorkerSet
-from streamscale.cluster.records import JobRecord, get_bounds
+from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.spec import JobGraph
 
@@ -69,6 +69,11 @@ class JobContext:
 
     def is_confirmed(self, commit_number: int) -> bool:
         return commit_number <= self._confirmed_count
+
+    def get_new_request(self) -> RescaleRequest | None:
+        """Return the record's request, unless a commit names it already."""
+        request = self.record.rescale
+        return None if request and self.rescale and self.rescale.rescale_id == request.rescale_id else request
 
     def allocate_generation(self) -> int:
         self._max_generation += 1

@@ -5,6 +5,7 @@ The driver calls the event methods, then advance_jobs, and then carries out `ins
 
 import heapq
 import math
+import traceback
 from collections.abc import Iterable
 
 from streamscale.checkpoint.manifest import Manifest
@@ -17,6 +18,8 @@ from streamscale.cluster.node_protocol import NodeReport, NodeStatus, WorkersSet
 from streamscale.cluster.records import JobRecord, JobSummary
 from streamscale.engine.protocol import LoadReport, MetricsReport
 from streamscale.graph.assignment import Slot
+
+INTERNAL_ERROR = "internal error in the coordinator"
 
 
 class CoordinatorCore:
@@ -92,7 +95,10 @@ class CoordinatorCore:
             if isinstance(event, WorkersSet):
                 job.handle_workers_set(node_id, event)
             else:
-                job.handle_worker_event(Slot(node_id, event.slot_index), event.event, now_s)
+                try:
+                    job.handle_worker_event(Slot(node_id, event.slot_index), event.event, now_s)
+                except Exception:
+                    _contain_error(job, now_s)
                 if isinstance(event.event, MetricsReport | LoadReport):
                     continue
             self._due_jobs[event.job] = None
@@ -107,7 +113,10 @@ class CoordinatorCore:
         due_jobs, self._due_jobs = self._due_jobs, {}
         for name in due_jobs:
             if job := self.jobs.get(name):
-                time_s = job.advance(now_s)
+                try:
+                    time_s = job.advance(now_s)
+                except Exception:
+                    time_s = _contain_error(job, now_s)
                 if time_s < self._timer_times_s.get(name, math.inf):
                     self._timer_times_s[name] = time_s
                     heapq.heappush(self._timers, (time_s, name))
@@ -128,3 +137,8 @@ class CoordinatorCore:
         for name in status.jobs:
             if job := self.jobs.get(name):
                 job.handle_hosted_workers(node_id)
+
+
+def _contain_error(job: JobMachine, now_s: float) -> float:
+    """Fail only the job. A crash would stop every other job, and then each coordinator that took over."""
+    return job.handle_internal_error(f"{INTERNAL_ERROR}\n{traceback.format_exc()}", now_s)

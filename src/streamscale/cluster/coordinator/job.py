@@ -20,7 +20,7 @@ from streamscale.cluster.coordinator.requests import (
     find_request_error,
     get_node_ids,
 )
-from streamscale.cluster.coordinator.rescale import Rescale, create_rescale_record, resolve_inherited_rescale
+from streamscale.cluster.coordinator.rescale import Rescale, end_orphaned_rescale, refuse_request
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
 from streamscale.cluster.node_protocol import WorkersSet
 from streamscale.cluster.records import JobRecord, JobState, JobSummary
@@ -50,7 +50,7 @@ class JobMachine:
         self._update_reservations_at_s = now_s + zlib.crc32(context.name.encode()) % RESERVATION_UPDATE_INTERVAL_S
         self._last_rescale: RescaleRecord | None = None
         self._is_lag_window_open = False
-        resolve_inherited_rescale(context, now_s)
+        end_orphaned_rescale(context, "another coordinator took over the job", now_s)
         self._report_rescale(context.committed.rescale)
 
     def handle_record(self, record: JobRecord, revision: int, now_s: float) -> None:
@@ -130,6 +130,17 @@ class JobMachine:
         context = self.context
         if node_id not in context.workers.reservations and node_id not in self._get_node_ids():
             context.workers.stop_stray_workers(context.committed.attempt, node_id)
+
+    def handle_internal_error(self, reason: str, now_s: float) -> float:
+        """Start over from the log after an exception, as a new coordinator would. Return the time of the retry."""
+        self._attempt = self._launch = self._rescale = None
+        self._is_lag_window_open = False
+        end_orphaned_rescale(self.context, reason, now_s)
+        if request := self.context.get_new_request():
+            refuse_request(self.context, request, reason, now_s)
+        self._backoff.record_failure(reason, True, now_s)
+        self.context.log_message(reason)
+        return self._backoff.retry_at_s
 
     def advance(self, now_s: float) -> float:
         """Do everything that is possible now. Return the time of the next call, unless an event comes first."""
@@ -277,14 +288,12 @@ class JobMachine:
             self._refusing_nodes.clear()
 
     def _admit_request(self, now_s: float) -> None:
-        context, request = self.context, self.context.record.rescale
-        if request is None or (context.rescale and context.rescale.rescale_id == request.rescale_id):
+        context, request = self.context, self.context.get_new_request()
+        if request is None:
             return
         if error := find_request_error(request, context.record, context.deployment.assignment.generation):
-            record = create_rescale_record(context, request, now_s)
-            refusal = msgspec.structs.replace(record, outcome="refused", failure=error, ended_at_s=now_s)
             self._close_lag_window(now_s)
-            context.submit_commit(now_s, rescale=refusal)
+            refuse_request(context, request, error, now_s)
         elif not self._launch and (self._attempt is None or self._attempt.is_ready_for_rescale()):
             self._close_lag_window(now_s)
             self._rescale = Rescale(context, self._attempt, request, now_s)

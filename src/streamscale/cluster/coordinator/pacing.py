@@ -8,7 +8,7 @@ import statistics
 from collections import deque
 
 INITIAL_RECORD_LIMIT = 64
-MAX_RECORD_LIMIT = 500_000
+MAX_RECORD_LIMIT = 120_000
 _MAX_EPOCH_LENGTH_S = 1.0
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
@@ -16,9 +16,10 @@ _TARGET_PIPELINE_LATENCY_S = 0.5
 _STALL_ALLOWANCE_S = 1.0
 # Epochs are lengthened until their fixed cost is at most this fraction of their length.
 _MAX_FIXED_COST_FRACTION = 0.3
-# An epoch may hold this many epoch lengths of work. Under backlog the two values alternate, which reveals the
-# fixed cost; their mean is below 1, so that completions and not the timer admit epochs, and queues stay short.
-_STEADY_WORK_FACTOR = 1.5
+# The work that an epoch may hold, relative to the epoch length of a fully utilized job. Under backlog two values
+# alternate, which reveals the fixed cost. Their mean is below 1, so completions and not the timer admit epochs.
+_STEADY_WORK_FACTOR = 2.0
+_FIRST_EPOCH_WORK_FACTOR = 0.1
 _BACKLOG_WORK_FACTORS = (0.7, 1.1)
 _RATE_HORIZON_S = 3.0
 _MIN_FIXED_COST_SAMPLE_COUNT = 9
@@ -37,7 +38,9 @@ class EpochPacer:
         self._last_start_s = 0.0
         self._next_checkpoint_s = 0.0
         self._utilization = 0.0  # of the busiest worker
-        # Decayed sums, whose ratio is the number of source records per second of the busiest worker's time.
+        self._is_first_epoch = True
+        # Decayed sums over the epochs that read records. The work is that of the busiest worker.
+        self._epoch_sum = 0.0
         self._record_sum = 0.0
         self._work_sum_s = 0.0
         self._fixed_cost_s = 0.0
@@ -49,10 +52,15 @@ class EpochPacer:
         self._interval_s, self._depth, self._source_subtask_count = interval_s, depth, source_subtask_count
         # Every pair of workers exchanges a message per epoch.
         self._min_length_s = min(0.25, max(0.1, 0.005 * worker_count))
+        self._epoch_sum *= 0.2
         self._record_sum *= 0.2
         self._work_sum_s *= 0.2
         self._previous_limited_epoch = None
         self._adapt_epoch_length()
+
+    def start_attempt(self) -> None:
+        """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon."""
+        self._is_first_epoch = True
 
     @property
     def epoch_length_s(self) -> float:
@@ -68,16 +76,18 @@ class EpochPacer:
     def get_next_start_s(self, running_epoch_count: int) -> float:
         """Epochs start at multiples of their length, so that the checkpoints of all jobs share their writes."""
         scheduled_s = _get_next_multiple(self._last_start_s, self.epoch_length_s)
-        if self.is_backlogged and running_epoch_count <= self._depth:
+        # A small epoch waits behind a large one, so it takes more than one epoch per stage to keep all stages busy.
+        if self.is_backlogged and running_epoch_count <= 1.25 * self._depth:
             return min(scheduled_s, self._last_start_s + self._min_length_s / 4)
         return scheduled_s
 
     def start_epoch(self, now_s: float) -> bool:
         """Record the start of an epoch, and return whether a checkpoint is due."""
         self._last_start_s = now_s
-        if now_s < self._next_checkpoint_s - 1e-4:
+        if now_s < self._next_checkpoint_s - 1e-4 and not self._is_first_epoch:
             return False
-        self._next_checkpoint_s = _get_next_multiple(now_s, self._interval_s)
+        self._next_checkpoint_s = _get_next_multiple(now_s, self._interval_s / (2 if self._is_first_epoch else 1))
+        self._is_first_epoch = False
         self._adapt_epoch_length()
         return True
 
@@ -86,19 +96,24 @@ class EpochPacer:
         if not self._record_sum:
             return INITIAL_RECORD_LIMIT
         factor = _BACKLOG_WORK_FACTORS[epoch % 2] if self.is_backlogged else _STEADY_WORK_FACTOR
-        work_s = factor * max(self.epoch_length_s, self._fixed_cost_s / _MAX_FIXED_COST_FRACTION)
-        record_count = work_s * self._record_sum / self._work_sum_s / self._source_subtask_count
+        if self._is_first_epoch:
+            factor = _FIRST_EPOCH_WORK_FACTOR
+        length_s = max(self._get_min_length_s(), _TARGET_PIPELINE_LATENCY_S / self._depth)
+        record_work_s = max(self._work_sum_s - self._fixed_cost_s * self._epoch_sum, 0.2 * self._work_sum_s)
+        record_rate = self._record_sum / record_work_s / self._source_subtask_count
+        record_count = factor * (length_s - self._fixed_cost_s) * record_rate
         return min(MAX_RECORD_LIMIT, math.ceil(record_count))
 
     def record_epoch(self, records_read: int, work_s: float, span_s: float, is_limited: bool) -> None:
         """Learn from a completed epoch. span_s is the time from the previous epoch's start to its own."""
         self.is_backlogged = is_limited
         weight = min(1.0, max(span_s, work_s) / 2.0)
-        utilization = 1.0 if is_limited else min(1.0, work_s / max(span_s, 1e-3))
+        utilization = min(1.0, work_s / max(span_s, 1e-3))
         self._utilization += weight * (utilization - self._utilization)
         self._estimate_fixed_cost(records_read, work_s, is_limited)
         if records_read:
             decay = 0.95 * math.exp(-work_s / _RATE_HORIZON_S)
+            self._epoch_sum = self._epoch_sum * decay + 1
             self._record_sum = self._record_sum * decay + records_read * self._source_subtask_count
             self._work_sum_s = self._work_sum_s * decay + max(work_s, 1e-4)
 
@@ -118,14 +133,16 @@ class EpochPacer:
         if records_read:
             self._fixed_cost_s = min(self._fixed_cost_s, work_s)
 
+    def _get_min_length_s(self) -> float:
+        return max(self._min_length_s, self._fixed_cost_s / _MAX_FIXED_COST_FRACTION)
+
     def _adapt_epoch_length(self) -> None:
         ideal_count = self._depth * self._utilization * self._interval_s / _TARGET_PIPELINE_LATENCY_S
         count = self._epochs_per_checkpoint
         if not 0.8 * (count - 1) <= ideal_count <= count:
             count = math.ceil(ideal_count)
-        min_length_s = max(self._min_length_s, self._fixed_cost_s / _MAX_FIXED_COST_FRACTION)
         count = max(count, math.ceil(self._interval_s / _MAX_EPOCH_LENGTH_S))
-        self._epochs_per_checkpoint = max(1, min(count, int(self._interval_s / min_length_s + 1e-9)))
+        self._epochs_per_checkpoint = max(1, min(count, int(self._interval_s / self._get_min_length_s() + 1e-9)))
 
 
 def _get_next_multiple(time_s: float, period_s: float) -> float:

@@ -49,15 +49,20 @@ def create_rescale_record(context: JobContext, request: RescaleRequest, now_s: f
     )
 
 
-def resolve_inherited_rescale(context: JobContext, now_s: float) -> None:
-    """End a rescale that the previous coordinator left in flight."""
+def refuse_request(context: JobContext, request: RescaleRequest, failure: str, now_s: float) -> None:
+    record = create_rescale_record(context, request, now_s)
+    refusal = msgspec.structs.replace(record, outcome="refused", failure=failure, ended_at_s=now_s)
+    context.submit_commit(now_s, rescale=refusal)
+
+
+def end_orphaned_rescale(context: JobContext, failure: str, now_s: float) -> None:
+    """Give an outcome to a logged rescale that no Rescale is executing."""
     record = context.rescale
     if record is None or record.outcome != "in_flight":
         return
     if record.generation == context.deployment.assignment.generation:
         record = msgspec.structs.replace(record, outcome="completed", ended_at_s=now_s)
     else:
-        failure = "another coordinator took over the job"
         record = msgspec.structs.replace(record, outcome="aborted", failure=failure, ended_at_s=now_s)
     context.submit_commit(now_s, rescale=record)
 

@@ -1,0 +1,197 @@
+"""A model worker that follows engine/protocol.py and trusts its coordinator, so wrong commands give wrong output.
+
+The job is events -> count -> publish. An event is (partition, offset). A key group's state is the list of its
+(epoch, event) pairs, and each output record is (key group, event, length of that list).
+"""
+
+from collections import defaultdict, deque
+
+import msgspec
+import numpy as np
+
+from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
+from streamscale.engine import protocol
+from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+
+KEY_GROUP_COUNT = 6
+GRAPH = JobGraph(
+    (
+        OperatorSpec("events", "source", max_parallelism=2),
+        OperatorSpec("count", "keyed", (Edge("events", "hash"),), max_parallelism=4),
+        OperatorSpec("publish", "sink", (Edge("count", "forward"),), publishes=True),
+    ),
+    KEY_GROUP_COUNT,
+)
+
+
+def get_key_group(event):
+    return (event[0] + event[1] * 5 + event[1] // 7) % KEY_GROUP_COUNT
+
+
+def decode_output(output):
+    return msgspec.msgpack.decode(output.content, type=list[tuple[int, tuple[int, int], int]])
+
+
+class DataPlane:
+    """The source, the exchange between workers, the stored segments and the external sink."""
+
+    def __init__(self):
+        self.end_offsets = [0, 0]  # by partition, whose name is its position here
+        self.cuts = defaultdict(dict)  # (attempt, epoch) -> partition index -> (events, next offset)
+        self.handovers = {}  # (attempt, epoch, key group) -> changes
+        self.segments = {}
+        self.published = defaultdict(list)  # by key group
+        self.cursors = defaultdict(int)
+        self.nodes_without_sink = set()
+        self.announced_commits = set()  # (attempt, epoch)
+        self.error = ""  # what the job's code raises
+
+
+class ModelWorker:
+    def __init__(self, data, slot, program, attempt, emit):
+        self.program = program
+        self.attempt = attempt
+        self.variables = {}
+        self._data = data
+        self._slot = slot
+        self._emit = emit
+        self._state = {}
+        self._assignment = None
+
+    def handle_command(self, command):
+        if isinstance(command, protocol.Deploy):
+            self._deploy(command)
+        elif command.attempt != self.attempt or self._assignment is None:
+            return
+        match command:
+            case protocol.StartEpoch():
+                self._start_epoch(command)
+            case protocol.Commit():
+                self._publish_epoch = command.publish_epoch
+                if command.epoch > self._restored_epoch:
+                    self._data.announced_commits.add((command.attempt, command.epoch))
+                if command.generation == self._assignment.generation:
+                    self._state = {key_group: self._state[key_group] for key_group in self._list_owned("count")}
+            case protocol.Prefetch():
+                self._next_assignment = command.assignment
+                self._load_segments(self._prefetched, command.segments)
+                self._emit(protocol.Prefetched(self.attempt, command.assignment.generation, command.epoch, 3 << 20))
+            case protocol.CancelPrefetch():
+                self._next_assignment, self._prefetched = None, defaultdict(list)
+            case protocol.SetVariables():
+                self.variables = command.variables
+
+    def make_progress(self):
+        if self._assignment is None:
+            return
+        while self._epochs and self._process_epoch(*self._epochs[0]):
+            self._epochs.popleft()
+        if self._slot.node_id in self._data.nodes_without_sink:
+            return
+        while self._parts and self._parts[0].info.epoch <= self._publish_epoch:
+            self._publish_part(self._parts.popleft())
+
+    def _list_owned(self, group):
+        return np.flatnonzero(self._assignment.get_owned_mask(group, self._slot)).tolist()
+
+    def _load_segments(self, state, segments):
+        for segment in segments:
+            for key_group, changes in self._data.segments[segment.location.path].items():
+                state[key_group] = [item for item in state[key_group] if item[0] <= segment.info.since_epoch] + changes
+
+    def _deploy(self, deploy):
+        local = self._list_owned("count") if self._assignment else []
+        self.attempt, self._assignment, self.variables = deploy.attempt, deploy.assignment, deploy.variables
+        state = defaultdict(list)
+        self._load_segments(state, deploy.segments)
+        for key_group in self._state.keys() & local:
+            state[key_group] = [item for item in self._state[key_group] if item[0] <= deploy.epoch]
+        self._state = {key_group: state[key_group] for key_group in self._list_owned("count")}
+        self._partitions = list(deploy.partitions.get("events", []))
+        self._offsets = defaultdict(int, deploy.offsets.get("events", {}))
+        self._restored_epoch = self._checkpoint_epoch = deploy.epoch
+        self._next_assignment, self._prefetched = None, defaultdict(list)
+        self._epochs, self._output = deque(), []
+        self._parts, self._publish_epoch = deque(deploy.unpublished), 0
+
+    def _start_epoch(self, start):
+        previous, prefetched = None, None
+        if start.generation != self._assignment.generation:
+            previous, prefetched = self._list_owned("count"), self._prefetched
+            self._assignment, self._prefetched = self._next_assignment, defaultdict(list)
+            assert start.generation == self._assignment.generation
+        self._partitions = self._partitions + start.new_partitions.get("events", [])
+        is_member = self._slot in self._assignment.get_slots()
+        owned = (self._list_owned("events"), self._list_owned("count")) if is_member else None
+        self._epochs.append((start, self._partitions, owned, previous, prefetched))
+
+    def _process_epoch(self, start, partitions, owned, previous, prefetched):
+        """Return False if input is missing. Repeating the steps before that point changes nothing."""
+        data, key = self._data, (self.attempt, start.epoch)
+        for key_group in previous or ():
+            changes = [item for item in self._state[key_group] if item[0] > start.handover_since_epoch]
+            data.handovers[*key, key_group] = changes
+        if owned is None:
+            return True
+        indexes = [index for index in owned[0] if index < len(partitions)]
+        if not all(self._cut_partition(start, index, int(partitions[index])) for index in indexes):
+            return False
+        added = [] if previous is None else [key_group for key_group in owned[1] if key_group not in previous]
+        if len(data.cuts[key]) < len(partitions) or any((*key, each) not in data.handovers for each in added):
+            return False
+        for key_group in added:
+            self._state[key_group] = prefetched[key_group] + data.handovers[*key, key_group]
+            self._checkpoint_epoch = start.epoch - 1
+        for index in range(len(partitions)):
+            for event in data.cuts[key][index][0]:
+                if (key_group := get_key_group(event)) in owned[1]:
+                    self._state[key_group].append((start.epoch, event))
+                    self._output.append((key_group, event, len(self._state[key_group])))
+        done = self._build_report(start, partitions, {index: data.cuts[key][index] for index in indexes}, owned[1])
+        self._emit(protocol.Failed(self.attempt, data.error, is_persistent=True) if data.error else done)
+        return True
+
+    def _cut_partition(self, start, index, partition):
+        cuts, previous_cuts = self._data.cuts[self.attempt, start.epoch], self._data.cuts[self.attempt, start.epoch - 1]
+        if start.epoch == self._restored_epoch + 1 or str(partition) in start.new_partitions.get("events", ()):
+            offset = self._offsets[index]
+        elif index in previous_cuts:
+            offset = previous_cuts[index][1]
+        else:
+            return False
+        end = min(self._data.end_offsets[partition], offset + start.record_limit)
+        cuts.setdefault(index, ([(partition, each) for each in range(offset, end)], end))
+        return True
+
+    def _build_report(self, start, partitions, cuts, key_groups):
+        done = protocol.EpochDone(self.attempt, start.epoch, work_s=0.15)
+        done.offsets = {"events": {index: end for index, (events, end) in cuts.items() if events}}
+        done.records_read = 100 * any(done.offsets["events"])
+        names = [str(partition) for partition in range(len(self._data.end_offsets))]
+        done.discovered_partitions = {"events": [name for name in names if name not in partitions]}
+        if not start.is_checkpoint:
+            return done
+        since_epoch = 0 if start.allow_compaction and start.epoch % 4 == 0 else self._checkpoint_epoch
+        self._checkpoint_epoch = start.epoch
+        if self._output:
+            path = f"state/{len(self._data.segments)}"
+            self._data.segments[path] = {
+                key_group: [item for item in self._state[key_group] if item[0] > since_epoch]
+                for key_group in key_groups
+            }
+            info = SegmentInfo("count", since_epoch, start.epoch, np.array(key_groups, "<u2").tobytes())
+            done.segments = [SegmentRef(info, ObjectRange(path, 0, 1))]
+            output_info = OutputInfo("publish", start.epoch, key_groups[0], len(self._output), 0)
+            done.outputs = [OutputRef(output_info, msgspec.msgpack.encode(self._output))]
+            self._parts += done.outputs
+            self._output = []
+        return done
+
+    def _publish_part(self, part):
+        data, epoch = self._data, part.info.epoch
+        records = [record for record in decode_output(part) if data.cursors[record[0]] < epoch]
+        for record in records:
+            data.published[record[0]].append(record)
+            data.cursors[record[0]] = epoch
+        if not self._parts or self._parts[0].info.epoch != epoch:
+            self._emit(protocol.Published(self.attempt, epoch))

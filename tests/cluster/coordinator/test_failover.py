@@ -1,0 +1,72 @@
+"""Faults on real processes under load. Each test ends by verifying every output record."""
+
+from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from tests.support.cluster import CountingJob, rescale_and_wait, start_cluster, wait_for_state
+from tests.support.waiting import wait_until
+
+
+def start_job(cluster):
+    job = CountingJob(cluster)
+    job.submit(checkpoint_interval_s=0.2, rescale_mode="live")
+    job.client.update_settings(job.name, {"paused": True})
+    job.log.set_rate(1000)
+    wait_for_state(job.client, job.name)
+    return job
+
+
+def wait_for_new_output(job):
+    """Wait until events that are appended after this call have been committed."""
+    event_count = job.log.count_events()
+    wait_until(lambda: len(job.output.read_records()) > event_count, description="new output")
+
+
+def count_takeovers(coordinator):
+    return coordinator.log_path.read_text().count("took over a shard")
+
+
+def test_output_continues_through_coordinator_faults_without_a_controller(tmp_path):
+    with start_cluster(tmp_path, coordinator_count=2) as cluster:
+        job = start_job(cluster)
+        standby, owner = sorted(cluster.coordinators, key=count_takeovers)
+        cluster.controllers[0].kill()
+        owner.pause()
+        wait_for_new_output(job)
+        owner.resume()
+        standby.set_partitioned(True)
+        wait_for_new_output(job)
+        standby.set_partitioned(False)
+        owner.kill()
+        wait_for_new_output(job)
+        job.verify_output()
+        assert count_takeovers(owner) >= 2 and count_takeovers(standby) >= 2
+
+
+def test_job_recovers_from_node_faults_without_a_controller(tmp_path):
+    with start_cluster(tmp_path, min_nodes=3, max_nodes=3) as cluster:
+        job = start_job(cluster)
+        rescale_and_wait(job.client, job.name, {"count": 5})
+        cluster.controllers[0].kill()
+        first, second, third = cluster.get_agents().values()
+        first.wipe()
+        wait_for_new_output(job)
+        second.pause()
+        wait_for_new_output(job)
+        second.resume()
+        third.kill()
+        wait_for_new_output(job)
+        job.verify_output()
+
+
+def test_job_commits_while_etcd_is_down(tmp_path):
+    etcd = LocalEtcdCluster(tmp_path / "etcd")
+    etcd.start()
+    try:
+        with start_cluster(tmp_path, metadata_url=etcd.direct_url) as cluster:
+            job = start_job(cluster)
+            etcd.stop()
+            # At 1,000 events/s, this outlasts the coordinator's lease.
+            event_count = job.log.count_events() + 5000
+            wait_until(lambda: len(job.output.read_records()) > event_count, description="output without etcd")
+            job.verify_output()
+    finally:
+        etcd.stop()

@@ -1,0 +1,230 @@
+"""The job state machine's behaviour in specific situations, in virtual time."""
+
+import pytest
+from msgspec.structs import replace
+
+from streamscale.cluster.coordinator import rescale as rescale_module
+from streamscale.cluster.coordinator.core import INTERNAL_ERROR
+from streamscale.cluster.records import ProgramRef, apply_bounds, get_bounds
+from streamscale.engine.protocol import Prefetch
+from streamscale.graph.assignment import Slot
+from tests.cluster.coordinator.simulation.cluster import SimulatedCluster, parse_placement
+from tests.cluster.coordinator.simulation.processes import CAPACITY, JOB
+from tests.cluster.coordinator.simulation.worker import GRAPH, ModelWorker
+
+INITIAL_PLACEMENT = parse_placement("a0", "a1 b0")
+LARGER_PLACEMENT = parse_placement("c0", "a1 b0 c1")
+
+
+@pytest.fixture
+def cluster():
+    """A running job. Every test ends with the check of all promises."""
+    cluster = SimulatedCluster(seed=0)
+    cluster.run_rescale(INITIAL_PLACEMENT)
+    cluster.scheduler.run_for(8)
+    assert cluster.summary.state == "running"
+    yield cluster
+    cluster.verify_promises()
+
+
+def wait_for_state(cluster, state):
+    cluster.run_until(lambda: cluster.summary.state == state)
+
+
+def wait_for_phase(cluster, phase):
+    cluster.run_until(lambda: cluster.summary.rescale and cluster.summary.rescale.phases[-1][0] == phase)
+
+
+def ignore_prefetch_commands(monkeypatch):
+    handle_command = ModelWorker.handle_command
+    monkeypatch.setattr(
+        ModelWorker, "handle_command", lambda self, each: isinstance(each, Prefetch) or handle_command(self, each)
+    )
+
+
+def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):
+    attempt, survivor = cluster.summary.attempt, cluster.get_workers()[Slot("b", 0)]
+    record = cluster.run_rescale(LARGER_PLACEMENT)
+    assert record.outcome == "completed"
+    assert [phase for phase, _ in record.phases] == ["reserve", "prefetch", "switch", "commit"]
+    assert (cluster.summary.attempt, cluster.summary.placement) == (attempt, LARGER_PLACEMENT)
+    assert cluster.get_workers()[Slot("b", 0)] is survivor
+
+
+def test_restart_rescale_replaces_every_worker(cluster):
+    workers = set(cluster.get_workers().values())
+    record = cluster.run_rescale(LARGER_PLACEMENT, mode="restart")
+    assert [phase for phase, _ in record.phases] == ["reserve", "stop", "restore"]
+    assert not workers & set(cluster.get_workers().values())
+
+
+@pytest.mark.parametrize(
+    ("placement", "fields", "expected_failure"),
+    [
+        (LARGER_PLACEMENT, {"expected_generation": 7}, "expects generation 7"),
+        (LARGER_PLACEMENT, {"bounds": {}}, "bounds changed"),
+        (parse_placement("a0 a1 b0", "b1"), {}, "outside its bounds of 1 to 2"),
+        (INITIAL_PLACEMENT | {"publish": (Slot("c", 0),)}, {}, "has forward groups"),
+        (INITIAL_PLACEMENT, {"new_bounds": {"count": (3, 4), "publish": (1, 2)}}, "no parallelism"),
+        (parse_placement("a0", "z0"), {}, "node z is not connected"),
+        (parse_placement("a0", "b5"), {}, "node b has no slot 5"),
+        (INITIAL_PLACEMENT, {}, "no other assignment"),
+    ],
+)
+def test_invalid_request_is_refused(cluster, placement, fields, expected_failure):
+    attempt = cluster.summary.attempt
+    record = cluster.run_rescale(placement, **fields)
+    assert record.outcome == "refused" and expected_failure in record.failure
+    assert (cluster.summary.attempt, cluster.summary.placement) == (attempt, INITIAL_PLACEMENT)
+
+
+def test_rescale_is_refused_if_the_state_would_not_fit(cluster):
+    measurements = cluster.list_coordinators()[0].core.jobs[JOB].context.measurements
+    measurements.state_bytes = {"count": CAPACITY.disk_bytes + 1}
+    assert "would not fit on the disk of node c" in cluster.run_rescale(parse_placement("a0", "c0")).failure
+
+
+def test_refusal_by_an_agent_changes_nothing(cluster):
+    cluster.agents["c"].refusal = "out of memory"
+    record = cluster.run_rescale(parse_placement("d0", "a1 b0 c1"))
+    assert (record.outcome, record.failure) == ("refused", "out of memory")
+    assert cluster.summary.placement == INITIAL_PLACEMENT
+
+
+def test_bounds_change_without_movement_keeps_the_generation(cluster):
+    generation = cluster.summary.generation
+    assert cluster.run_rescale(INITIAL_PLACEMENT, new_bounds={"count": (2, 2)}).outcome == "completed"
+    assert get_bounds(cluster.record.graph)["count"] == (2, 2)
+    assert cluster.summary.generation == generation
+
+
+def test_loss_of_a_new_node_during_prefetch_aborts_without_a_rollback(cluster, monkeypatch):
+    ignore_prefetch_commands(monkeypatch)
+    attempt = cluster.summary.attempt
+    cluster.change_record(rescale=cluster.build_request(LARGER_PLACEMENT))
+    wait_for_phase(cluster, "prefetch")
+    cluster.agents["c"].crash()
+    cluster.run_until(lambda: cluster.record.rescale is None)
+    assert (cluster.summary.last_rescale.failure, cluster.summary.attempt) == ("node c was lost", attempt)
+
+
+def test_prefetch_that_never_ends_is_aborted(cluster, monkeypatch):
+    ignore_prefetch_commands(monkeypatch)
+    record = cluster.run_rescale(LARGER_PLACEMENT)
+    assert (record.outcome, record.failure) == ("aborted", "a prefetch round missed its deadline")
+
+
+def test_switch_that_never_ends_rolls_back(cluster):
+    cluster.change_record(rescale=cluster.build_request(LARGER_PLACEMENT))
+    wait_for_phase(cluster, "prefetch")
+    cluster.get_workers()[Slot("c", 1)].make_progress = lambda: None
+    cluster.run_until(lambda: cluster.record.rescale is None)
+    assert "the switch phase took over" in cluster.summary.last_rescale.failure
+    assert cluster.summary.placement == INITIAL_PLACEMENT
+
+
+@pytest.mark.parametrize("fault", [lambda agent: agent.crash(), lambda agent: agent.pause(6)])
+def test_lost_subtasks_move_and_survivors_keep_their_workers(cluster, fault):
+    survivor = cluster.get_workers()[Slot("a", 1)]
+    fault(cluster.agents["b"])
+    cluster.run_until(lambda: cluster.summary.placement != INITIAL_PLACEMENT and cluster.summary.state == "running")
+    assert [len(slots) for slots in cluster.summary.placement.values()] == [1, 2]
+    assert cluster.get_workers()[Slot("a", 1)] is survivor
+
+
+def test_job_without_nodes_reports_them_and_recovers_when_one_joins(cluster):
+    for node_id in "dcba":
+        cluster.agents[node_id].crash()
+    wait_for_state(cluster, "stalled")
+    assert cluster.summary.lost_nodes and "no node has room" in cluster.summary.reason
+    cluster.restart_agent("d")
+    wait_for_state(cluster, "running")
+    assert {slot.node_id for slot in cluster.get_workers()} == {"d"}
+
+
+def test_paused_coordinator_does_not_declare_nodes_lost(cluster):
+    attempt = cluster.summary.attempt
+    cluster.list_coordinators()[0].pause(8)
+    cluster.scheduler.run_for(15)
+    assert cluster.summary.attempt == attempt
+
+
+def test_new_coordinator_fences_the_old_one_and_keeps_the_workers(cluster):
+    workers, (previous,) = cluster.get_workers(), cluster.list_coordinators()
+    previous.pause(3)
+    cluster.start_coordinator()
+    cluster.scheduler.run_for(5)
+    cluster.run_rescale(INITIAL_PLACEMENT)
+    cluster.run_until(lambda: not previous.is_alive)
+    assert cluster.get_workers() == workers
+
+
+def test_failing_code_backs_off_and_shows_its_traceback(cluster):
+    attempt, cluster.data.error = cluster.summary.attempt, "Traceback: ZeroDivisionError"
+    cluster.scheduler.run_for(60)
+    assert (cluster.summary.state, cluster.summary.reason) == ("failing", "Traceback: ZeroDivisionError")
+    assert 4 <= cluster.summary.attempt - attempt <= 8
+    cluster.data.error = ""
+
+
+def test_new_program_replaces_the_workers(cluster):
+    cluster.change_record(program=ProgramRef("programs/2"))
+    cluster.scheduler.run_for(3)
+    assert {worker.program.path for worker in cluster.get_workers().values()} == {"programs/2"}
+
+
+def test_graph_that_the_placement_does_not_fit_waits_for_a_new_placement():
+    cluster = SimulatedCluster(seed=0)
+    cluster.run_rescale(INITIAL_PLACEMENT)
+    cluster.change_record(graph=apply_bounds(GRAPH, {"count": (3, 4)}))
+    cluster.scheduler.run_for(3)
+    assert (cluster.summary.state, cluster.get_workers()) == ("pending", {})
+    assert cluster.run_rescale(LARGER_PLACEMENT).outcome == "completed"
+
+
+def test_variables_reach_workers_without_a_rollback(cluster):
+    attempt = cluster.summary.attempt
+    cluster.change_record(variables={"threshold": "3"})
+    cluster.scheduler.run_for(1)
+    assert [worker.variables for worker in cluster.get_workers().values()] == [{"threshold": "3"}] * 3
+    assert cluster.summary.attempt == attempt
+
+
+def test_cancelled_job_publishes_its_output_and_resumes_with_its_state(cluster):
+    cluster.change_record(desired_state="cancelled")
+    cluster.scheduler.run_for(15)
+    assert (cluster.summary.state, cluster.get_workers()) == ("cancelled", {})
+    outputs = [output for commit in cluster.commits if commit.checkpoint for output in commit.checkpoint.outputs]
+    assert sum(map(len, cluster.data.published.values())) == sum(output.info.record_count for output in outputs)
+    cluster.change_record(desired_state="running")
+    wait_for_state(cluster, "pending")
+    cluster.run_rescale(LARGER_PLACEMENT)
+
+
+def test_unavailable_sink_stops_new_epochs(cluster):
+    cluster.data.nodes_without_sink.add("b")
+    wait_for_state(cluster, "stalled")
+    epoch = cluster.summary.committed_epoch
+    cluster.scheduler.run_for(20)
+    assert cluster.summary.committed_epoch == epoch and "sink" in cluster.summary.reason
+    cluster.data.nodes_without_sink.clear()
+
+
+def test_idle_job_writes_no_manifests(cluster):
+    cluster.verify_promises()
+    commit_count = len(cluster.acknowledged_commits)
+    cluster.scheduler.run_for(30)
+    assert len(cluster.acknowledged_commits) == commit_count
+    assert cluster.summary.freshness_s < 2
+
+
+def test_internal_error_fails_the_request_and_not_the_coordinator(cluster, monkeypatch):
+    monkeypatch.setattr(rescale_module, "build_assignment", None)
+    assert cluster.run_rescale(LARGER_PLACEMENT).failure.startswith(INTERNAL_ERROR)
+
+
+def test_older_record_revision_is_ignored(cluster):
+    (coordinator,) = cluster.list_coordinators()
+    coordinator.core.update_record(replace(cluster.record, desired_state="cancelled"), 1, cluster.scheduler.now_s)
+    cluster.scheduler.run_for(10)
+    assert cluster.summary.state == "running"

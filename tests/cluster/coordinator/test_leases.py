@@ -1,0 +1,54 @@
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from streamscale.cluster.coordinator import leases
+from streamscale.cluster.metadata.base import MetadataUnavailableError
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.records import SHARD_PREFIX
+from tests.support.waiting import wait_until_async
+
+SHARDS = {"s0", "s1", "s2", "s3"}
+
+
+@pytest.fixture(autouse=True)
+def shorten_timeouts(monkeypatch):
+    monkeypatch.setattr(leases, "REBALANCE_INTERVAL_S", 0.1)
+    monkeypatch.setattr(leases, "LEASE_TTL_S", 1.0)
+
+
+@asynccontextmanager
+async def run_member(tmp_path, name):
+    """Yield the member's metadata store and the successive sets of shards that it runs."""
+    metadata, history = open_metadata_store(f"sqlite://{tmp_path / 'metadata.db'}"), [set()]
+    member = leases.ShardLeases(metadata, name, SHARDS, lambda shards: history.append(set(shards)))
+    task = asyncio.create_task(member.run("127.0.0.1:1"))
+    try:
+        yield metadata, history
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+        await metadata.close()
+
+
+async def test_shards_are_balanced_and_return_when_a_coordinator_leaves(tmp_path):
+    async with run_member(tmp_path, "first") as (_, first):
+        await wait_until_async(lambda: first[-1] == SHARDS)
+        async with run_member(tmp_path, "second") as (_, second):
+            await wait_until_async(lambda: len(second[-1]) == 2 and first[-1] == SHARDS - second[-1])
+        await wait_until_async(lambda: first[-1] == SHARDS)
+
+
+async def test_coordinator_keeps_its_shards_after_its_lease_expires(tmp_path):
+    async def fail_renewal(_lease_id):
+        raise MetadataUnavailableError("injected")
+
+    async with run_member(tmp_path, "first") as (metadata, first):
+        await wait_until_async(lambda: first[-1] == SHARDS)
+        metadata.renew_lease = fail_renewal
+        while await metadata.list_entries(SHARD_PREFIX):
+            await asyncio.sleep(0.05)
+        assert first[-1] == SHARDS
+        async with run_member(tmp_path, "second") as (_, second):
+            await wait_until_async(lambda: (first[-1], second[-1]) == (set(), SHARDS))

@@ -1,0 +1,42 @@
+import pytest
+
+from streamscale.cluster.coordinator.pacing import EpochPacer
+from tests.cluster.coordinator.pipeline_model import PipelineModel
+
+
+def test_small_job_has_one_epoch_per_checkpoint():
+    model = PipelineModel(EpochPacer(), depth=3, arrival_rate=50, record_cost_s=1e-4)
+    model.run_for(10)
+    assert len(model.run_for(20)) <= 21
+
+
+@pytest.mark.parametrize("depth", [2, 4, 12])
+def test_job_that_keeps_up_is_never_limited(depth):
+    model = PipelineModel(EpochPacer(), depth, arrival_rate=80_000, record_cost_s=1e-5)
+    model.run_for(40)
+    epochs = model.run_for(20)
+    assert not any(is_limited for _, _, is_limited in epochs)
+    assert max(latency_s for latency_s, _, _ in epochs) < max(0.6, 0.09 * depth)
+
+
+@pytest.mark.parametrize(("fixed_cost_s", "min_efficiency"), [(0.001, 0.97), (0.1, 0.6), (0.4, 0.55), (2.0, 0.55)])
+def test_backlog_drains_near_capacity_whatever_the_fixed_cost(fixed_cost_s, min_efficiency):
+    model = PipelineModel(EpochPacer(), 4, arrival_rate=0, record_cost_s=1e-4, fixed_cost_s=fixed_cost_s, backlog=1e12)
+    model.run_for(120)
+    assert sum(record_count for _, record_count, _ in model.run_for(100)) * 1e-4 >= min_efficiency * 100
+
+
+def test_work_in_flight_returns_to_its_bound_after_a_slowdown():
+    model = PipelineModel(EpochPacer(), depth=4, arrival_rate=7000, record_cost_s=1e-4)
+    model.run_for(20)
+    model.record_cost_s *= 10
+    model.run_for(30)
+    assert max(latency_s for latency_s, _, _ in model.run_for(20)) < 1.0
+
+
+def test_checkpoints_are_due_once_early_and_then_at_multiples_of_the_interval():
+    pacer = EpochPacer()
+    pacer.configure(interval_s=5.0, depth=2, source_subtask_count=1, worker_count=1)
+    pacer.start_epoch(101.3)
+    checkpoint_times_s = [time_s for _ in range(12) if pacer.start_epoch(time_s := pacer.get_next_start_s(0))]
+    assert checkpoint_times_s == [103, 105, 110]
