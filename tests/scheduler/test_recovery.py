@@ -21,6 +21,13 @@ def test_without_an_idle_slot_a_wide_group_absorbs_its_lost_subtask():
     assert set(result["wide"]) == set(survivors)
 
 
+def test_large_state_is_restored_by_many_nodes_instead_of_one_idle_slot():
+    survivors = tuple(Slot(f"n{index}", 0) for index in range(9))
+    nodes = {f"n{index}": NodeHeadroom(1, 0.3 if index < 9 else 1.0, MEMORY_BYTES, 2**40) for index in range(10)}
+    result = place_lost_subtasks({"a": (*survivors, Slot("lost", 0))}, {"a": GroupDemand(10, 7.0, 2**34)}, nodes)
+    assert set(result["a"]) == set(survivors)
+
+
 def test_recovery_overcommits_slots_but_not_disks():
     placement, demand = {"a": (Slot("lost", 0),)}, {"a": GroupDemand(1, 0.9, 500)}
     assert place_lost_subtasks(placement, demand, {"n0": NodeHeadroom(1, 0.0, MEMORY_BYTES, 500)})

@@ -55,7 +55,7 @@ class Cycle:
         self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
         self.accepted: dict[str, tuple[Move, Placement]] = {}
         self.booked_jobs: set[str] = set()
-        self.is_short_of_capacity = False  # a job cannot get what it needs to stay fresh, even with new nodes
+        self.starved_jobs: set[str] = set()  # they cannot get what they need to stay fresh, even with new nodes
         self._new_node_ids: list[str] = []
 
     def is_movable(self, job: ManagedJob) -> bool:

@@ -48,7 +48,7 @@ class ControlLoop:
         self._overloaded_jobs: set[str] = set()
         self._recorded_outcomes: dict[str, object] = {}
         self._booked_until_s: dict[str, float] = {}
-        self._shortage_until_s = -math.inf
+        self._shortage_ends_s: dict[str, float] = {}  # by the name of the starved job
 
     def update_job(self, view: JobView, now_s: float, saved_state: bytes | None = None) -> None:
         """Add a job or replace its view. saved_state (JobAutoscaler.export_state) is read only for a new job."""
@@ -141,10 +141,10 @@ class ControlLoop:
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
         """Give out capacity by priority: staying fresh comes before draining a backlog."""
-        allow_drain = cycle.now_s >= self._shortage_until_s
+        shortages = {name: end_s for name, end_s in self._shortage_ends_s.items() if cycle.now_s < end_s}
         self._resizing_jobs = {name for name in self._resizing_jobs if needs_resizing(self.jobs[name])}
         names = set(self._resizing_jobs)
-        if not allow_drain:
+        if shortages:
             names.update(name for name, job in self.jobs.items() if has_drain_capacity(job))
         jobs = sorted((self.jobs[name] for name in names), key=_get_queue_position)
         refusals: dict[str, RefusalReason] = {}
@@ -152,6 +152,7 @@ class ControlLoop:
         def resize_jobs(is_draining: bool) -> None:
             for job in jobs:
                 with isolate_errors(job.view.name, cycle.errors):
+                    allow_drain = shortages.keys() <= {job.view.name}
                     is_selected = (allow_drain and has_drain_capacity(job)) == is_draining
                     if is_selected and (refusal := plan_resize(cycle, job, allow_drain)):
                         refusals[job.view.name] = refusal
@@ -166,8 +167,8 @@ class ControlLoop:
                     plan_move(cycle, self.jobs[name])
         relieve_nodes(cycle)
         resize_jobs(is_draining=True)
-        if cycle.is_short_of_capacity:
-            self._shortage_until_s = cycle.now_s + SHORTAGE_HOLD_S / self.settings.time_scale
+        end_s = cycle.now_s + SHORTAGE_HOLD_S / self.settings.time_scale
+        self._shortage_ends_s = shortages | dict.fromkeys(cycle.starved_jobs, end_s)
         return refusals
 
     def _collect_actions(self, cycle: Cycle, refusals: dict[str, RefusalReason]) -> None:

@@ -52,7 +52,7 @@ def _move_or_book(cycle: Cycle, job: ManagedJob, move: Move) -> bool:
     with isolate_errors(job.view.name, cycle.errors):
         if cycle.try_move(job, move, RELIEF_FILL_LIMIT) or cycle.try_move(job, move) or cycle.book_move(job, move):
             return True
-        cycle.is_short_of_capacity = True
+        cycle.starved_jobs.add(job.view.name)
     return False
 
 

@@ -19,6 +19,8 @@ PARTIAL_STEP_COUNT = 64
 MAX_WAIT_STARTUPS = 2.0
 MIN_WAIT_S = 10.0  # a shorter wait for nodes is not worth an additional rescale
 MIN_PARTIAL_GAIN = 1.15
+# GroupDecision.steady_parallelism is not damped, so a job this close to it is left alone.
+RECLAIM_TOLERANCE = 0.1
 
 
 def needs_resizing(job: ManagedJob) -> bool:
@@ -71,12 +73,13 @@ def _plan_partial_move(cycle: Cycle, job: ManagedJob, move: Move) -> RefusalReas
     if move.cause != "policy" or job.decision is None:
         return job.refusal
     partial = _find_partial_move(job, move, cycle.find_future_placement)
-    if partial is None:
+    if partial is None or cycle.try_move(job, partial):
         cycle.start_back_off(job)
-    elif not cycle.try_move(job, partial):
+    else:
         cycle.book_move(job, partial)
     demand, groups = partial.demand if partial else job.demand, job.decision.groups
-    cycle.is_short_of_capacity |= any(demand[name].parallelism < groups[name].steady_parallelism for name in groups)
+    if any(demand[name].parallelism < groups[name].steady_parallelism for name in groups):
+        cycle.starved_jobs.add(job.view.name)
     return job.refusal
 
 
@@ -131,6 +134,11 @@ def _get_requested_move(job: ManagedJob, allow_drain: bool) -> Move | None:
             demand[name] = GroupDemand(group.steady_parallelism, steady_slots, group.state_bytes)
         else:
             demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes)
+    if is_reclaimed and all(
+        math.isclose(demand[name].parallelism, count, rel_tol=RECLAIM_TOLERANCE)
+        for name, count in job.parallelism.items()
+    ):
+        return None
     reason = "The cluster is full, so the backlog gets no extra subtasks." if is_reclaimed else decision.reason
     return Move("policy", reason, demand, rebalance_groups=decision.rebalance_groups)
 

@@ -8,6 +8,10 @@ import msgspec
 from streamscale.graph.assignment import Placement, Slot
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, GroupDemand, JobDemand, get_transit_bytes
 
+# Among the slots whose load stays below ACCEPTABLE_LOAD, those that restore the least state are preferred.
+ACCEPTABLE_LOAD = 0.9
+QUICK_RESTORE_BYTES = 128 * 2**20
+
 
 class NodeHeadroom(msgspec.Struct):
     """A live node's unused resources. The job's surviving subtasks count as used."""
@@ -35,8 +39,8 @@ def find_state_overflow(
 def place_lost_subtasks(placement: Placement, demand: JobDemand, nodes: Mapping[str, NodeHeadroom]) -> Placement | None:
     """Give a slot to each subtask of demand that placement does not have on one of nodes.
 
-    CPU may be overcommitted: each subtask goes where the resulting load is lowest. Return None only if
-    disk or memory is insufficient. A slot that already runs the group adds no thread to it, so balancing
+    CPU may be overcommitted: each subtask goes where the load is lowest or the restore quickest. Return None only
+    if disk or memory is insufficient. A slot that already runs the group adds no thread to it, so balancing
     then spreads the lost key groups over the group's other slots.
     """
     spreader = _Spreader(nodes)
@@ -76,7 +80,8 @@ class _Spreader:
                 load, added_bytes = max((worker_slots or 0.0) + subtask_slots, node_load), subtask_bytes
             has_memory = worker_slots is not None or node.free_memory_bytes >= WORKER_MEMORY_BYTES
             if has_memory and added_bytes <= max(0, node.free_disk_bytes):
-                candidates.append((load, slot in group_slots, worker_slots or 0.0, -node.free_slots, added_bytes, slot))
+                rank = (max(load, ACCEPTABLE_LOAD), added_bytes // QUICK_RESTORE_BYTES, load, slot in group_slots)
+                candidates.append((rank, worker_slots or 0.0, -node.free_slots, added_bytes, slot))
         if not candidates:
             return None
         *_, added_bytes, slot = min(candidates)
