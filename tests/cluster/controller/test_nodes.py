@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import asynccontextmanager
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -144,3 +145,26 @@ async def test_lost_node_is_stopped_after_a_timeout_unless_a_job_still_uses_it(t
         assert not manager.get_views()
         assert get_states(manager, ["node"], 3600) == {"node": "lost"}
         await wait_until_async(lambda: not get_states(manager, [], 3600))
+
+
+async def test_suspected_node_is_not_offered_until_its_registration_has_proved_current(tmp_path):
+    provider = RecordingProvider()
+    async with start_manager(tmp_path, provider) as manager:
+        await register_agent(provider, "node")
+        await wait_until_async(lambda: get_states(manager) == {"node": "ready"})
+        manager.suspect_nodes(["node"], time.time())
+        assert get_states(manager) == {"node": "lost"}
+        assert get_states(manager, elapsed_s=nodes.SUSPICION_TIMEOUT_S) == {"node": "ready"}
+
+
+async def test_node_that_survives_its_stop_command_is_stopped_again(tmp_path, monkeypatch):
+    provider = RecordingProvider()
+    monkeypatch.setattr(nodes, "request_release", AsyncMock(return_value=True))
+    async with start_manager(tmp_path, provider) as manager:
+        await register_agent(provider, "node")
+        await wait_until_async(lambda: get_states(manager))
+        manager.release_nodes(["node"])
+        await wait_until_async(lambda: not get_states(manager))
+        provider.running.add("node")
+        assert get_states(manager, elapsed_s=3600) == {"node": "releasing"}
+    assert not provider.running

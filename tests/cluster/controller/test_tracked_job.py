@@ -42,3 +42,9 @@ def test_summaries_of_a_fenced_coordinator_do_not_hide_silence():
     status = job.build_status(0, "", 20)
     assert (status.state, status.freshness_s) == ("unknown", 21)
     assert not job.build_view(job.summary, None, 20).is_running
+
+
+def test_node_that_a_recovery_left_is_reported_once():
+    job = create_rescaling_job()
+    job.set_summary(replace(SUMMARY, attempt=3, generation=2, placement=NEW_PLACEMENT), 1)
+    assert [job.consume_failed_node_ids() for _ in range(2)] == [{"old"}, set()]

@@ -26,7 +26,7 @@ logger = structlog.get_logger()
 
 
 class AutoscalingDriver:
-    """Every method returns without waiting: writes run as tasks, so one job's request delays no other job."""
+    """Writes run as tasks, so one job's request delays no other job."""
 
     def __init__(self, table: JobTable, nodes: NodeManager, archive: Archive, tasks: asyncio.TaskGroup) -> None:
         self.loop = ControlLoop(nodes.get_cluster_settings())
@@ -70,14 +70,16 @@ class AutoscalingDriver:
             point = TimelinePoint.from_status(now_s, status, job.parallelism)
             self._archive.records[job.name].timeline.add_point(point)
 
-    def run_cycle(self, now_s: float) -> None:
+    async def run_cycle(self, now_s: float) -> None:
+        """Plan and apply one cycle. evaluate_job must not be called until it returns."""
         for name in list(self._table.changed_names):
             with isolate_errors(name, self._errors):
                 self._update_view(self._table.jobs[name], now_s)
         used_node_ids = set[str]().union(*self._job_node_ids.values())
         self._nodes.reconcile_nodes(used_node_ids, now_s)
         self.loop.settings = self._nodes.get_cluster_settings()
-        plan = self.loop.plan_cycle(self._nodes.get_views(), now_s)
+        # Planning for a full cluster can take seconds, which must delay neither the API nor the lease's renewal.
+        plan = await asyncio.to_thread(self.loop.plan_cycle, self._nodes.get_views(), now_s)
         for name, decision in plan.decisions:
             with isolate_errors(name, self._errors):
                 self._record_decision(self._table.jobs[name], decision)
@@ -96,6 +98,7 @@ class AutoscalingDriver:
         if job.summary is None:
             return
         self._record_outcome(job, now_s)
+        self._nodes.suspect_nodes(job.consume_failed_node_ids(), now_s)
         self._job_node_ids[job.name] = job.get_node_ids() if job.is_active else set()
         managed = self.loop.jobs.get(job.name)
         # Without a placement, or with another graph, the loop starts again from the archived state.
@@ -148,8 +151,9 @@ class AutoscalingDriver:
         self._archive.add_entry(job.name, entry)
 
     def _request_placement(self, job: TrackedJob, action: PlacementAction) -> None:
+        is_outdated = job.name in self._table.changed_names
         self._table.changed_names.add(job.name)
-        if job.request or job.record.desired_state != "running":
+        if is_outdated or job.request or job.record.desired_state != "running":
             return
         now_s, record, parallelism = time.time(), job.record, get_parallelism(action.placement)
         is_bounds_change = action.cause == "manual" and record.manual_parallelism is None

@@ -50,4 +50,6 @@ class JobTable:
             self.jobs[name] = TrackedJob(decode_record(entry.value, JobRecord), entry.revision, time.time())
         elif entry.revision > job.revision:
             job.set_record(decode_record(entry.value, JobRecord), entry.revision)
+        else:
+            return
         self.changed_names.add(name)

@@ -26,10 +26,11 @@ from streamscale.transport.credentials import Credentials
 TICK_INTERVAL_S = 0.1
 MAX_BLOCKING_S = 0.01
 # Planning pauses for this multiple of its own duration, which bounds its share of the process.
-PLANNING_PAUSE_FACTOR = 9.0
-SLOW_CYCLE_S = 0.5
-MAX_EVALUATIONS_PER_S = 600.0
-MAX_EVALUATION_INTERVAL_S = 7.0
+PLANNING_PAUSE_FACTOR = 4.0
+MAX_PLANNING_PAUSE_S = 3.0
+SLOW_CYCLE_S = 2.0
+MAX_EVALUATIONS_PER_S = 1000.0
+MAX_EVALUATION_INTERVAL_S = 5.0
 # A job without new metrics is still evaluated, so that its policy can defer or follow a schedule.
 IDLE_EVALUATION_INTERVAL_S = 2.0
 MAX_HISTORY_WRITES_PER_S = 100
@@ -56,6 +57,7 @@ class Leader:
         self.archive = Archive(store, term.revision)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, tasks)
         self.external = ExternalJobs(term, self.archive)
+        self._loop_lock = asyncio.Lock()
 
     def list_job_statuses(self) -> list[JobStatus]:
         now_s = time.time()
@@ -85,7 +87,8 @@ class Leader:
                 now_s = time.time()
                 age_s = abs(now_s - job.evaluated_at_s)  # the clock can be set back
                 if age_s >= interval_s and (age_s >= IDLE_EVALUATION_INTERVAL_S or job.has_new_metrics):
-                    self.driver.evaluate_job(job, now_s)
+                    async with self._loop_lock:
+                        self.driver.evaluate_job(job, time.time())
                 if now_s - yielded_at_s > MAX_BLOCKING_S:
                     await asyncio.sleep(0)
                     yielded_at_s = time.time()
@@ -93,13 +96,13 @@ class Leader:
 
     async def _plan_cycles(self) -> None:
         while True:
-            started_s = time.thread_time()
-            self.driver.run_cycle(time.time())
-            cpu_s = time.thread_time() - started_s
-            if cpu_s > SLOW_CYCLE_S:
-                logger.warning("slow planning cycle", cpu_s=cpu_s)
-            pause_s = cpu_s * PLANNING_PAUSE_FACTOR
-            await asyncio.sleep(min(max(TICK_INTERVAL_S, pause_s), IDLE_EVALUATION_INTERVAL_S))
+            async with self._loop_lock:
+                started_s = time.monotonic()
+                await self.driver.run_cycle(time.time())
+                duration_s = time.monotonic() - started_s
+            if duration_s > SLOW_CYCLE_S:
+                logger.warning("slow planning cycle", duration_s=duration_s)
+            await asyncio.sleep(min(max(TICK_INTERVAL_S, duration_s * PLANNING_PAUSE_FACTOR), MAX_PLANNING_PAUSE_S))
 
     async def _sample_fleet(self) -> None:
         while True:

@@ -27,6 +27,8 @@ from streamscale.transport.credentials import Credentials
 ALLOCATION_PREFIX = "controller/allocations/"
 # A node whose agent has been unregistered for this long is stopped, once no job is placed on it.
 LOST_NODE_TIMEOUT_S = 30.0
+# Longer than the lease of an agent's registration, which outlives a failed node.
+SUSPICION_TIMEOUT_S = 8.0
 LEDGER_RETENTION_S = 2 * 86400.0
 RELEASE_RETRY_DELAY_S = 0.5
 STOP_RETRY_DELAY_S = 5.0
@@ -55,6 +57,7 @@ class HeldNode:
     revision: int = ABSENT_REVISION
     operation: asyncio.Task[None] | None = None  # at most one write or side effect runs for a node
     lost_since_s: float | None = None
+    suspected_until_s: float = 0.0
     is_release_requested: bool = False
 
     @property
@@ -85,6 +88,7 @@ class NodeManager:
         self._tasks = tasks
         self._agents: dict[str, NodeRecord] = {}
         self._released: dict[str, HeldNode] = {}  # by allocation key, in order of release
+        self._stopped_at_s: dict[str, float] = {}  # of released nodes whose agents are still registered
         self._failure_count = 0
         self._next_request_at_s = 0.0
 
@@ -160,8 +164,13 @@ class NodeManager:
             node.operation = self._tasks.create_task(self._start_node(node))
 
     def release_nodes(self, node_ids: Collection[str]) -> None:
-        for node_id in node_ids:
+        for node_id in self.nodes.keys() & node_ids:
             self.nodes[node_id].is_release_requested = True
+
+    def suspect_nodes(self, node_ids: Collection[str], now_s: float) -> None:
+        """Treat nodes as lost before their registrations expire, so that replacements are requested at once."""
+        for node_id in self.nodes.keys() & node_ids:
+            self.nodes[node_id].suspected_until_s = now_s + SUSPICION_TIMEOUT_S
 
     async def drain_node(self, node_id: str) -> None:
         """Have the control loop move everything off the node, and release it."""
@@ -174,6 +183,10 @@ class NodeManager:
 
     def reconcile_nodes(self, used_node_ids: Collection[str], now_s: float) -> None:
         """Adopt agents that no allocation covers, and start each node's next operation."""
+        for node_id in [key for key, time_s in self._stopped_at_s.items() if now_s - time_s > LOST_NODE_TIMEOUT_S]:
+            logger.warning("a stopped node is still registered", node_id=node_id)
+            self._accept_registration(NODE_PREFIX + node_id, self.mirror.entries[NODE_PREFIX + node_id])
+            self.nodes.setdefault(node_id, HeldNode(Allocation(node_id, now_s), is_release_requested=True))
         for node_id in self._agents.keys() - self.nodes.keys():
             if node_id in used_node_ids or not self._provider.is_pool:
                 logger.info("adopting node", node_id=node_id)
@@ -181,9 +194,10 @@ class NodeManager:
         for node_id, node in self.nodes.items():
             if node.operation and not node.operation.done():
                 continue
-            if node_id in self._agents:
+            if node_id in self._agents and now_s >= node.suspected_until_s:
                 node.lost_since_s = None
             elif self._provider.is_node_stopped(node_id):
+                self._agents.pop(node_id, None)
                 node.is_release_requested = True
             elif node.allocation.state == "ready":
                 node.lost_since_s = node.lost_since_s or now_s
@@ -252,6 +266,8 @@ class NodeManager:
         is_reusable = self._provider.is_pool and not node.allocation.is_draining
         if registration and registration.revision < node.revision and not is_reusable:
             self._agents.pop(node.allocation.node_id, None)
+            if not self._provider.is_pool:
+                self._stopped_at_s[node.allocation.node_id] = time.time()
 
     async def _save_allocation(self, node: HeldNode, **changes: object) -> None:
         allocation = replace(node.allocation, **changes)
@@ -261,7 +277,9 @@ class NodeManager:
             logger.info("node state changed", node_id=allocation.node_id, state=allocation.state)
 
     def _accept_registration(self, key: str, entry: Entry | None) -> None:
+        node_id = key.removeprefix(NODE_PREFIX)
+        self._stopped_at_s.pop(node_id, None)
         if entry:
-            self._agents[key.removeprefix(NODE_PREFIX)] = decode_record(entry.value, NodeRecord)
+            self._agents[node_id] = decode_record(entry.value, NodeRecord)
         else:
-            self._agents.pop(key.removeprefix(NODE_PREFIX), None)
+            self._agents.pop(node_id, None)

@@ -7,6 +7,7 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.api import JobStatus, get_autoscaling_mode
 from streamscale.cluster.controller.job_changes import get_changed_bounds
+from streamscale.cluster.coordinator.requests import get_node_ids
 from streamscale.cluster.records import JobRecord, JobSummary, RescaleRequest, apply_bounds
 from streamscale.control.views import JobView
 from streamscale.graph.assignment import Placement
@@ -43,6 +44,7 @@ class TrackedJob:
         self._summary_received_at_s = now_s
         self._request_cleared_at_s = math.inf
         self._deployed_at_s = now_s
+        self._abandoned_node_ids: set[str] = set()
         self._consumed_metrics: JobMetrics | None = None
         self.set_record(record, revision)
 
@@ -81,6 +83,9 @@ class TrackedJob:
         if previous and _get_control_fields(previous) == _get_control_fields(summary):
             return False
         self.parallelism = get_parallelism(summary.placement)
+        is_rescaled = summary.last_rescale and summary.last_rescale.generation == summary.generation
+        if previous and summary.placement and not is_rescaled:
+            self._abandoned_node_ids |= get_node_ids(previous.placement) - get_node_ids(summary.placement)
         return True
 
     def clear_ended_request(self, now_s: float) -> RescaleRequest | None:
@@ -120,9 +125,13 @@ class TrackedJob:
 
     def get_node_ids(self) -> set[str]:
         """Return the nodes that the job runs on or is moving to, without those that its coordinator has lost."""
-        placements = (self.placement, self.request.placement if self.request else {})
-        node_ids = {slot.node_id for placement in placements for slots in placement.values() for slot in slots}
+        node_ids = get_node_ids(self.placement) | get_node_ids(self.request.placement if self.request else {})
         return node_ids.difference(self.summary.lost_nodes if self.summary else ())
+
+    def consume_failed_node_ids(self) -> set[str]:
+        """Return the nodes that the coordinator cannot reach, or has left in a recovery since the previous call."""
+        abandoned, self._abandoned_node_ids = self._abandoned_node_ids, set()
+        return abandoned.union(self.summary.lost_nodes if self.summary else ())
 
     def build_view(self, summary: JobSummary, demand: JobDemand | None, now_s: float) -> JobView:
         # A job whose lost subtasks fit on no node is placed like a new one, which requests the nodes that it needs.
