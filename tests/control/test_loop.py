@@ -146,13 +146,13 @@ def test_job_with_incomplete_metrics_is_not_moved():
     assert [decision.deferral for _, decision in cluster.recorded] == ["incomplete_metrics"] * 2
 
 
-def test_idle_job_keeps_its_reservation_while_paused_and_just_after():
-    cluster = start_cluster({"job": (4, 3.6)})
-    cluster.set_decision("job", 4, 0.0)
-    cluster.set_view(cluster.views["job"], settings=JobSettings(paused=True))
-    cluster.run_cycles(2000)
-    cluster.set_view(cluster.views["job"], settings=JobSettings())
-    cluster.run_cycles(500)
+def test_idle_jobs_keep_their_reservations_while_paused_and_just_after():
+    cluster = start_cluster({"first": (2, 1.8), "second": (2, 1.8)})
+    for paused, cycle_count in ((True, 2000), (False, 500)):
+        for name, view in cluster.views.items():
+            cluster.set_decision(name, 2, 0.0)
+            cluster.set_view(view, settings=JobSettings(paused=paused))
+        cluster.run_cycles(cycle_count)
     assert not cluster.rescales
     cluster.run_cycles(500)
     assert len(cluster.nodes) == 1
@@ -204,7 +204,7 @@ def test_job_larger_than_the_cluster_runs_on_every_slot_and_follows_new_bounds()
 def test_manual_rescale_is_applied_within_bounds(requested, expected):
     cluster = start_cluster({"job": (2, 1.0)})
     cluster.set_view(cluster.views["job"], manual_parallelism={"events": requested})
-    cluster.run_cycles(1)
+    cluster.run_cycles(STARTUP_S + 1)
     assert (cluster.rescales[0].cause, len(cluster.get_slots("job"))) == ("manual", expected)
 
 

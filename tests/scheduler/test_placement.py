@@ -42,9 +42,9 @@ def test_small_job_gets_one_worker():
     assert len(set(placement.values())) == 1
 
 
-def test_subtasks_of_one_group_use_separate_slots_of_a_node():
+def test_subtasks_of_one_group_use_separate_slots():
     placement = apply_placement(create_ledger(2), "job", {"a": GroupDemand(4, 0.2)})
-    assert list(Counter(placement["a"]).values()) == [2, 2]
+    assert len(set(placement["a"])) == 4
 
 
 def test_scale_up_keeps_every_subtask_at_its_index():

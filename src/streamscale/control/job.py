@@ -56,6 +56,11 @@ class ManagedJob:
         return (1 + self.overload_limit) / 2
 
     @property
+    def is_overcommitted(self) -> bool:
+        """Whether subtasks of one group share a slot, as they may after a recovery or on a full cluster."""
+        return any(len(set(slots)) < len(slots) for slots in (self.view.placement or {}).values())
+
+    @property
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 

@@ -12,11 +12,11 @@ OVERCOMMIT_BACK_OFF_S = (120.0, 5.0)  # see ClusterSettings.compress_duration
 
 
 def has_overloaded_worker(job: ManagedJob) -> bool:
-    """Return whether subtasks that share a thread have outgrown it, as they also do after a recovery."""
+    """Return whether subtasks that share a thread have outgrown it, or belong to one group."""
     placement = job.view.placement
     if not (placement and (job.is_measured or job.view.initial_demand)):
         return False
-    return max(get_worker_slots(placement, job.demand).values()) > job.overload_limit
+    return job.is_overcommitted or max(get_worker_slots(placement, job.demand).values()) > job.overload_limit
 
 
 def relieve_workers(cycle: Cycle, job: ManagedJob) -> None:

@@ -60,7 +60,7 @@ def plan_resize(cycle: Cycle, job: ManagedJob, allow_drain: bool) -> RefusalReas
         return None
     if cycle.book_move(job, move):
         return None
-    if (move.cause == "manual" or not _is_within_bounds(job)) and cycle.overcommit_move(job, move):
+    if _may_overcommit(job, move) and cycle.overcommit_move(job, move):
         return None
     return _plan_partial_move(cycle, job, move)
 
@@ -91,9 +91,14 @@ def _find_partial_move(
     return moves[index] if index < len(moves) else None
 
 
-def _is_within_bounds(job: ManagedJob) -> bool:
-    bounds = get_group_bounds(job.view.graph, job.view.settings)
-    return all(bounds[name][0] <= count <= bounds[name][1] for name, count in job.parallelism.items())
+def _may_overcommit(job: ManagedJob, move: Move) -> bool:
+    """Return whether a user requires move, or whether it only shrinks a job that is overcommitted already."""
+    bounds, current = get_group_bounds(job.view.graph, job.view.settings), job.parallelism
+    return (
+        move.cause == "manual"
+        or not all(bounds[name][0] <= count <= bounds[name][1] for name, count in current.items())
+        or (job.is_overcommitted and all(move.demand[name].parallelism <= count for name, count in current.items()))
+    )
 
 
 def _get_current_decision(job: ManagedJob) -> Decision | None:

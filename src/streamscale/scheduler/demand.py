@@ -63,12 +63,13 @@ def resize_demand(demand: JobDemand, placement: Placement) -> JobDemand:
 
 
 def get_worker_slots(placement: Placement, demand: JobDemand) -> dict[Slot, float]:
-    """Return the reserved slots of each worker of placement."""
+    """Return the reserved slots of each worker. Balancing gives each slot of a group an equal share."""
     reserved: dict[Slot, float] = defaultdict(float)
-    for name, group in resize_demand(demand, placement).items():
-        subtask_slots = group.subtask_slots
-        for slot in placement[name]:
-            reserved[slot] += subtask_slots
+    for name, slots in placement.items():
+        distinct_slots = dict.fromkeys(slots)
+        share = min(1.0, demand[name].reserved_slots / len(distinct_slots))
+        for slot in distinct_slots:
+            reserved[slot] += share
     return reserved
 
 
@@ -76,17 +77,13 @@ def get_transit_bytes(current: Placement, target: Placement, state_bytes: Mappin
     """Return each node's state while a job moves from current to target: old copies stay until the commit."""
     node_bytes: dict[str, int] = defaultdict(int)
     for name, group_bytes in state_bytes.items():
-        if not group_bytes:
-            continue
-        growth: dict[Slot, int] = defaultdict(int)
-        for slot in current.get(name, ()):
-            node_bytes[slot.node_id] += group_bytes // len(current[name])
-            growth[slot] -= group_bytes // len(current[name])
-        if target is not current:
-            for slot in target[name]:
-                growth[slot] += group_bytes // len(target[name])
-            for slot, added_bytes in growth.items():
-                node_bytes[slot.node_id] += max(0, added_bytes)
+        slot_bytes: dict[Slot, int] = {}
+        for placement in (current,) if target is current else (current, target):
+            distinct_slots = dict.fromkeys(placement.get(name, ()) if group_bytes else ())
+            for slot in distinct_slots:
+                slot_bytes[slot] = max(slot_bytes.get(slot, 0), group_bytes // len(distinct_slots))
+        for slot, held_bytes in slot_bytes.items():
+            node_bytes[slot.node_id] += held_bytes
     return node_bytes
 
 

@@ -43,19 +43,22 @@ class NodeDraft:
     def find_slot_index(
         self, reserved_slots: float, state_bytes: int, fill_limit: float, group: str = ""
     ) -> int | None:
-        """Return the fullest slot that has room, or None. One that already runs group is the last choice."""
+        """Return the fullest slot that has room and does not run group yet, or None."""
         slot_count = len(self.worker_slots)
         # The margin below a full node applies only to pooled slots: a job can always use one thread per slot.
         node_limit = slot_count * fill_limit if self.is_shared else slot_count
         if self.reserved_slots + reserved_slots > node_limit + EPSILON or (0 < state_bytes > self.free_bytes):
             return None
         used_indexes = {index for _, index, _ in self.subtasks}
-        fitting = [index for index in used_indexes if self.worker_slots[index] + reserved_slots <= fill_limit + EPSILON]
-        if separate := set(fitting) - {index for name, index, _ in self.subtasks if name == group}:
-            return max(separate, key=self.worker_slots.__getitem__)
-        if len(used_indexes) < min(slot_count, self._max_worker_count):
-            return next(index for index in range(slot_count) if index not in used_indexes)
-        return min(fitting, key=self.worker_slots.__getitem__, default=None)
+        other_indexes = used_indexes - {index for name, index, _ in self.subtasks if name == group}
+        fitting = [
+            index for index in other_indexes if self.worker_slots[index] + reserved_slots <= fill_limit + EPSILON
+        ]
+        if fitting:
+            return max(fitting, key=self.worker_slots.__getitem__)
+        if len(used_indexes) >= min(slot_count, self._max_worker_count):
+            return None
+        return next(index for index in range(slot_count) if index not in used_indexes)
 
     def _update_totals(self, subtask: Subtask, sign: int) -> None:
         group, index, added_bytes = subtask

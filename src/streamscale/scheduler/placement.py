@@ -56,7 +56,11 @@ class _PlacementDraft:
     def keep_subtasks(self) -> None:
         # Groups with the most state come first, so that an overloaded slot evicts what is cheapest to move.
         for name in sorted(self._current, key=lambda name: -self._demand[name].subtask_bytes):
-            group, slots, subtask_slots = self._demand[name], self._current[name], self._subtask_slots[name]
+            group, slots, subtask_slots = (
+                self._demand[name],
+                dict.fromkeys(self._current[name]),
+                self._subtask_slots[name],
+            )
             added_bytes = max(0, group.subtask_bytes - group.state_bytes // len(slots))
             for slot in slots:
                 node = self._ledger.nodes.get(slot.node_id)
@@ -94,7 +98,8 @@ class _PlacementDraft:
             return True
         own_drafts = self._get_open_drafts(self._drafts.values())
         total_slots = sum(self._subtask_slots[name] * count for name, count in self._missing.items())
-        if total_slots <= self._options.fill_limit and not any(draft.subtasks for draft in self._drafts.values()):
+        is_whole_job = all(self._missing[name] == group.parallelism == 1 for name, group in self._demand.items())
+        if is_whole_job and total_slots <= self._options.fill_limit:
             total_bytes = sum(group.state_bytes for group in self._demand.values())
             for draft in self._iterate_candidates([], total_slots, self._options.use_empty_nodes):
                 if draft.find_slot_index(total_slots, total_bytes, self._options.fill_limit) is not None:

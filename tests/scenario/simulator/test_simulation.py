@@ -106,7 +106,9 @@ def test_job_recovers_from_a_fault_during_a_rescale(tmp_path, action, role):
 
 
 def test_job_recovers_from_the_permanent_loss_of_its_only_node(tmp_path):
-    run = simulate_scenario(tmp_path, events=[build_event(10, "wipe", "node")])
+    run = simulate_scenario(
+        tmp_path, cluster={"max_nodes": 4, "node_startup_s": 60}, events=[build_event(10, "wipe", "node")]
+    )
     assert run.faults[0].output_gap_s == pytest.approx(60, abs=6)
     assert run.final_backlog == 0
 
