@@ -13,9 +13,9 @@ from benchmarks import keyed_count_job
 from benchmarks.keyed_count_job import KEY_COUNT, generate_keys
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.reader import CommitReader, read_output
-from streamscale.cluster.api import SubmitRequest
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
+from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import load_job, read_program
 from streamscale.storage.factory import open_store

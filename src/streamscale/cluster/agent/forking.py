@@ -13,7 +13,15 @@ import psutil
 from streamscale.cluster.agent import fork_server
 
 # A worker has one slot, so libraries must not start a thread for each core of the machine.
-_WORKER_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "TOKIO_WORKER_THREADS": "2"}
+_WORKER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "TOKIO_WORKER_THREADS": "2",
+    # glibc then reuses the buffers of earlier batches instead of faulting in new pages (journal/exchange.md).
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+    "MALLOC_ARENA_MAX": "1",
+}
 
 
 class ForkedProcess:

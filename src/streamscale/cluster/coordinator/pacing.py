@@ -18,7 +18,7 @@ _STALL_ALLOWANCE_S = 1.0
 _MAX_FIXED_COST_FRACTION = 0.3
 # The work that an epoch may hold, relative to the epoch length of a fully utilized job. Under backlog two values
 # alternate, which reveals the fixed cost. Their mean is below 1, so completions and not the timer admit epochs.
-_STEADY_WORK_FACTOR = 2.0
+_STEADY_WORK_FACTOR = 1.5
 _FIRST_EPOCH_WORK_FACTOR = 0.1
 _BACKLOG_WORK_FACTORS = (0.7, 1.1)
 _RATE_HORIZON_S = 3.0
@@ -69,7 +69,9 @@ class EpochPacer:
     def has_room(self, running_epoch_count: int, uncommitted_checkpoint_count: int) -> bool:
         if not self._record_sum and running_epoch_count > 1:
             return False
-        max_epoch_count = self._depth + max(2, math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s))
+        # Unless the largest epoch can pass all stages without blocking admission, the gap causes another large one.
+        transit_count = math.ceil(_STEADY_WORK_FACTOR * self._depth)
+        max_epoch_count = transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
         max_checkpoint_count = 3 + max_epoch_count // self._epochs_per_checkpoint
         return running_epoch_count < max_epoch_count and uncommitted_checkpoint_count < max_checkpoint_count
 

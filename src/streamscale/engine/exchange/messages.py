@@ -41,7 +41,7 @@ class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 class Records(_Message):
     """Input of an operator. Each sender or relay sends exactly one per edge and epoch, so it is also the marker."""
 
-    chunks: list[msgspec.Raw]
+    chunks: list[Chunk]
 
 
 class Relayed(_Message):
@@ -50,7 +50,7 @@ class Relayed(_Message):
     input_index: int
     sender_count: int  # the senders that use this relay
     addresses: msgspec.Raw  # list[str]
-    chunks: list[list[msgspec.Raw]]  # for each address
+    chunks: list[list[Chunk]]  # for each address
 
 
 class Handover(_Message):
@@ -62,22 +62,21 @@ class Handover(_Message):
 PeerMessage = Records | Relayed | Handover
 
 encode_message = msgspec.msgpack.Encoder().encode
-_decode_chunk = msgspec.msgpack.Decoder(Chunk).decode
 
 
-def encode_chunks(records: OrderedBatch, input_index: int, ranges: Sequence[tuple[int, int]]) -> list[msgspec.Raw]:
-    """Return one chunk for each (start, end) range of records."""
+def encode_chunks(records: OrderedBatch, input_index: int, ranges: Sequence[tuple[int, int]]) -> list[Chunk]:
+    """Return one chunk for each (start, end) range of records. Chunks share memory with the records."""
     columns = [records.positions, *records.paths.values(), *list_columns(records.batch)]
     types = [get_column_type(column) for column in columns]
     layout = encode_message(_Layout(input_index, list(records.paths), list(records.batch.columns), types))
     column_buffers = [encode_column_ranges(column, ranges) for column in columns]
-    return [msgspec.Raw(encode_message(Chunk(layout, buffers))) for buffers in zip(*column_buffers, strict=True)]
+    return [Chunk(layout, buffers) for buffers in zip(*column_buffers, strict=True)]
 
 
-def decode_chunks(chunks: Sequence[msgspec.Raw], operator_index: int) -> list[OrderedBatch]:
+def decode_chunks(chunks: Sequence[Chunk], operator_index: int) -> list[OrderedBatch]:
     """Return one batch per layout. Buffers are joined first, so NumPy calls do not grow with the senders."""
     buffers_by_layout: dict[bytes, list[tuple[memoryview, ...]]] = {}
-    for chunk in map(_decode_chunk, chunks):
+    for chunk in chunks:
         buffers_by_layout.setdefault(chunk.layout, []).append(chunk.buffers)
     batches = []
     for encoded_layout, buffers in buffers_by_layout.items():

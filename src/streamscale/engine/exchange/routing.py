@@ -9,7 +9,7 @@ import numpy as np
 
 from streamscale.engine.api import Job
 from streamscale.engine.batch import Array
-from streamscale.engine.exchange.messages import Records, Relayed, encode_chunks, encode_message
+from streamscale.engine.exchange.messages import Chunk, Records, Relayed, encode_chunks, encode_message
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 
@@ -96,7 +96,7 @@ class Shuffle:
         self, attempt: int, epoch: int, records: OrderedBatch | None
     ) -> Iterator[tuple[str, Records | Relayed]]:
         """Yield the epoch's (address, message) pairs."""
-        chunks: list[list[msgspec.Raw]] = [[] for _ in self._addresses]
+        chunks: list[list[Chunk]] = [[] for _ in self._addresses]
         if records:
             records, counts = self._group_by_receiver(records, epoch)
             receivers = np.flatnonzero(counts)

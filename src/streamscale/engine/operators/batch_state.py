@@ -128,12 +128,22 @@ def open_due_state(operator: "StatefulOperator", watermark_ms: int) -> BatchStat
 
 def _find_distinct(hashes: Array, tags: Array) -> tuple[Array, Array]:
     """Return one record index for each distinct (hash, tag), and each record's index into those."""
-    has_tags = tags.any()
-    order = np.lexsort((tags, hashes)) if has_tags else np.argsort(hashes)
-    is_first = np.ones(len(order), bool)
-    is_first[1:] = np.diff(hashes[order]) != 0
-    if has_tags:
-        is_first[1:] |= np.diff(tags[order]) != 0
+    # Sorting values, with the record index in their low bits, is several times faster than argsort.
+    index_mask = np.uint64(2 ** len(hashes).bit_length() - 1)
+    packed = ((hashes ^ mix_integers(tags)) & ~index_mask) | np.arange(len(hashes), dtype=np.uint64)
+    packed.sort()
+    order = (packed & index_mask).view(np.int64)
+    is_first = _mark_changes(hashes[order]) | _mark_changes(tags[order])
+    if np.count_nonzero(is_first) != np.count_nonzero(_mark_changes(packed | index_mask)):
+        # Distinct identities have the same high bits, so their records may be interleaved.
+        order = np.lexsort((tags, hashes))
+        is_first = _mark_changes(hashes[order]) | _mark_changes(tags[order])
     key_indexes = np.empty(len(order), np.intp)
     key_indexes[order] = np.cumsum(is_first) - 1
     return order[is_first], key_indexes
+
+
+def _mark_changes(values: Array) -> Array:
+    is_changed = np.ones(len(values), bool)
+    np.not_equal(values[1:], values[:-1], out=is_changed[1:])
+    return is_changed

@@ -67,10 +67,10 @@ class WorkerPlan:
                         shuffle = Shuffle(index, input_index, senders[slot], len(senders), targets, owners)
                     plans[input_.upstream].outputs.append(Output(index, input_index, input_.get_keys, shuffle))
         for plan in plans.values():
-            # A function may modify its input, so only the last consumer can get the batch without a copy.
-            last = plan.outputs[-1] if plan.outputs else None
-            if last and routing[graph.operators[last.operator_index].name][last.input_index] == "local":
-                last.shuffle = None
+            # A function may modify its input, so only a sole consumer can get the batch without a copy.
+            sole = plan.outputs[0] if len(plan.outputs) == 1 else None
+            if sole and routing[graph.operators[sole.operator_index].name][sole.input_index] == "local":
+                sole.shuffle = None
 
     def split_by_owner(self, group: str, key_groups: KeyGroupMask) -> dict[Slot, KeyGroupMask]:
         """Return, for each other worker that owns some of key_groups, those that it owns."""

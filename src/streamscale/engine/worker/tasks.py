@@ -3,9 +3,7 @@
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
-import msgspec
-
-from streamscale.engine.exchange.messages import Handover, Records
+from streamscale.engine.exchange.messages import Chunk, Handover, Records
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochDone, StartEpoch
 from streamscale.engine.worker.meter import Meter
@@ -29,7 +27,7 @@ class Inbox:
     """An operator's input for one epoch. It can arrive before the epoch starts."""
 
     message_count: int = 0
-    chunks: list[msgspec.Raw] = field(default_factory=list)
+    chunks: list[Chunk] = field(default_factory=list)
     local_batches: list[OrderedBatch] = field(default_factory=list)
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
