@@ -2,7 +2,7 @@
 
 From the repository root, with etcd and minio on PATH:
 
-    python -m benchmarks.fault_campaign --output campaign --runs 16 --parallel 8
+    python -m benchmarks.fault_campaign --output campaign --runs 48 --parallel 8
 
 Each run is one `streamscale bench` of a generated scenario, which stays in the run's directory so that it can
 be repeated. The exit status is 1 if a run fails, has a violation, or has an output gap over 10 s.
@@ -139,12 +139,14 @@ def print_summary(reports):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output", type=Path, required=True)
-    parser.add_argument("--runs", type=int, default=16)
-    parser.add_argument("--faults-per-run", type=int, default=24)
+    parser.add_argument("--runs", type=int, default=48)
+    parser.add_argument("--faults-per-run", type=int, default=8)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--parallel", type=int, default=1, help="clusters at a time; each needs about two cores")
     parser.add_argument("--rescale-mode", choices=("live", "restart"), default="live")
     arguments = parser.parse_args()
+    # By default MinIO keeps deleted objects for 5 minutes, which is over 1 GB for each run.
+    os.environ["MINIO_API_DELETE_CLEANUP_INTERVAL"] = "10s"
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     with ThreadPoolExecutor(arguments.parallel) as executor:
         reports = dict(zip(seeds, executor.map(partial(run_scenario, arguments), seeds), strict=True))

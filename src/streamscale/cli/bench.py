@@ -5,7 +5,12 @@ from pathlib import Path
 
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import create_client
-from streamscale.cli.scenario_arguments import add_scenario_arguments, create_output_directory, publish_report
+from streamscale.cli.scenario_arguments import (
+    add_scenario_arguments,
+    create_output_directory,
+    interrupt_on_termination,
+    publish_report,
+)
 from streamscale.cluster.config import ClusterAccess
 from streamscale.errors import InvalidInputError
 
@@ -48,6 +53,7 @@ def run_bench(arguments: argparse.Namespace) -> int:
     validate_cluster_arguments(arguments)
     scenario = read_scenario(arguments.scenario)
     create_output_directory(arguments.output)
+    interrupt_on_termination()
     options = BenchOptions(
         policy=arguments.policy,
         rescale_mode=arguments.rescale_mode,

@@ -5,7 +5,7 @@ import tempfile
 from pathlib import Path
 
 from streamscale.cli.arguments import Subparsers, parse_positive_count
-from streamscale.cli.scenario_arguments import create_output_directory, publish_report
+from streamscale.cli.scenario_arguments import create_output_directory, interrupt_on_termination, publish_report
 
 DEMO_SCENARIO_PATH = Path(__file__).parent.parent / "scenario" / "demo" / "demo.toml"
 INTRODUCTION = """\
@@ -33,5 +33,6 @@ def run_demo(arguments: argparse.Namespace) -> int:
     print(INTRODUCTION.format(duration_s=arguments.duration_s), flush=True)
     scenario = read_scenario(DEMO_SCENARIO_PATH)
     scenario = change_play_speed(scenario, (scenario.table.duration_s - scenario.table.warmup_s) / arguments.duration_s)
+    interrupt_on_termination()
     report = bench_local_cluster(scenario, output_directory, BenchOptions())
     return publish_report(report, output_directory)

@@ -1,6 +1,7 @@
 """The arguments and the final step that the commands which run a scenario share."""
 
 import argparse
+import signal
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,12 @@ def create_output_directory(output_directory: Path) -> None:
         output_directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise InvalidInputError(f"cannot create --output {output_directory}: {error.strerror}") from None
+
+
+def interrupt_on_termination() -> None:
+    """Treat SIGTERM like Ctrl-C, so that a terminated run deletes its data."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
 
 
 def publish_report(report: dict[str, Any], output_directory: Path) -> int:

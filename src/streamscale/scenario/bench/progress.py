@@ -52,7 +52,7 @@ class ProgressDisplay:
             self._printed_s = sample.time_s
             parallelism = ", ".join(f"{label} {count}" for label, count in sample.parallelism.items())
             self.show_phase(
-                f"{sample.time_s:4.0f} of {self._duration_s:g} s: {sample.source_rate:,.0f} events/s, "
+                f"{sample.time_s:4.0f} of {self._duration_s:.0f} s: {sample.source_rate:,.0f} events/s, "
                 f"backlog {sample.backlog:,}, freshness {sample.freshness_s:.1f} s, nodes {sample.node_count}; "
                 f"parallelism: {parallelism}"
             )
@@ -65,7 +65,7 @@ class ProgressDisplay:
             ("Freshness", sample.freshness_s, f"{sample.freshness_s:.1f} s"),
         ]
         table = Table(box=None)
-        table.add_column(f"{sample.time_s:.0f} of {self._duration_s:g} s", width=20, no_wrap=True)
+        table.add_column(f"{sample.time_s:.0f} of {self._duration_s:.0f} s", width=20, no_wrap=True)
         table.add_column("Now", justify="right", width=18)
         table.add_column("Since the start", style="cyan", no_wrap=True)
         for label, value, text in rows:

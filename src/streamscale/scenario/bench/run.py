@@ -33,9 +33,8 @@ PROGRESS_INTERVAL_S = 0.37
 RESOURCE_INTERVAL_S = 1.0
 # A sampling loop sleeps at least this many times as long as a sample takes.
 MIN_IDLE_RATIO = 10
-# The time for the start time to reach the workers.
+# The time for the start time to reach the workers, in addition to that of the requests which set it.
 START_DELAY_S = 0.5
-START_DELAY_PER_JOB_S = 0.01
 # The drain ends after this long without a commit. The checker counts the remaining events as lost.
 DRAIN_STALL_TIMEOUT_S = 90.0
 THREAD_COUNT = 16
@@ -84,12 +83,14 @@ class BenchRun:
                 tasks = await stack.enter_async_context(asyncio.TaskGroup())
                 stack.callback(tasks.create_task(observer.follow_cluster(credentials)).cancel)
                 self._display.show_phase("Starting nodes and loading the initial state")
+                submitted_s = time.monotonic()
                 await self._submitter.submit_jobs()
+                start_delay_s = START_DELAY_S + 3 * (time.monotonic() - submitted_s)
                 self.shards = await self._submitter.wait_until_running(observer)
                 follower = CommitFollower(self.store, self.shards.values(), self.traces, self.timer.get_time_s)
                 stack.callback(follower.stop)
                 tasks.create_task(asyncio.to_thread(follower.follow_commits))
-                await self._run_traffic(observer)
+                await self._run_traffic(observer, start_delay_s)
                 await self._drain_sources()
                 self.nodes = await asyncio.to_thread(self.cluster.client.get_node_ledger)
         except ExceptionGroup as group:
@@ -100,10 +101,10 @@ class BenchRun:
         self.busy_slot_s = observer.estimate_busy_slot_s()
         self.unreadable_record_count = follower.unreadable_record_count
 
-    async def _run_traffic(self, observer: ClusterObserver) -> None:
+    async def _run_traffic(self, observer: ClusterObserver, start_delay_s: float) -> None:
         if local := self.cluster.local:
             local.set_node_startup_delay(local.options.node_startup_s)
-        self.timer.start_time_s = time.time() + START_DELAY_S + START_DELAY_PER_JOB_S * len(self.traces)
+        self.timer.start_time_s = time.time() + start_delay_s
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._count_decisions())
             await self._submitter.start_traffic(self.timer.start_time_s)
