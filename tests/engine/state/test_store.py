@@ -199,3 +199,11 @@ def test_segments_of_another_schema_are_refused(cluster):
 def test_column_without_a_fixed_size_is_refused(cluster):
     with pytest.raises(InvalidInputError, match="'items' has type 'object'"):
         cluster.create_store(0, {"items": "object"})
+
+
+def test_undo_bytes_count_overwritten_values_but_not_created_ones(cluster):
+    cluster.run_checkpoint(range(10), payload_bytes=500)
+    assert sum(store.undo_bytes for store in cluster.stores) == 0
+    for _ in range(20):
+        cluster.run_checkpoint(range(10), payload_bytes=500, rewrite_fraction=1)
+    assert sum(store.undo_bytes for store in cluster.stores) == pytest.approx(2 * 10_000, rel=0.01)

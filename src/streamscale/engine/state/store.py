@@ -27,6 +27,7 @@ from streamscale.graph.key_groups import Hashes, get_key_groups
 from streamscale.storage.base import ObjectStore
 
 _POLL_DURATION_S = 0.008
+_UNCOMMITTED_INTERVAL_COUNT = 2
 _NEVER = np.iinfo(np.int64).max
 
 
@@ -48,6 +49,9 @@ class StateStore:
     ) -> None:
         self.prefetched_epoch: int | None = None
         self.prefetched_bytes = 0
+        # An estimate of the disk space of overwritten values, which a rollback needs until the next commit.
+        self.undo_bytes = 0
+        self._overwritten_bytes = 0
         self._operator = operator
         self._layout = RowLayout(schema, key_group_count)
         # Files of an earlier process are never read: local state is only a cache of the checkpoint store.
@@ -104,6 +108,7 @@ class StateStore:
         references["epoch"] = self._epoch
         self._undo_log.stamp_rows(rows, self._epoch)
         records = self._table.get_records(rows)
+        self._overwritten_bytes += int(records[name]["length"].sum())
         records[name] = references
         self._table.replace_records(rows, records)
 
@@ -124,6 +129,8 @@ class StateStore:
         """Return the segments of the current epoch, encoded lazily. Consume all of them before any other call."""
         since_epoch = self._undo_log.checkpoint_epoch
         rows = self._undo_log.close_interval(self._epoch)
+        self.undo_bytes = (3 * self.undo_bytes + _UNCOMMITTED_INTERVAL_COUNT * self._overwritten_bytes) // 4
+        self._overwritten_bytes = 0
         if allow_compaction and self._planner.advance_purged_epochs(self._committed_epoch):
             self._table.purge_tombstones(self._planner.purged_epochs)
         if rows is None:
