@@ -8,7 +8,8 @@ from streamscale.scheduler.ledger import LedgerNode
 MAX_FAILURES_PER_CYCLE = 8
 # (curve seconds, minimum in wall-clock seconds)
 INTERVAL_S = (60.0, 1.0)
-JOB_COOLDOWN_S = (300.0, 5.0)
+SMALL_JOB_COOLDOWN_S = (300.0, 5.0)
+LARGE_JOB_COOLDOWN_S = (1800.0, 30.0)  # its own rescales consolidate it
 RETRY_DELAY_S = (600.0, 3.0)  # for a job whose subtasks found no room
 GROWTH_COOLDOWN_S = (600.0, 10.0)
 
@@ -53,13 +54,14 @@ class Consolidator:
         accepted = cycle.accepted.get(job.view.name)
         if accepted and accepted[1] != job.view.placement:  # it moves anyway
             return bool(job.view.placement)
+        cooldown_s = SMALL_JOB_COOLDOWN_S if job.fits_one_slot else LARGE_JOB_COOLDOWN_S
         return (
             cycle.is_movable(job)
             and job.is_measured
             and job.decision is not None
             and job.decision.deferral is None
             and not job.view.restarts_to_rescale
-            and cycle.now_s - job.moved_at_s >= self._settings.compress_duration(*JOB_COOLDOWN_S)
+            and cycle.now_s - job.moved_at_s >= self._settings.compress_duration(*cooldown_s)
         )
 
 

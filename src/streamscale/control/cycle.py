@@ -16,6 +16,8 @@ from streamscale.scheduler.overcommit import overcommit_job
 from streamscale.scheduler.placement import PlacementOptions, place_job
 
 REFUSAL_BACK_OFF_S = (60.0, 2.0)  # see ClusterSettings.compress_duration
+# Consolidation leaves this much of a shared thread free, so that noise does not split its subtasks again.
+MERGE_MARGIN = 0.1
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -78,7 +80,8 @@ class Cycle:
         self, job: ManagedJob, move: Move, fill_limit: float = 1.0, use_empty_nodes: bool = True
     ) -> Placement | None:
         """Return a placement of move on ready nodes, or None."""
-        options = PlacementOptions(move.node_limits, fill_limit, job.keep_limit, use_empty_nodes)
+        margin = MERGE_MARGIN if move.cause == "consolidation" and not job.fits_one_slot else 0.0
+        options = PlacementOptions(move.node_limits, fill_limit, margin, job.keep_limit, use_empty_nodes)
         return place_job(self.ledger, job.view.name, move.demand, job.view.placement, options)
 
     def accept_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:

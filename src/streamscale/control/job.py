@@ -10,7 +10,14 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.graph.assignment import Placement
-from streamscale.scheduler.demand import Footprint, GroupDemand, JobDemand, get_footprints, resize_demand
+from streamscale.scheduler.demand import (
+    Footprint,
+    GroupDemand,
+    JobDemand,
+    get_footprints,
+    get_total_slots,
+    resize_demand,
+)
 
 # Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
 SMALL_JOB_SLOTS = 0.2
@@ -33,6 +40,7 @@ class ManagedJob:
         self.is_measured = False
         self.moved_at_s = -math.inf
         self.waiting_since_s: float | None = None
+        self.overloaded_since_s = math.inf  # since when subtasks that share a worker have needed more than it
         # A change that did not fit is not placed again before refused_until_s.
         self.refusal: RefusalReason = "cluster_capacity"
         self.refused_until_s = -math.inf
@@ -59,6 +67,10 @@ class ManagedJob:
     def is_overcommitted(self) -> bool:
         """Whether subtasks of one group share a slot, as they may after a recovery or on a full cluster."""
         return any(len(set(slots)) < len(slots) for slots in (self.view.placement or {}).values())
+
+    @property
+    def fits_one_slot(self) -> bool:
+        return get_total_slots(self.demand) <= 1
 
     @property
     def lacks_metrics(self) -> bool:

@@ -131,12 +131,16 @@ class ControlLoop:
         self._overloaded_jobs -= self._changed_jobs
         for name in sorted(self._changed_jobs):
             with isolate_errors(name, self._plan.errors):
-                footprints = self.jobs[name].get_footprints()
+                job = self.jobs[name]
+                footprints = job.get_footprints()
                 ledger.set_footprints(name, footprints)
                 if not footprints.keys() <= ledger.nodes.keys():
                     self._jobs_on_unknown_nodes.add(name)
-                if has_overloaded_worker(self.jobs[name]):
+                if has_overloaded_worker(job):
                     self._overloaded_jobs.add(name)
+                    job.overloaded_since_s = min(job.overloaded_since_s, now_s)
+                else:
+                    job.overloaded_since_s = math.inf
         self._changed_jobs.clear()
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:

@@ -9,6 +9,8 @@ from streamscale.scheduler.ledger import LedgerNode
 RELIEF_FILL_LIMIT = 0.97
 DISK_OVERLOAD_LIMIT = 0.92
 OVERCOMMIT_BACK_OFF_S = (120.0, 5.0)  # see ClusterSettings.compress_duration
+# After a step in traffic the policy scales up within this time. A migration in flight would delay that.
+WORKER_RELIEF_DELAY_S = (10.0, 4.0)
 
 
 def has_overloaded_worker(job: ManagedJob) -> bool:
@@ -21,6 +23,8 @@ def has_overloaded_worker(job: ManagedJob) -> bool:
 
 def relieve_workers(cycle: Cycle, job: ManagedJob) -> None:
     if job.lacks_metrics or job.view.name in cycle.accepted or not cycle.is_movable(job):
+        return
+    if cycle.now_s - job.overloaded_since_s < cycle.settings.compress_duration(*WORKER_RELIEF_DELAY_S):
         return
     move = Move("overload", "Subtasks that share a slot need more than one.", job.demand)
     if cycle.now_s >= job.overcommitted_until_s and not _move_or_book(cycle, job, move):

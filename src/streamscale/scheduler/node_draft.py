@@ -16,7 +16,9 @@ class NodeDraft:
     different jobs are separate processes, so only the node's total limits them.
     """
 
-    def __init__(self, node: LedgerNode, job: str, demand: JobDemand, resident_bytes: int) -> None:
+    def __init__(
+        self, node: LedgerNode, job: str, demand: JobDemand, resident_bytes: int, worker_margin: float
+    ) -> None:
         own = node.footprints.get(job) or Footprint()
         capacity, total = node.capacity, node.total
         self.node = node
@@ -27,7 +29,7 @@ class NodeDraft:
         self.free_bytes = capacity.disk_bytes * DISK_FILL_LIMIT - total.state_bytes + own.state_bytes - resident_bytes
         self.worker_slots = [0.0] * capacity.slot_count
         self.subtasks: list[Subtask] = []
-        self._demand = demand
+        self._demand, self._worker_margin = demand, worker_margin
         self._max_worker_count = (
             max(1, capacity.memory_bytes // WORKER_MEMORY_BYTES) - total.worker_count + own.worker_count
         )
@@ -51,9 +53,8 @@ class NodeDraft:
             return None
         used_indexes = {index for _, index, _ in self.subtasks}
         other_indexes = used_indexes - {index for name, index, _ in self.subtasks if name == group}
-        fitting = [
-            index for index in other_indexes if self.worker_slots[index] + reserved_slots <= fill_limit + EPSILON
-        ]
+        worker_limit = fill_limit - self._worker_margin + EPSILON
+        fitting = [index for index in other_indexes if self.worker_slots[index] + reserved_slots <= worker_limit]
         if fitting:
             return max(fitting, key=self.worker_slots.__getitem__)
         if len(used_indexes) >= min(slot_count, self._max_worker_count):

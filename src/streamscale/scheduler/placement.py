@@ -18,6 +18,7 @@ class PlacementOptions(msgspec.Struct, frozen=True):
     # Node ID -> the total reserved slots above which the job's subtasks leave it. It accepts no new subtask.
     node_limits: Mapping[str, float] = {}
     fill_limit: float = 1.0  # the fraction of a shared worker or node up to which subtasks are added
+    worker_margin: float = 0.0  # lowers fill_limit for workers
     keep_limit: float = 1.0  # the fraction of a worker or node up to which running subtasks stay
     use_empty_nodes: bool = True
     use_starting_nodes: bool = False
@@ -150,7 +151,9 @@ class _PlacementDraft:
     def _get_draft(self, node: LedgerNode) -> NodeDraft:
         if node.node_id not in self._drafts:
             resident_bytes = self._resident_bytes.get(node.node_id, 0)
-            self._drafts[node.node_id] = NodeDraft(node, self._job, self._demand, resident_bytes)
+            self._drafts[node.node_id] = NodeDraft(
+                node, self._job, self._demand, resident_bytes, self._options.worker_margin
+            )
         return self._drafts[node.node_id]
 
     def _accepts_subtasks(self, node: LedgerNode) -> bool:

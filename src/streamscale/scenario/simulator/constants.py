@@ -1,7 +1,8 @@
 """The engine's timings in the model. docs/simulation.md gives the origin of each."""
 
 # Busy time of one operator in one subtask for each epoch, whatever the epoch's size.
-EPOCH_COST_S = 0.0001
+STATELESS_EPOCH_COST_S = 0.0003
+STATEFUL_EPOCH_COST_S = 0.002
 # The coordinator shortens epochs until one passes through all stages in this time, within EPOCH_RATE_RANGE.
 PIPELINE_LATENCY_S = 0.5
 EPOCH_RATE_RANGE = (1.0, 5.0)  # epochs per second
@@ -13,10 +14,11 @@ GAUGE_WINDOW_S = 3.0
 
 RESERVE_S = 0.3  # reservations at the agents, and the start of new workers
 PREFETCH_NETWORK_SHARE = 0.8
-SWITCH_PAUSE_S = 0.05
+SWITCH_PAUSE_S = 0.02
+RESCALE_COMMIT_S = 0.4  # from the switch to the first checkpoint of the new generation
 # Prefetch that has not caught up after this multiple of its first round switches with a longer pause.
 MAX_PREFETCH_ROUNDS = 4.0
-RESTART_S = 0.7  # stopping and starting the workers, without loading state
+RESTART_S = 0.2  # stopping and starting the workers, without loading state
 
 CRASH_DETECTION_S = 0.1
 SILENCE_DETECTION_S = 3.0

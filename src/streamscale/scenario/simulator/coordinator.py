@@ -87,7 +87,7 @@ class Coordinator:
         else:
             prefetch_s, pause_s = self._estimate_live_transfer(job, assignment, load_s)
         switch_s = math.ceil((now_s + constants.RESERVE_S + prefetch_s) / self._interval_s) * self._interval_s
-        finished_s = switch_s + pause_s + self._interval_s
+        finished_s = switch_s + pause_s + constants.RESCALE_COMMIT_S
         measurement = RescaleMeasurement(name, now_s, finished_s, False, {}, int(sum(loaded_bytes.values())), pause_s)
         # A restart deletes the old copies before it loads the new ones.
         job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)

@@ -38,6 +38,8 @@ class Dataflow:
         self._retained = np.zeros(operator_count)  # input records whose keys are in state
         self._arrived = np.zeros((len(topology.sources), step_count + 1))  # cumulative, by source and step
         self._engine_costs_us = np.array([ENGINE_COSTS_US[spec.kind] for _, spec in topology.operators])
+        is_stateful = [spec.is_stateful for _, spec in topology.operators]
+        self._epoch_costs_s = np.where(is_stateful, constants.STATEFUL_EPOCH_COST_S, constants.STATELESS_EPOCH_COST_S)
 
     def pause_job(self, job_index: int, until_s: float) -> None:
         self.paused_until_s[job_index] = max(self.paused_until_s[job_index], until_s)
@@ -78,7 +80,7 @@ class Dataflow:
 
         operator_fractions = fractions[topology.operator_jobs]
         inputs *= operator_fractions
-        busy_s = inputs * costs_s + epoch_counts * parallelism * constants.EPOCH_COST_S + waiting_s
+        busy_s = inputs * costs_s + epoch_counts * parallelism * self._epoch_costs_s + waiting_s
         backpressured_s = (operator_fractions < 1) * (self.queued > 0) * parallelism * step_s
         self.counters += (
             parallelism * step_s,
@@ -100,7 +102,7 @@ class Dataflow:
         ages_after_pause_s = self._ages_s + paused_s
         self._update_ages(step, arrivals)
         freshness_s = np.maximum(self._ages_s, ages_after_pause_s * (paused_s > 0))
-        freshness_s += self._get_latencies_s(busiest_work_s * fractions / step_s)
+        freshness_s += self._get_latencies_s(busiest_work_s * fractions / step_s) * (busiest_work_s > 0)
         if len(topology.windows):
             freshness_s += self._close_windows(step, costs_s, shares)
         return freshness_s, float(arrivals.sum()), float(busy_s.sum())
