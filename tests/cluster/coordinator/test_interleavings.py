@@ -82,8 +82,8 @@ def recover_onto_worker_that_missed_commits():
     cluster.scheduler.run_for(8)
     # The node comes back with its old workers, as if the command to stop them had been lost.
     stale_workers, stale_reservations = dict(cluster.agents["a"].workers), cluster.agents["a"].reservations
-    cluster.restart_agent("a")
-    cluster.scheduler.run_for(8)
+    cluster.agents["a"].pause(6)
+    cluster.scheduler.run_for(12)
     cluster.agents["b"].crash()
     cluster.agents["a"].workers, cluster.agents["a"].reservations = stale_workers, stale_reservations
     cluster.scheduler.run_for(8)

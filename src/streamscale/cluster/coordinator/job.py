@@ -34,6 +34,8 @@ RESERVATION_UPDATE_INTERVAL_S = 3.0
 CANCEL_TIMEOUT_S = 5.0
 # Agents detect hung workers. This catches what they cannot see, such as a partition between two nodes.
 PROGRESS_TIMEOUT_S = 300.0
+# The first epoch of an attempt can include loading all of its state.
+FIRST_EPOCH_TIMEOUT_S = 3600.0
 
 
 class JobMachine:
@@ -235,9 +237,10 @@ class JobMachine:
         self._attempt = self._launch = self._rescale = None
 
     def _check_progress(self, attempt: Attempt, now_s: float) -> None:
-        is_overdue = now_s - attempt.epochs.progress_at_s > PROGRESS_TIMEOUT_S
-        if is_overdue and attempt.has_checkpoint and attempt.epochs.get_oldest_epoch() and not attempt.stall_reasons:
-            self._end_attempt(f"after {PROGRESS_TIMEOUT_S:g} s, {attempt.describe_stall(now_s)}", now_s)
+        timeout_s = PROGRESS_TIMEOUT_S if attempt.has_checkpoint else FIRST_EPOCH_TIMEOUT_S
+        is_overdue = now_s - attempt.epochs.progress_at_s > timeout_s
+        if is_overdue and attempt.epochs.get_oldest_epoch() and not attempt.stall_reasons:
+            self._end_attempt(f"no epoch completed within {timeout_s:g} s", now_s)
 
     def _advance_cancellation(self, now_s: float) -> None:
         if (attempt := self._attempt) and not self._rescale and now_s < self._cancel_deadline_s:

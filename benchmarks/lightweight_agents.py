@@ -1,0 +1,179 @@
+"""Many node agents in one process, whose workers are stand-ins that acknowledge epochs without processing records.
+
+Everything else is the real agent: registration, connections, reservations, metric merging and bundle uploads.
+"""
+
+import asyncio
+import random
+import time
+
+import msgspec
+import numpy as np
+import uvloop
+import xxhash
+
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo
+from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
+from streamscale.cluster.agent.node import Node
+from streamscale.cluster.agent.registration import keep_registered
+from streamscale.cluster.agent.release import serve_release_requests
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
+from streamscale.cluster.records import NodeCapacity, NodeRecord
+from streamscale.engine import protocol
+from streamscale.graph.assignment import Slot
+from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.logs import configure_logging
+from streamscale.storage.factory import open_store
+
+GRAPH = JobGraph(
+    (
+        OperatorSpec("events", "source"),
+        OperatorSpec("count", "keyed", (Edge("events", "hash"),)),
+        OperatorSpec("output", "sink", (Edge("count", "forward"),)),
+    ),
+    key_group_count=64,
+)
+CAPACITY = NodeCapacity(slot_count=2, memory_bytes=4 << 30, disk_bytes=8 << 30)
+RECORD_RATE = 1000
+# Two jobs fill a slot at the target utilization.
+BUSY_FRACTIONS = {"events": 0.05, "count": 0.22, "output": 0.05}
+STATE_BYTES = 1 << 20
+COMPACTION_INTERVAL = 10  # checkpoints
+PAYLOAD = bytes(256)  # of each state segment and output part
+
+command_decoder = msgspec.msgpack.Decoder(protocol.WorkerCommand)
+
+
+class StubWorker:
+    """Has the interface of agent.worker_process.WorkerProcess."""
+
+    def __init__(self, emit):
+        self.start_finished = asyncio.Event()
+        self.killed = asyncio.Event()
+        self.exit = None
+        self.address = "127.0.0.1:1"
+        self.slot = None
+        self._emit = emit
+        self._assignment = self._next_assignment = None
+
+    @property
+    def is_killed(self):
+        return self.killed.is_set()
+
+    def kill(self, _reason):
+        self.killed.set()
+
+    async def remove_directory(self):
+        """It has no local state."""
+
+    def send_frame(self, frame):
+        match command := command_decoder.decode(frame):
+            case protocol.Deploy():
+                self._attempt, self._checkpoint_epoch = command.attempt, command.epoch
+                self._checkpoint_count = random.randrange(COMPACTION_INTERVAL)
+                self._adopt_assignment(command.assignment)
+            case protocol.Prefetch():
+                self._next_assignment = command.assignment
+                self._emit(protocol.Prefetched(self._attempt, command.assignment.generation, command.epoch, 0))
+            case protocol.StartEpoch():
+                if command.generation != self._assignment.generation:
+                    self._adopt_assignment(self._next_assignment)
+                if self._key_groups:
+                    self._emit(self._process_epoch(command))
+
+    def report_metrics(self):
+        if self._assignment is None:
+            return
+        elapsed_s = time.time() - self._generation_started_s
+        record_count = int(RECORD_RATE * elapsed_s)
+        operators = {
+            name: OperatorMetrics(
+                subtask_count=1,
+                elapsed_s=elapsed_s,
+                busy_s=fraction * elapsed_s,
+                batch_count=self._epoch_count,
+                records_in=record_count,
+                records_out=record_count,
+                records_arrived=record_count * (name == "events"),
+                partition_count=int(name == "events"),
+                state_bytes=STATE_BYTES * (name == "count"),
+                max_busy_fraction=fraction,
+            )
+            for name, fraction in BUSY_FRACTIONS.items()
+            if GRAPH.group_names[name] in self._key_groups
+        }
+        self._emit(protocol.MetricsReport(self._attempt, self._assignment.generation, operators))
+        if int(elapsed_s) % 4 == 2:
+            self._emit(protocol.LoadReport(self._attempt, self._assignment.generation, self._loads))
+
+    def _adopt_assignment(self, assignment):
+        self._assignment, self._epoch_count = assignment, 0
+        self._generation_started_s = self._epoch_started_s = time.time()
+        self._key_groups, self._loads = {}, {}
+        for group in GRAPH.groups:
+            owned = np.flatnonzero(assignment.get_owned_mask(group, self.slot)).astype("<u2")
+            if len(owned):
+                self._key_groups[group] = owned.tobytes()
+                sizes = np.full(len(owned), (group == "count") * STATE_BYTES // GRAPH.key_group_count, "<i8")
+                rates = np.ones(len(owned), "<f4")
+                self._loads[group] = protocol.KeyGroupLoad(owned.tobytes(), rates.tobytes(), sizes.tobytes())
+
+    def _process_epoch(self, start):
+        now_s = time.time()
+        span_s, self._epoch_started_s = now_s - self._epoch_started_s, now_s
+        self._epoch_count += 1
+        work_s, record_count = span_s * sum(BUSY_FRACTIONS.values()), int(span_s * RECORD_RATE)
+        done = protocol.EpochDone(self._attempt, start.epoch, work_s, record_count)
+        if "events" in self._key_groups:
+            done.offsets = {"events": {0: int(now_s * RECORD_RATE)}}
+        if start.is_checkpoint and "count" in self._key_groups:
+            self._checkpoint_count += 1
+            is_full = start.allow_compaction and self._checkpoint_count % COMPACTION_INTERVAL == 0
+            since_epoch, self._checkpoint_epoch = 0 if is_full else self._checkpoint_epoch, start.epoch
+            segment_info = SegmentInfo("count", since_epoch, start.epoch, self._key_groups["count"])
+            output_info = OutputInfo("output", start.epoch, 0, 1, xxhash.xxh3_64_intdigest(PAYLOAD))
+            done.pending_segments, done.outputs = [(segment_info, PAYLOAD)], [OutputRef(output_info, PAYLOAD)]
+        return done
+
+
+class StubLauncher:
+    """Has the interface of agent.launcher.WorkerLauncher."""
+
+    def __init__(self, node_id):
+        self._node_id = node_id
+
+    def create_process(self, _job, on_event):
+        return StubWorker(on_event)
+
+    async def run_process(self, process, _job, slot_index, _program):
+        process.slot = Slot(self._node_id, slot_index)
+        process.start_finished.set()
+        await process.killed.wait()
+
+
+async def run_agent(node_id, credentials, metadata, store):
+    async with asyncio.TaskGroup() as tasks:
+        await asyncio.sleep(random.uniform(0, 5))
+        node = Node(node_id, CAPACITY, StubLauncher(node_id), store, tasks)
+        listener = await serve_release_requests(credentials, "127.0.0.1", node_id, node.set_released)
+        links = CoordinatorLinks(credentials, lambda: AgentHello(node_id, node.get_status()), node.handle_command)
+        tasks.create_task(links.run(metadata))
+        tasks.create_task(keep_registered(metadata, NodeRecord(node_id, listener.address, CAPACITY)))
+        while True:
+            for worker in node.list_workers():
+                worker.process.report_metrics()
+            for _ in range(round(1 / HEARTBEAT_INTERVAL_S)):
+                node.queue_metrics()
+                links.send_heartbeats(node.get_status())
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+
+def run_agents(node_ids, access, credentials):
+    async def run_all():
+        metadata, store = open_metadata_store(access.metadata_url, credentials), open_store(access.store_url)
+        await asyncio.gather(*(run_agent(node_id, credentials, metadata, store) for node_id in node_ids))
+
+    configure_logging("agent")
+    uvloop.run(run_all())
