@@ -120,7 +120,18 @@ class SubscriberHello(msgspec.Struct, tag=True):
     protocol_version: int = PROTOCOL_VERSION
 
 
-Hello = AgentHello | SubscriberHello
+class PeerHello(msgspec.Struct, tag=True):
+    """Sent by another coordinator. It sends nothing more and receives a PeerStatus several times a second."""
+
+    protocol_version: int = PROTOCOL_VERSION
+
+
+Hello = AgentHello | SubscriberHello | PeerHello
+
+
+class PeerStatus(msgspec.Struct):
+    coordinator_id: str
+    shards: list[str]  # those that it runs, sorted
 
 
 class SummaryBatch(msgspec.Struct):

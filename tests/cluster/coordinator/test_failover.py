@@ -57,16 +57,18 @@ def test_job_recovers_from_node_faults_without_a_controller(tmp_path):
         job.verify_output()
 
 
-def test_job_commits_while_etcd_is_down(tmp_path):
+def test_job_commits_and_changes_coordinator_while_etcd_is_down(tmp_path):
     etcd = LocalEtcdCluster(tmp_path / "etcd")
     etcd.start()
     try:
-        with start_cluster(tmp_path, metadata_url=etcd.direct_url) as cluster:
+        with start_cluster(tmp_path, metadata_url=etcd.direct_url, coordinator_count=2) as cluster:
             job = start_job(cluster)
             etcd.stop()
             # At 1,000 events/s, this outlasts the coordinator's lease.
             event_count = job.log.count_events() + 5000
             wait_until(lambda: len(job.output.read_records()) > event_count, description="output without etcd")
+            max(cluster.coordinators, key=count_takeovers).kill()
+            wait_for_new_output(job)
             job.verify_output()
     finally:
         etcd.stop()

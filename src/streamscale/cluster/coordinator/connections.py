@@ -1,6 +1,6 @@
-"""The coordinator's side of the node protocol: connections from agents and from summary subscribers."""
+"""The coordinator's side of the node protocol: connections from agents, subscribers and other coordinators."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -13,12 +13,14 @@ from streamscale.cluster.node_protocol import (
     Hello,
     NodeCommands,
     NodeReport,
+    PeerHello,
+    PeerStatus,
     SummaryBatch,
 )
 from streamscale.transport.connection import Connection
 
-# A subscriber with this much unsent data, such as a paused controller, is disconnected.
-_MAX_SUBSCRIBER_BUFFER_BYTES = 64 << 20
+# A peer with this much unsent data, such as a paused controller, is disconnected.
+_MAX_BUFFERED_BYTES = 256 << 20
 
 _encoder = msgspec.msgpack.Encoder()
 _hello_decoder: msgspec.msgpack.Decoder[Hello] = msgspec.msgpack.Decoder(Hello)
@@ -27,7 +29,7 @@ _report_decoder = msgspec.msgpack.Decoder(NodeReport)
 logger = structlog.get_logger()
 
 
-class PeerConnections:
+class InboundConnections:
     """Passes what agents send to core, and then calls on_event."""
 
     def __init__(self, core: CoordinatorCore, get_time_s: Callable[[], float], on_event: Callable[[], None]) -> None:
@@ -36,6 +38,7 @@ class PeerConnections:
         self._get_time_s = get_time_s
         self._on_event = on_event
         self._agents: dict[str, Connection] = {}
+        self._peers: set[Connection] = set()
 
     def handle_hello(self, connection: Connection, frame: bytearray) -> None:
         hello = _hello_decoder.decode(frame)
@@ -49,8 +52,14 @@ class PeerConnections:
             connection.on_close = partial(self._handle_agent_close, hello.node_id)
             self._core.add_node(hello.node_id, hello.status, self._get_time_s())
             self._on_event()
+        elif isinstance(hello, PeerHello):
+            self._peers.add(connection)
         else:
             self.subscribers.add(connection)
+
+    def handle_close(self, connection: Connection) -> None:
+        self._peers.discard(connection)
+        self.subscribers.discard(connection)
 
     def drop_agent(self, node_id: str, reason: str) -> None:
         if connection := self._agents.pop(node_id, None):
@@ -66,17 +75,13 @@ class PeerConnections:
         pending.clear()
 
     def send_keepalives(self) -> None:
-        frame = [_encoder.encode(NodeCommands([]))]
-        for connection in self._agents.values():
-            connection.send(frame)
+        _broadcast_message(self._agents.values(), NodeCommands([]))
+
+    def send_status(self, status: PeerStatus) -> None:
+        _broadcast_message(self._peers, status)
 
     def send_summaries(self, batch: SummaryBatch) -> None:
-        frame = [_encoder.encode(batch)]
-        for connection in list(self.subscribers):
-            if connection.get_buffered_bytes() > _MAX_SUBSCRIBER_BUFFER_BYTES:
-                connection.abort("the subscriber does not read")
-            else:
-                connection.send(frame)
+        _broadcast_message(self.subscribers, batch)
 
     def _handle_report(self, node_id: str, _connection: Connection, frame: bytearray) -> None:
         report = _report_decoder.decode(frame)
@@ -87,3 +92,12 @@ class PeerConnections:
     def _handle_agent_close(self, node_id: str, connection: Connection) -> None:
         if self._agents.get(node_id) is connection:
             self.drop_agent(node_id, connection.close_reason)
+
+
+def _broadcast_message(connections: Iterable[Connection], message: msgspec.Struct) -> None:
+    frame = [_encoder.encode(message)]
+    for connection in list(connections):
+        if connection.get_buffered_bytes() > _MAX_BUFFERED_BYTES:
+            connection.abort("the peer does not read")
+        else:
+            connection.send(frame)

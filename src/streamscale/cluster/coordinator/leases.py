@@ -15,7 +15,14 @@ import structlog
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.lease import Lease
 from streamscale.cluster.metadata.mirror import PrefixMirror
-from streamscale.cluster.records import COORDINATOR_PREFIX, SHARD_PREFIX, CoordinatorRecord, ShardLease, encode_record
+from streamscale.cluster.records import (
+    COORDINATOR_PREFIX,
+    SHARD_PREFIX,
+    CoordinatorRecord,
+    ShardLease,
+    decode_record,
+    encode_record,
+)
 
 LEASE_TTL_S = 3.0
 # A coordinator that already has its share leaves a free shard to the others for this long.
@@ -47,16 +54,32 @@ class ShardLeases:
         self._leases = PrefixMirror(metadata, SHARD_PREFIX, lambda _key, _entry: self._changed.set())
         self._running: set[str] = set()
         self._revisions: dict[str, int] = {}  # of the keys written under the current lease
+        self._overridden_revisions: dict[str, int] = {}  # of a failed peer's keys
         self._free_since_s: dict[str, float] = {}
         self._rebalance_at_s = 0.0
 
     def notify_new_shard(self) -> None:
         self._changed.set()
 
+    def list_peer_addresses(self) -> list[str]:
+        records = (decode_record(entry.value, CoordinatorRecord) for entry in self._coordinators.entries.values())
+        return [record.address for record in records if record.coordinator_id != self._coordinator_id]
+
+    def adopt_shards(self, orphaned_shards: list[str], live_peer_ids: set[str]) -> None:
+        """Run this coordinator's share of a failed peer's shards now, and replace their leases when possible."""
+        members = sorted({self._coordinator_id, *live_peer_ids})
+        for shard in orphaned_shards[members.index(self._coordinator_id) :: len(members)]:
+            if entry := self._leases.entries.get(SHARD_PREFIX + shard):
+                self._overridden_revisions[shard] = entry.revision
+            self._running.add(shard)
+        self._on_change(self._running)
+        self._changed.set()
+
     def stop_shard(self, shard: str) -> None:
         """Run shard again only after a write has confirmed that its lease is still this coordinator's."""
         self._running.discard(shard)
         self._revisions.pop(shard, None)
+        self._overridden_revisions.pop(shard, None)
         self._on_change(self._running)
 
     async def run(self, address: str) -> None:
@@ -104,10 +127,14 @@ class ShardLeases:
     def _get_fair_share(self) -> int:
         return math.ceil(len(self._shards) / max(1, len(self._coordinators.entries)))
 
+    def _is_replaceable(self, shard: str, entry: Entry) -> bool:
+        """A key can name this coordinator after a restart, or after a write that timed out and applied."""
+        return entry.value == self._lease_value or entry.revision == self._overridden_revisions.get(shard)
+
     def _stop_lost_shards(self) -> None:
         for shard in list(self._running):
             entry = self._leases.entries.get(SHARD_PREFIX + shard)
-            if entry and entry.value != self._lease_value and entry.revision > self._revisions.get(shard, 0):
+            if entry and not self._is_replaceable(shard, entry) and entry.revision > self._revisions.get(shard, 0):
                 logger.warning("another coordinator holds the shard's lease", shard=shard)
                 self.stop_shard(shard)
 
@@ -116,8 +143,7 @@ class ShardLeases:
             entry = self._leases.entries.get(SHARD_PREFIX + shard)
             if entry is not None:
                 self._free_since_s.pop(shard, None)
-                # It is this coordinator's after a restart, or after a write that timed out and applied.
-                should_claim = entry.value == self._lease_value
+                should_claim = self._is_replaceable(shard, entry)
             else:
                 free_s = time.monotonic() - self._free_since_s.setdefault(shard, time.monotonic())
                 has_room = len(self._running) < self._get_fair_share() or free_s > CLAIM_DELAY_S

@@ -69,6 +69,9 @@ class NodeTable:
         """Return whether a missing node may only be missing because this coordinator was unreachable."""
         return now_s < self._grace_until_s or now_s - self._checked_at_s > SILENCE_TIMEOUT_S
 
+    def hears_any_node(self, now_s: float) -> bool:
+        return bool(self._nodes) and now_s - self._heard_any_at_s <= _SUSPICION_S
+
     def find_silent_nodes(self, now_s: float) -> list[str]:
         """Return the nodes to declare lost. Call it several times per HEARTBEAT_INTERVAL_S."""
         stall_s, self._checked_at_s = now_s - self._checked_at_s, now_s
@@ -76,7 +79,7 @@ class NodeTable:
             # Heartbeats that arrived while this process was not running are still unread.
             for node in self._nodes.values():
                 node.heard_at_s = min(now_s, node.heard_at_s + stall_s)
-        is_isolated = len(self._nodes) > 1 and now_s - self._heard_any_at_s > _SUSPICION_S
+        is_isolated = len(self._nodes) > 1 and not self.hears_any_node(now_s)
         if is_isolated or stall_s > SILENCE_TIMEOUT_S:
             self._grace_until_s = now_s + RECONNECT_GRACE_S
         if is_isolated and now_s - self._heard_any_at_s < ISOLATION_TIMEOUT_S:

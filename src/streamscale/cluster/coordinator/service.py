@@ -7,24 +7,23 @@ from pathlib import Path
 
 import structlog
 
-from streamscale.checkpoint.garbage import GarbageCollector
-from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.config import CoordinatorConfig
-from streamscale.cluster.coordinator.connections import PeerConnections
+from streamscale.cluster.coordinator.connections import InboundConnections
 from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.garbage_process import supervise_collector
 from streamscale.cluster.coordinator.job_records import JobRecords
 from streamscale.cluster.coordinator.leases import ShardLeases
+from streamscale.cluster.coordinator.peers import PeerMonitor
 from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
 from streamscale.cluster.metadata.base import MetadataStore
 from streamscale.cluster.metadata.factory import open_metadata_store
-from streamscale.cluster.node_protocol import KEEPALIVE_INTERVAL_S, SummaryBatch
+from streamscale.cluster.node_protocol import KEEPALIVE_INTERVAL_S, PeerStatus, SummaryBatch
 from streamscale.cluster.records import JobRecord
-from streamscale.storage.base import ObjectStore, StoreError, StoreUnavailableError
+from streamscale.storage.base import ObjectStore, StoreUnavailableError
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import Credentials, load_credentials
 from streamscale.transport.endpoints import format_address, listen
 
-GARBAGE_COLLECTION_INTERVAL_S = 10.0
 _TICKS_PER_S = 10
 
 logger = structlog.get_logger()
@@ -54,12 +53,10 @@ async def _verify_store(store: ObjectStore) -> None:
 class _Service:
     def __init__(self, config: CoordinatorConfig, store: ObjectStore, metadata: MetadataStore) -> None:
         self._config = config
-        self._store = store
-        self._metadata = metadata
         self._clock_offset_s = time.time() - time.monotonic()
         self._core = CoordinatorCore(self._get_time_s())
         self._has_events = asyncio.Event()
-        self._peers = PeerConnections(self._core, self._get_time_s, self._has_events.set)
+        self._connections = InboundConnections(self._core, self._get_time_s, self._has_events.set)
         self._records = JobRecords(metadata, self._handle_record)
         self._environment = ShardEnvironment(
             config.coordinator_id, self._core, store, self._records, self._get_time_s, self._has_events.set
@@ -69,16 +66,21 @@ class _Service:
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, credentials: Credentials) -> None:
-        access, peers = self._config.access, self._peers
+        access, connections = self._config.access, self._connections
         listener = await listen(
-            credentials, peers.handle_hello, peers.subscribers.discard, host=access.bind_host, port=self._config.port
+            credentials,
+            connections.handle_hello,
+            connections.handle_close,
+            host=access.bind_host,
+            port=self._config.port,
         )
         try:
             await self._records.mirror.start()
             async with self._tasks as tasks:
                 tasks.create_task(self._leases.run(format_address(access.advertise_host, listener.port)))
                 tasks.create_task(self._run_ticks())
-                tasks.create_task(self._collect_garbage())
+                tasks.create_task(PeerMonitor(credentials, self._adopt_shards).run(self._leases.list_peer_addresses))
+                tasks.create_task(supervise_collector(access.store_url, self._owns_first_shard))
                 await self._drive_core()
         finally:
             self._records.mirror.close()
@@ -94,11 +96,21 @@ class _Service:
         self._core.update_record(record, revision, self._get_time_s())
         self._has_events.set()
 
+    def _owns_first_shard(self) -> bool:
+        """Its owner collects the garbage of all shards, which share bundles. Two collectors at once are safe."""
+        return min(self._core.job_names, default=None) in self._runners
+
+    def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> None:
+        # If no agent is heard either, it is this coordinator that is cut off.
+        if self._core.nodes.hears_any_node(self._get_time_s()):
+            logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
+            self._leases.adopt_shards(failed_peer.shards, live_peer_ids)
+
     def _set_shards(self, shards: set[str]) -> None:
         for shard in self._runners.keys() - shards:
             self._runners.pop(shard)[1].cancel()
             self._core.remove_shard(shard)
-        for shard in shards - self._runners.keys():
+        for shard in (shards & self._core.job_names.keys()) - self._runners.keys():
             runner = ShardRunner(self._environment, shard)
             self._runners[shard] = (runner, self._tasks.create_task(self._run_shard(shard, runner)))
 
@@ -119,7 +131,7 @@ class _Service:
 
     def _execute_instructions(self) -> None:
         instructions = self._core.instructions
-        self._peers.send_commands()
+        self._connections.send_commands()
         for shard in instructions.commits:
             self._runners[shard][0].has_commits.set()
         while instructions.ended_rescales:
@@ -132,30 +144,19 @@ class _Service:
         instructions.log_messages.clear()
 
     def _send_summaries(self, names: list[str]) -> None:
-        if self._peers.subscribers:
+        if self._connections.subscribers:
             summaries = self._core.build_summaries(names, self._get_time_s())
-            self._peers.send_summaries(SummaryBatch(self._config.coordinator_id, summaries))
+            self._connections.send_summaries(SummaryBatch(self._config.coordinator_id, summaries))
 
     async def _run_ticks(self) -> None:
+        next_tick_s = time.monotonic()
         for tick in itertools.count():
-            await asyncio.sleep(1 / _TICKS_PER_S - (time.monotonic() + 0.002) % (1 / _TICKS_PER_S) + 0.002)
+            next_tick_s = max(next_tick_s + 1 / _TICKS_PER_S, time.monotonic())
+            await asyncio.sleep(next_tick_s - time.monotonic())
             for node_id in self._core.nodes.find_silent_nodes(self._get_time_s()):
-                self._peers.drop_agent(node_id, "no heartbeat")
+                self._connections.drop_agent(node_id, "no heartbeat")
             if tick % round(KEEPALIVE_INTERVAL_S * _TICKS_PER_S) == 0:
-                self._peers.send_keepalives()
+                self._connections.send_keepalives()
+            self._connections.send_status(PeerStatus(self._config.coordinator_id, sorted(self._runners)))
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
             self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])
-
-    async def _collect_garbage(self) -> None:
-        """The owner of the first shard collects for all, because shards share bundles. Two at once would be safe."""
-        collector = None
-        while True:
-            await asyncio.sleep(GARBAGE_COLLECTION_INTERVAL_S)
-            if min(self._core.job_names, default=None) not in self._runners:
-                collector = None
-                continue
-            collector = collector or GarbageCollector(self._store)
-            try:
-                await asyncio.to_thread(collector.collect)
-            except (StoreError, StoredFormatError) as error:
-                logger.warning("garbage collection failed", error=str(error))

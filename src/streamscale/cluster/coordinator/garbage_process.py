@@ -1,0 +1,52 @@
+"""Runs garbage collection in a child process, where its threads cannot starve the event loop of the GIL."""
+
+import asyncio
+import os
+import select
+import sys
+from collections.abc import Callable
+
+import structlog
+
+from streamscale.checkpoint.garbage import GarbageCollector
+from streamscale.checkpoint.versioning import StoredFormatError
+from streamscale.logs import configure_logging
+from streamscale.storage.base import StoreError
+from streamscale.storage.factory import open_store
+
+COLLECTION_INTERVAL_S = 10.0
+_SUPERVISION_INTERVAL_S = 2.0
+_NICENESS = 10
+
+
+async def supervise_collector(store_url: str, should_run: Callable[[], bool]) -> None:
+    """Keep a collector process running while should_run returns True."""
+    while True:
+        await asyncio.sleep(_SUPERVISION_INTERVAL_S)
+        if not should_run():
+            continue
+        command = [sys.executable, "-P", "-m", __name__, store_url]
+        process = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.PIPE)
+        try:
+            while should_run() and process.returncode is None:
+                await asyncio.sleep(_SUPERVISION_INTERVAL_S)
+        finally:
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
+
+
+def collect_until_parent_exits(store_url: str) -> None:
+    configure_logging("garbage-collector")
+    os.nice(_NICENESS)
+    collector = GarbageCollector(open_store(store_url))
+    # The parent writes nothing, so standard input becomes readable only when the parent's end closes.
+    while not select.select([sys.stdin], [], [], COLLECTION_INTERVAL_S)[0]:
+        try:
+            collector.collect()
+        except (StoreError, StoredFormatError) as error:
+            structlog.get_logger().warning("garbage collection failed", error=str(error))
+
+
+if __name__ == "__main__":
+    collect_until_parent_exits(sys.argv[1])

@@ -1,0 +1,53 @@
+"""Detects the failure of other coordinators directly, so that a takeover waits neither for a lease nor for etcd."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
+
+import msgspec
+
+from streamscale.cluster.coordinator.nodes import SILENCE_TIMEOUT_S
+from streamscale.cluster.node_protocol import PeerHello, PeerStatus
+from streamscale.transport.connection import Connection
+from streamscale.transport.credentials import Credentials
+from streamscale.transport.endpoints import connect
+
+_DIAL_INTERVAL_S = 0.25
+_CHECK_INTERVAL_S = 0.1
+
+
+class PeerMonitor:
+    """on_failure is called once for each broken connection, with the peer's last status and the other peers' IDs."""
+
+    def __init__(self, credentials: Credentials, on_failure: Callable[[PeerStatus, set[str]], None]) -> None:
+        self._credentials = credentials
+        self._on_failure = on_failure
+        self._statuses: dict[str, PeerStatus] = {}  # by address
+
+    async def run(self, list_addresses: Callable[[], Iterable[str]]) -> None:
+        watches: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                watches = {address: task for address, task in watches.items() if not task.done()}
+                for address in set(list_addresses()) - watches.keys():
+                    watches[address] = tasks.create_task(self._watch_peer(address))
+                await asyncio.sleep(_DIAL_INTERVAL_S)
+
+    async def _watch_peer(self, address: str) -> None:
+        silence_s = 0.0
+
+        def handle_frame(_connection: Connection, frame: bytearray) -> None:
+            nonlocal silence_s
+            silence_s, self._statuses[address] = 0.0, msgspec.msgpack.decode(frame, type=PeerStatus)
+
+        with (
+            suppress(OSError),
+            closing(await connect(address, self._credentials, handle_frame, lambda _: None)) as peer,
+        ):
+            peer.send([msgspec.msgpack.encode(PeerHello())])
+            # Counting sleeps instead of reading a clock leaves out this process's own stalls.
+            while not peer.is_closed and silence_s < SILENCE_TIMEOUT_S:
+                await asyncio.sleep(_CHECK_INTERVAL_S)
+                silence_s += _CHECK_INTERVAL_S
+        if status := self._statuses.pop(address, None):
+            self._on_failure(status, {each.coordinator_id for each in self._statuses.values()})
