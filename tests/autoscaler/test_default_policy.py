@@ -52,9 +52,19 @@ def test_mean_utilization_over_a_day_is_near_the_target():
 def test_trend_starts_nodes_before_they_are_needed():
     job = FluidJob(environment=Environment(node_startup_s=180), noise=0.03)
     job.rates = {"events": lambda time_s: 10_000 * (1 + min(max(time_s - 600, 0) / 600, 1))}
-    job.run_for(2400)
+    job.run_for(3600)
     assert job.max_lag_s < 1
     assert 18 <= job.parallelism["sessions"] <= 21
+
+
+def test_steep_fall_is_followed_within_minutes():
+    job = FluidJob(environment=Environment(), noise=0.03)
+    job.rates = {"events": lambda time_s: 10_000 - 8000 * min(max(time_s - 600, 0) / 300, 1)}
+    decision = job.run_for(720).decision
+    assert decision.reason == "A scale-down waits for the arrival rate to settle."
+    assert "needs a parallelism of" in decision.groups["sessions"].detail
+    assert job.run_for(360).parallelism["sessions"] <= 3
+    assert len(job.rescales) <= 3
 
 
 def get_rate_with_daily_step(time_s):

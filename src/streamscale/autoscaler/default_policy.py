@@ -12,11 +12,11 @@ from streamscale.autoscaler.proposal import Proposal
 from streamscale.autoscaler.sizing import GroupSizer
 
 # A saving under this share of the band's width never causes a scale-down.
-IGNORED_SAVING_SHARE = 0.7
+IGNORED_SAVING_SHARE = 0.6
 # A scale-up also shrinks the groups that need at most this share of their subtasks.
 OVERSIZED_SHARE = 0.7
-BURST_TOLERANCE = 1.4
-WITHIN_BAND_REASON = "Utilization is within the band around the target."
+BURST_TOLERANCE = 1.3
+NO_CHANGE_REASON = "No forward group needs another size within its bounds."
 
 Sizers = dict[str, GroupSizer]
 
@@ -62,7 +62,7 @@ class DefaultPolicy:
                     proposal.parallelism[name] = required[name] = max(required[name], count + 1)
                 elif reduced[name] <= OVERSIZED_SHARE * count:
                     proposal.parallelism[name] = max(required[name], reduced[name])
-                elif required[name] < count or self._is_reversal(now_s, name, 1, sizers[name], demand):
+                elif required[name] < count or self._is_early_reversal(now_s, name, 1, demand):
                     proposal.parallelism[name] = count
             proposal.reason = next(iter(up_reasons.values()))
             proposal.is_urgent = any(demand.current[name] > count for name, count in parallelism.items())
@@ -70,11 +70,30 @@ class DefaultPolicy:
             proposal.parallelism, proposal.reason = reduced, "The saving outweighs the cost of a rescale."
         else:
             proposal.parallelism = dict(parallelism)
-            proposal.reason = WITHIN_BAND_REASON if is_measured else "The cost per record is being measured."
+            proposal.reason = (
+                self._describe_hold(parallelism, required, reduced, demand)
+                if is_measured
+                else "The cost per record is being measured."
+            )
         self._undo_useless_scale_ups(proposal, sizers)
         self._plan_reservations(proposal, required, demand)
         self._request_rebalances(now_s, proposal, parallelism)
         return proposal
+
+    def _describe_hold(
+        self, parallelism: Parallelism, required: Parallelism, reduced: Parallelism, demand: Demand
+    ) -> str:
+        if self._drain.is_catching_up:
+            return "The job is catching up."
+        if self._model.is_lagging:
+            return "The job lags, and no permitted scale-up would help."
+        if all(required[name] >= count for name, count in parallelism.items()):
+            return NO_CHANGE_REASON
+        if not demand.is_settled:
+            return "A scale-down waits for the arrival rate to settle."
+        if reduced == parallelism:
+            return "A scale-down waits for a whole window, a rebalance, or more time since the last scale-up."
+        return "The saving of a scale-down does not outweigh the cost of a rescale yet."
 
     def _undo_useless_scale_ups(self, proposal: Proposal, sizers: Sizers) -> None:
         for name, sizer in sizers.items():
@@ -92,6 +111,7 @@ class DefaultPolicy:
             if count > required[name]:
                 is_state_bound = count <= get_state_fit_parallelism(self._model, name)
                 proposal.constraints[name] = "state_fit" if is_state_bound else "damping"
+                proposal.required_parallelism[name] = required[name]
 
     def _request_rebalances(self, now_s: float, proposal: Proposal, parallelism: Parallelism) -> None:
         if self._model.environment.can_rebalance:
@@ -144,10 +164,16 @@ class DefaultPolicy:
         if change.direction != -direction:
             return False
         if direction > 0:
-            is_justified = sizer.predict_utilization(demand.denoised[name], change.parallelism) > band.upper
+            # The long-term mean trails a slow rise, so its threshold is below the band's upper limit.
+            threshold = (band.target + 2 * band.upper) / 3
+            is_justified = sizer.predict_utilization(demand.denoised[name], change.parallelism) > threshold
         else:
             is_justified = sizer.find_required_parallelism(demand.denoised[name], band.target) < change.parallelism
-        return not is_justified or change.is_similar(now_s, demand.current[name], self._model.timing)
+        return not is_justified or self._is_early_reversal(now_s, name, direction, demand)
+
+    def _is_early_reversal(self, now_s: float, name: str, direction: int, demand: Demand) -> bool:
+        change = self._damping.changes[name]
+        return change.direction == -direction and change.is_similar(now_s, demand.current[name], self._model.timing)
 
     def _get_drain_parallelism(self, name: str, sizer: GroupSizer, demand: Demand) -> int:
         extra_load = self._drain.extra_loads.get(name)
@@ -158,7 +184,7 @@ class DefaultPolicy:
     def _size_groups(self, sizers: Sizers, loads: GroupLoads, demand: Demand) -> Proposal:
         """Return the sizes for loads and the backlog, without damping."""
         model = self._model
-        proposal = Proposal({}, WITHIN_BAND_REASON, drain_loads=self._drain.extra_loads)
+        proposal = Proposal({}, NO_CHANGE_REASON, drain_loads=self._drain.extra_loads)
         for name, sizer in sizers.items():
             count = sizer.find_required_parallelism(loads[name], model.band.target)
             constraint: Constraint = "schedule" if 0 < loads[name] <= demand.scheduled[name] else "demand"

@@ -9,7 +9,7 @@ from streamscale.autoscaler.job_model import GroupLoads, JobModel
 
 # A rescale leads a rising or falling trend by up to these shares of the band's width. Utilization then crosses
 # the target halfway to the next rescale, so that its mean is the target.
-RISE_LEAD_SHARE = 0.6
+RISE_LEAD_SHARE = 0.8
 FALL_LEAD_SHARE = 0.5
 TREND_HORIZON_CURVE_S = 2400.0
 MAX_TREND_FACTOR = 2.0

@@ -1,12 +1,15 @@
 """Describes why each operator has its size."""
 
-from streamscale.autoscaler.decision import Constraint, Decision, OperatorExplanation, Parallelism
+from streamscale.autoscaler.decision import Decision, OperatorExplanation, Parallelism
 from streamscale.autoscaler.job_model import JobModel
+from streamscale.autoscaler.proposal import Proposal
 
 
-def describe_constraint(model: JobModel, group: str, constraint: Constraint) -> str:
-    """Return the key, partition or limit behind constraint, or "" if it has none."""
-    names = model.graph.groups[group].operators
+def describe_constraint(model: JobModel, group: str, proposal: Proposal) -> str:
+    """Return the key, partition or limit behind the group's constraint, or "" if it has none."""
+    names, constraint = model.graph.groups[group].operators, proposal.constraints[group]
+    if constraint == "damping":
+        return f"the current demand needs a parallelism of {proposal.required_parallelism[group]}"
     if constraint == "hot_key":
         sample = max((model.samples.latest[name] for name in names), key=lambda s: s.max_key_group_busy_fraction)
         return f"key {sample.hot_key} alone fills a subtask" if sample.hot_key else "one key group fills a subtask"

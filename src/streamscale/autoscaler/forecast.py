@@ -15,7 +15,8 @@ MAX_SURGE_ERROR = 0.025  # the relative standard error that the fast slope may a
 # A sample is an outlier if it misses the prediction by this fraction plus this many standard deviations.
 STEP_FRACTION = 0.1
 STEP_DEVIATIONS = 3.0
-STEADY_DEVIATIONS = 5.5
+STEADY_DEVIATIONS = 5.0
+TREND_DEVIATIONS = 4.0
 # A shorter outlier can be an artifact of when the counters were read, so the next sample must confirm it.
 SELF_CONFIRMING_S = 5.0
 # An outlier this far above the prediction can be a backlog that was appended at once, and needs one more sample.
@@ -37,6 +38,7 @@ class ArrivalForecast(msgspec.Struct):
     sample_count: int = 0
     noise_variance: float = TYPICAL_NOISE**2  # of a one-second sample, relative to the rate
     step_time_s: float = 0.0
+    trailing_s: float = 0.0  # for how long the slow level has been far above a falling rate
     consecutive_steps: int = 0  # signed by their direction
     outliers: list[tuple[float, float]] = []  # (rate, duration_s) of the samples that await confirmation as a step
     burst_time_s: float | None = None
@@ -82,6 +84,9 @@ class ArrivalForecast(msgspec.Struct):
             fast.add_sample(rate, duration_s, step_s, fast_s)
         margin = 2 * noise * math.sqrt(fast.level_variance) * max(fast.level, slow.level)
         self.rate = min(max(slow.level, fast.level - margin), fast.level + margin)
+        self.trailing_s = self.trailing_s + step_s if self.rate < (1 - STEP_FRACTION) * slow.level else 0.0
+        if self.trailing_s > timing.confirmation_s:
+            slow.level, slow.slope = self.rate, 0.0
         self.time_s = time_s
         self.sample_count += 1
         self.mean_rate += (rate - self.mean_rate) * max(
@@ -98,7 +103,10 @@ class ArrivalForecast(msgspec.Struct):
 
     def is_steady(self) -> bool:
         """Return whether noise around mean_rate can explain the current rate."""
-        return abs(self.rate - self.mean_rate) <= STEADY_DEVIATIONS * self.get_relative_error(0.0) * self.mean_rate
+        slow = self.slow
+        has_trend = slow.slope**2 > TREND_DEVIATIONS**2 * self.noise_variance * slow.slope_variance * slow.level**2
+        tolerance = STEADY_DEVIATIONS * self.get_relative_error(0.0) * self.mean_rate
+        return not has_trend and abs(self.rate - self.mean_rate) <= tolerance
 
     def get_growth_rate(self) -> float:
         """Return the sustained relative change per second, shrunk towards 0 where noise could explain it."""

@@ -4,8 +4,6 @@ import math
 
 import msgspec
 
-from streamscale.autoscaler.timing import Timing
-
 MAX_COST_EXPONENT = 0.6
 # The weight of the prior exponent 0, as a squared logarithm of a parallelism ratio.
 EXPONENT_PRIOR_WEIGHT = 0.05
@@ -55,7 +53,7 @@ class SkewModel(msgspec.Struct, gc=False):
     rebalance_time_s: float = 0.0
 
     def add_gauges(
-        self, duration_s: float, mean: float, busiest: float, hottest: float, overload: float, timing: Timing
+        self, duration_s: float, mean: float, busiest: float, hottest: float, overload: float, memory_s: float
     ) -> None:
         """Add the busy fractions of the mean subtask, the busiest subtask and the hottest key group."""
         if busiest > overload and busiest > MIN_SKEW * max(mean, hottest):
@@ -65,16 +63,17 @@ class SkewModel(msgspec.Struct, gc=False):
             self.balanced_s += duration_s
             if self.balanced_s > 3 * SKEW_CONFIRMATION_S:
                 self.rebalance_count = 0
-            self.residual_skew = 1 + (self.residual_skew - 1) * math.exp(-duration_s / timing.memory_s)
+            if busiest < self.residual_skew * mean:
+                self.residual_skew = 1 + (self.residual_skew - 1) * math.exp(-duration_s / memory_s)
 
     def accept_skew(self, mean: float, busiest: float) -> None:
         """Size for the busiest subtask from now on."""
         self.residual_skew = busiest / max(mean, busiest / MAX_RESIDUAL_SKEW)
 
-    def record_reassignment(self, time_s: float, timing: Timing) -> None:
+    def record_reassignment(self, time_s: float) -> None:
         """Note a new generation. Repeated rebalances back off exponentially."""
         self.rebalance_count = min(self.rebalance_count + 1, 10) if self.is_skewed else 0
-        self.rebalance_time_s = time_s + timing.confirmation_s * (3**self.rebalance_count - 1)
+        self.rebalance_time_s = time_s + SKEW_CONFIRMATION_S * (2**self.rebalance_count - 1)
         self.skewed_s = self.balanced_s = 0.0
 
     @property

@@ -19,6 +19,8 @@ from streamscale.graph.spec import JobGraph
 
 BURST_DECAY = 0.9
 RESCALE_COST_COUNT = 5
+# Key-group loads are averages, so the first rebalances after a change see only a part of it.
+MAX_FAILED_REBALANCE_COUNT = 3
 MIN_BOTTLENECK_BUSY_FRACTION = 0.35
 HOT_KEY_SHARE = 0.6  # of the busiest subtask's load
 SATURATED_BUSY_FRACTION = 0.7
@@ -108,7 +110,7 @@ class JobModel:
         intervals = self.samples.add_sample(metrics, parallelism)
         if execution != self.samples.execution:
             for skew in self.skew.values():
-                skew.record_reassignment(time_s, self.timing)
+                skew.record_reassignment(time_s)
         self._update_sources(time_s, intervals, parallelism)
         self._update_operators(intervals, parallelism)
         if self.environment.has_partial_edges and len(intervals) == len(self.operators):
@@ -291,9 +293,11 @@ class JobModel:
         if mean > 0:
             weight = duration_s / (duration_s + MIN_MEASURED_S)
             skew.hot_share += weight * (min(hottest / (mean * parallelism), 1.0) - skew.hot_share)
-        skew.add_gauges(duration_s, mean, busiest, hottest, self.band.risk, self.timing)
+        can_rebalance = self.environment.can_rebalance
+        memory_s = 4 * self.timing.reversal_window_s if can_rebalance else self.timing.memory_s
+        skew.add_gauges(duration_s, mean, busiest, hottest, self.band.risk, memory_s)
         if self.limits[name].limit:
             # The subtask that waits for the external system is not overloaded by its key groups.
             skew.skewed_s, skew.residual_skew = 0.0, 1.0
-        elif skew.is_skewed and (skew.rebalance_count or not self.environment.can_rebalance):
+        elif skew.is_skewed and (skew.rebalance_count >= MAX_FAILED_REBALANCE_COUNT or not can_rebalance):
             skew.accept_skew(mean, busiest)

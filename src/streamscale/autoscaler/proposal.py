@@ -10,6 +10,7 @@ class Proposal(msgspec.Struct):
     parallelism: Parallelism
     reason: str
     constraints: dict[str, Constraint] = {}  # "demand" where absent
+    required_parallelism: Parallelism = {}  # of the groups that damping keeps larger
     steady_parallelism: Parallelism = {}  # of the groups that have subtasks only to drain a backlog
     drain_loads: GroupLoads = {}
     planned_loads: GroupLoads = {}  # reserved for where they exceed the current loads

@@ -48,6 +48,6 @@ def build_group_decisions(
             state_bytes=model.get_state_bytes(name),
             utilization=current_slots / current[name],
             constraint=constraint,
-            detail="" if constraint == "demand" else describe_constraint(model, name, constraint),
+            detail="" if constraint == "demand" else describe_constraint(model, name, proposal),
         )
     return groups

@@ -6,8 +6,8 @@ from streamscale.autoscaler.decision import Constraint
 from streamscale.autoscaler.job_model import JobModel
 
 ROUNDING_TOLERANCE = 1e-6
-# A window's burst of work may take this share of the freshness target.
-BURST_FRESHNESS_SHARE = 0.4
+# A window's burst of work may take this share of the freshness target. A longer one also stalls the stages above it.
+BURST_FRESHNESS_SHARE = 0.27
 
 
 class GroupSizer:
