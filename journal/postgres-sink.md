@@ -22,3 +22,11 @@ key-group order, so concurrent publishers cannot deadlock on them.
 The first interface identified a part by job, sink and epoch. A new cluster that runs a job of the same name starts
 again at epoch 1, and the old cursors would have silently dropped its output. Each checkpoint store now has a random
 ID, which cursors and output file names include.
+
+## A slow database
+
+A trigger that serializes inserts at 100 rows/s left the stages above the sink at their size, but at first the policy
+missed the limit: it took the sink from 1 to 6 subtasks and asked for 21. It expected a limited sink to be at least 70%
+busy. Checkpoints are published in lockstep, so a writer that gets the lock early then idles, and the measured mean was
+46%. The policy now compares throughput before and after a scale-up. In the same test it undid the step to 6 subtasks
+after 12 s and reported the limit. Its estimate of that limit, 52 records/s, was about half of the real one.

@@ -70,7 +70,7 @@ class PlaybackRun:
 
         def append_periodically():
             while not stopped.wait(0.05):
-                count = int(rate * (time.monotonic() - start_s)) - len(self._heartbeats)
+                count = max(0, int(rate * (time.monotonic() - start_s)) - len(self._heartbeats))
                 self._heartbeats += self._append_heartbeats(count)
 
         thread = threading.Thread(target=append_periodically)
@@ -119,7 +119,9 @@ def run(tmp_path, postgres_dsn):
 
 
 def test_tables_match_sql_through_rescales_and_a_node_kill(run):
-    (run.input_directory / "heartbeats-3.jsonl").write_text('{"viewer": "incomplete"}\n')
+    with open(run.input_directory / "heartbeats-3.jsonl", "a") as file:
+        malformed_offset = file.tell()
+        file.write('{"viewer": "incomplete"}\n')
     run.submit(settings=JobSettings(paused=True), rescale_mode="live")
     with run.generate_traffic(rate=1500):
         run.wait_for_progress()
@@ -132,7 +134,7 @@ def test_tables_match_sql_through_rescales_and_a_node_kill(run):
         run.wait_for_progress()
     run.verify_tables()
     (letter,) = OutputReader(run.client, "playback", DEAD_LETTER_OUTPUT).read_records()
-    assert (letter["partition"], letter["offset"]) == ("heartbeats-3.jsonl", 0)
+    assert (letter["partition"], letter["offset"]) == ("heartbeats-3.jsonl", malformed_offset)
     assert "missing required field" in letter["reason"]
 
 
@@ -152,13 +154,15 @@ def test_slow_database_does_not_scale_down_the_stages_above_it(run, tmp_path):
         operators = {row.operator: row for row in detail.operators}
         if not operators or operators["sessionize"].demand_rate is None:
             return False
-        samples.append(operators["sessionize"])
-        return operators["sessions"].constraint == "external_limit"
+        samples.append(row := operators["sessionize"])
+        # Judged by its busy time alone, the backpressured operator would fit in one subtask.
+        looks_oversized = row.utilization is not None and row.utilization * row.current_parallelism < 0.75
+        return looks_oversized and operators["sessions"].constraint == "external_limit"
 
     with run.generate_traffic(rate=500):
-        wait_until(is_limit_reported, timeout_s=200, description="the external limit", interval_s=0.5)
+        for _ in range(10):
+            wait_until(is_limit_reported, timeout_s=120, description="the external limit", interval_s=0.5)
+            time.sleep(0.5)
     assert min(min(row.current_parallelism, row.recommended_parallelism) for row in samples) >= 2
-    # Judged by its busy time alone, the operator would have fitted in one subtask.
-    assert any(row.utilization * row.current_parallelism < 0.75 for row in samples if row.utilization is not None)
     run_sql(run.dsn, "DROP TRIGGER delay_insert ON sessions")
     run.verify_tables()
