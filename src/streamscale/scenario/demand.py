@@ -13,6 +13,7 @@ from streamscale.scenario.model import ScenarioJob
 ENGINE_COSTS_US = {"source": 0.3, "map": 0.1, "keyed": 1.0, "window": 1.0, "sink": 0.3}
 # The stored size of a key's identity and counters, in addition to its payload.
 KEY_OVERHEAD_BYTES = 40
+UNCOMMITTED_CHECKPOINT_COUNT = 2
 
 
 @cache
@@ -91,3 +92,12 @@ class DemandSeries:
                 key_counts = count_distinct_keys(self._job.table, name, record_counts)
             state_bytes += key_counts * (operator.state_bytes_per_key + KEY_OVERHEAD_BYTES)
         return state_bytes
+
+    def get_rollback_bytes(self, group: str, checkpoint_interval_s: float) -> Floats:
+        """Return the overwritten payloads that a forward group keeps on disk until their checkpoint commits."""
+        rollback_bytes = np.zeros(len(self._times_s))
+        for name in self._job.graph.groups[group].operators:
+            if (operator := self._job.operators.get(name)) and operator.state_update_bytes:
+                key_counts = count_distinct_keys(self._job.table, name, self.input_rates[name] * checkpoint_interval_s)
+                rollback_bytes += UNCOMMITTED_CHECKPOINT_COUNT * key_counts * operator.state_bytes_per_key
+        return rollback_bytes

@@ -29,7 +29,9 @@ def size_groups(scenario: Scenario, job: ScenarioJob, times_s: Floats) -> dict[s
     max_subtask_bytes = DISK_FILL_LIMIT * get_node_capacity(scenario).disk_bytes
     sizes = {}
     for name, group in job.graph.groups.items():
-        state_bytes = demand.get_state_bytes(name)
+        state_bytes = demand.get_state_bytes(name) + demand.get_rollback_bytes(
+            name, scenario.table.checkpoint_interval_s
+        )
         low, high = np.full(len(times_s), group.min_parallelism), np.full(len(times_s), group.max_parallelism)
         # An exponential search from below, because a large cost_exponent makes more subtasks slower.
         while (low < high).any():

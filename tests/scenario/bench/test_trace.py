@@ -25,5 +25,5 @@ def test_freshness_is_the_age_of_the_oldest_uncovered_event(trace):
 
 
 def test_commit_gaps_exclude_time_without_input(trace):
-    starts_s, ends_s = trace.get_commit_gaps()
-    assert ends_s - starts_s == pytest.approx([1.5, 5, 1.5], abs=0.01)
+    starts_s, ends_s = trace.get_commit_gaps(end_s=30)
+    assert ends_s - starts_s == pytest.approx([1.5, 5, 1.5, 8.5], abs=0.01)

@@ -26,7 +26,7 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
     violations.lost += run.unreadable_record_count
     times_s = np.linspace(0, duration_s, int(duration_s / SAMPLE_INTERVAL_S) + 2)
     totals = np.sum([log.get_total_counts(times_s) for trace in traces for log in trace.logs.values()], axis=0)
-    gaps = {name: trace.get_commit_gaps() for name, trace in run.traces.items()}
+    gaps = {name: trace.get_commit_gaps(run.drained_s) for name, trace in run.traces.items()}
     history = {
         name: [_expand_groups(trace, parallelism) for parallelism in trace.parallelisms]
         for name, trace in run.traces.items()
@@ -90,7 +90,7 @@ def _list_rescales(run: BenchRun, trace: JobTrace, gaps: tuple[Floats, Floats]) 
         if not record.old_parallelism or record.outcome == "refused":
             continue
         started_s = record.started_at_s - start_time_s
-        finished_s = run.timer.get_time_s() if record.ended_at_s is None else record.ended_at_s - start_time_s
+        finished_s = run.drained_s if record.ended_at_s is None else record.ended_at_s - start_time_s
         rescales.append(
             RescaleMeasurement(
                 job=trace.job.name,

@@ -64,6 +64,7 @@ class BenchRun:
         self.nodes: list[NodeLedgerEntry] = []
         self.deferred = Counter[str]()
         self.refused = Counter[str]()
+        self.drained_s = 0.0
         self.busy_slot_s = 0.0
         self.unreadable_record_count = 0
         self.resources = cluster.local and ResourceMonitor(cluster.local, cluster.etcd, get_node_capacity(scenario))
@@ -92,6 +93,7 @@ class BenchRun:
                 tasks.create_task(asyncio.to_thread(follower.follow_commits))
                 await self._run_traffic(observer, start_delay_s)
                 await self._drain_sources()
+                self.drained_s = self.timer.get_time_s()
                 self.nodes = await asyncio.to_thread(self.cluster.client.get_node_ledger)
         except ExceptionGroup as group:
             error: Exception = group

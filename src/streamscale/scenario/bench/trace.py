@@ -58,14 +58,16 @@ class JobTrace:
         indexes = np.searchsorted([seen_s for seen_s, _ in advances], times_s, "right") - 1
         return np.maximum(0, times_s - self._get_oldest_uncovered_times(advances)[indexes])
 
-    def get_commit_gaps(self) -> tuple[Floats, Floats]:
+    def get_commit_gaps(self, end_s: float) -> tuple[Floats, Floats]:
         """Return the start and end of each gap between commits that advance the source position.
 
         If nothing was left to process after a commit, the gap starts when the next event is appended.
+        If events remain uncovered, the last gap lasts until end_s.
         """
         advances = self._advances[:]
         seen_s = np.array([seen_s for seen_s, _ in advances])
-        return np.maximum(seen_s, self._get_oldest_uncovered_times(advances))[:-1], seen_s[1:]
+        starts_s, ends_s = np.maximum(seen_s, self._get_oldest_uncovered_times(advances)), np.append(seen_s[1:], end_s)
+        return starts_s[starts_s < ends_s], ends_s[starts_s < ends_s]
 
     def _copy_offsets(self) -> dict[str, Integers]:
         return {name: np.array(offsets, np.int64) for name, offsets in self._positions.offsets.items()}
