@@ -1,0 +1,55 @@
+# The synthetic job and its checker
+
+## Problem
+
+`bench` must feed up to 100 M skewed events to a job, let any worker replay any of them after a rollback, and then
+verify every output record, for one job with 8 GB of state and for 400 tiny ones. The generator runs inside the
+workers, so its cost is part of what is measured.
+
+## A source without storage
+
+A producer writing to files would compete with the job for disk and CPU, and fail with it. Instead a record is a
+function of (seed, partition, offset), and a partition's end offset a function of the wall clock. The inverse of that
+function gives each event's append time, so a reader that sees only committed offsets can compute freshness.
+
+A key must stay in one partition, so key k is in partition k mod P, and each partition grows at its share of the Zipf
+weight. An exact inverse distribution needs a table of 32 MB per worker for 4 M keys. We keep exact weights for each
+partition's 8 most frequent keys, and invert the integral of the density for the others.
+
+Measured on an 8-core machine shared with other work, with the source of `day-cpu.toml`:
+
+| Step | CPU time |
+| --- | --- |
+| Generating 25,600 events in one call | 113 ns per event |
+| Generating 128 events in one call | 78 µs |
+| Generating payloads | 2.3 GB/s |
+| The sequential run of the whole job | 324 ns per event |
+
+## Order-dependent state without a loop
+
+Output must depend on the order of a key's records. The usual `digest = hash(digest, record)` cannot be vectorised,
+and with Zipf keys one key has thousands of records in a batch. We add `hash(value + position)` to the digest, where
+position counts the key's earlier records. Swapping two records changes both terms, and the digests of a batch are one
+segmented cumulative sum.
+
+A rewritten payload byte is its initial value XOR the low byte of the digest. The job stores, moves and rewrites real
+payloads, while the checker computes the one byte that a record reads and stores 32 bytes per key. One trap: if
+preloading and key creation gave the same payload, an engine that lost untouched preloaded state would recreate it
+unnoticed. They use different seeds.
+
+## Events that wait for a rescale
+
+`during_rescale` can delay an event that changes which records exist. Sending its start time as a job variable fails
+exactly when it is interesting: with the coordinator killed at the same instant, some workers would generate other
+records than the checker. The start time is therefore a file, written in an order that needs no lock
+(`synthetic/clock.py`), and rounded up to the rate grid so that earlier offsets keep their times. The price is that
+such events need a local cluster.
+
+## What we got wrong
+
+- The output gap was measured between commits, so a job that never committed again reported a gap of 0 s. The last
+  gap now lasts until the end of the drain.
+- `bench` waited `node_startup_s` for the initial nodes, a minute by default, although the run starts after it.
+- Peak sizing counted only live state. With 100 kB payloads rewritten by every record, a node's disk reached 156% of
+  its size, because overwritten values stay until their checkpoint commits. Sizing now includes them.
+- Wiping two etcd members hung the run, since a quorum cannot be restored. It is now refused.
