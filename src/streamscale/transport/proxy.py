@@ -28,11 +28,14 @@ class TcpProxy:
             self._listener.shutdown(socket.SHUT_RDWR)
 
     def _accept_connections(self) -> None:
-        with suppress(OSError):
-            while True:
-                threading.Thread(
-                    target=self._forward_connection, args=[self._listener.accept()[0]], daemon=True
-                ).start()
+        while not self._is_closed:
+            try:
+                client, _ = self._listener.accept()
+                threading.Thread(target=self._forward_connection, args=[client], daemon=True).start()
+            except OSError:  # closed, or out of file descriptors
+                time.sleep(POLL_INTERVAL_S)
+            except RuntimeError:  # out of threads
+                client.close()
 
     def _forward_connection(self, client: socket.socket) -> None:
         must_hold = self._create_predicate()

@@ -212,3 +212,13 @@ async def test_agent_starts_empty_and_leaves_no_worker(start_agent, tmp_path):
         coordinator.start_checkpoint("hanging", "healthy")
         await coordinator.wait_for_event("healthy", EpochDone)
     assert not psutil.pid_exists(int(reply.addresses[0]))
+
+
+async def test_agent_reconnects_after_every_registration_has_expired(start_agent):
+    async with start_agent() as coordinator, open_store(coordinator.config.access.metadata_url) as metadata:
+        (entry,) = await metadata.list_entries(records.COORDINATOR_PREFIX)
+        await metadata.delete(entry.key, entry.revision)
+        for _ in range(3):
+            coordinator.connection.close()
+            await wait_until_async(lambda: not coordinator.connection.is_closed)
+        assert (await coordinator.set_workers("job")).addresses

@@ -125,7 +125,8 @@ class CoordinatorLinks:
 
     async def _keep_connected(self, address: str) -> None:
         logged_failure = ""
-        while address in self._registered_addresses.values():
+        # A metadata outage can expire every registration while the coordinators still run their jobs.
+        while address in self._registered_addresses.values() or not self._registered_addresses:
             min_duration = asyncio.create_task(asyncio.sleep(_RECONNECT_DELAY_S))
             try:
                 reason = await self._links[address].run(address, self._credentials, self._create_hello)
