@@ -1,0 +1,33 @@
+# The simulator's model
+
+## Problem
+
+A day of 4,000 jobs must take minutes, with the real policy, scheduler and balancing code in the loop.
+
+## Choices
+
+- **One queue per source, not one per edge.** The engine admits epochs end to end, so a job advances at the pace of its
+  busiest worker, fullest node or slowest sink. A step is then a few dozen array operations over all jobs.
+- **Fixed steps, with pauses in continuous time.** A 20 ms pause inside a 10 s step takes 0.2% of that step's capacity.
+  An event-driven model was not built: `fleet` has 360 million checkpoints.
+- **Fewer evaluations of tiny jobs, not more processes.** An evaluation takes 0.15 ms. Evaluating all of `fleet` every
+  10 s would take 90 minutes. Jobs under 0.6 slots are evaluated every 240 s instead, which only makes the simulated
+  controller slower than the real one. The first full run took 468 s on one core.
+
+## Calibration
+
+| Constant | First guess | From `bench` |
+| --- | --- | --- |
+| Fixed cost of an epoch in a stateful subtask | 0.1 ms | 2 ms |
+| From the switch to its commit | one checkpoint interval | 0.4 s |
+| Pause of a live rescale | 0.05 s | 0.02 s |
+| Pause of a restart, without loading state | 0.7 s | 0.2 s |
+
+Even the first guesses agreed on `day`: a saving of 47.2% against a measured 46.3%. The epoch cost matters only for
+nearly idle subtasks: it moved the utilization of `guards` from 0.241 to 0.247, against a measured 0.259.
+
+## Where it misled
+
+The first real `day` held its size for a minute while overloaded, and the first real `slow-sink` used twice the static
+node count. The same policy passed both in simulation, whose counters grow smoothly and whose sinks are throttled
+evenly. Check a change to the policy on `bench` too.
