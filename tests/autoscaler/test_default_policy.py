@@ -6,10 +6,12 @@ import pytest
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.damping import Damping
 from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.operator_model import OperatorModel
+from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
-from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, FluidJob, get_daily_factor
+from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob, get_daily_factor
 
 
 @pytest.mark.parametrize("time_scale", [1, 240])
@@ -163,6 +165,22 @@ def test_slower_sink_gets_more_subtasks_and_other_groups_keep_theirs():
     job = FluidJob(noise=0.03).run_for(20)
     job.costs_s["store"] = 1000e-6
     assert [parallelism for _, parallelism in job.run_for(200).rescales] == [STEADY_PARALLELISM | {"store": 7}]
+
+
+@pytest.mark.parametrize("graph", [WINDOW_PIPELINE, PIPELINE], ids=["window", "keyed"])
+def test_burst_of_results_is_spread_to_meet_the_freshness_target(graph):
+    # Each firing is 6 s of work for the sink, whose mean load is 0.1 slots.
+    job = FluidJob(graph, rates={"events": 200}, windows={"sessions": (60, 15_000)})
+    job.parallelism = dict.fromkeys(graph.groups, 1)
+    assert job.run_for(600).get_history("store") == [5]
+
+
+def test_window_output_that_does_not_follow_the_input_is_learned():
+    operator = OperatorModel()
+    for record_count in (100_000, 200_000):
+        operator.add_interval(Interval(30, 3, record_count, 5000), 1, smoothing_s=0, is_lagging=False)
+        operator.learn_output_exponent()
+    assert operator.predict_output_rate(1e6) == pytest.approx(5000 / 30)
 
 
 def test_periodic_bursts_do_not_cause_a_rescale_each():

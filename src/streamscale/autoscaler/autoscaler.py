@@ -16,6 +16,7 @@ from streamscale.autoscaler.guards import (
     get_quota_minimums,
 )
 from streamscale.autoscaler.job_model import JobModel
+from streamscale.autoscaler.learning import add_sample
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.proposal import Proposal
 from streamscale.autoscaler.reservations import build_group_decisions
@@ -52,7 +53,7 @@ class JobAutoscaler:
 
     def observe_metrics(self, metrics: JobMetrics, parallelism: Parallelism) -> None:
         """Add a sample taken at parallelism. Any interval works. metrics is kept, so do not modify it afterwards."""
-        intervals = self._model.add_sample(metrics, parallelism)
+        intervals = add_sample(self._model, metrics, parallelism)
         if self._model.settings.policy == "flink-rules":
             self._flink_policy.add_intervals(metrics.time_s, intervals, parallelism)
 

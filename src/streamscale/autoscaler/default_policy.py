@@ -4,7 +4,7 @@ import math
 
 from streamscale.autoscaler.damping import Damping
 from streamscale.autoscaler.decision import Constraint, Parallelism
-from streamscale.autoscaler.demand import Demand, estimate_demand, get_pause_cost_s
+from streamscale.autoscaler.demand import MAX_TREND_FACTOR, Demand, estimate_demand, get_pause_cost_s
 from streamscale.autoscaler.drain import DRAIN_UTILIZATION, DrainPlan
 from streamscale.autoscaler.guards import get_state_fit_parallelism
 from streamscale.autoscaler.job_model import GroupLoads, JobModel
@@ -127,8 +127,10 @@ class DefaultPolicy:
         if model.is_lagging or model.settings.schedules or self._drain.extra_loads:
             return False
         for name, count in parallelism.items():
-            scaling = model.scaling[name]
-            if count > 1 or scaling.parallelism != 1 or scaling.busy_fraction > model.band.target / 2:
+            scaling, change = model.scaling[name], self._damping.changes.get(name)
+            if change is None or not count == change.parallelism == scaling.parallelism == 1:
+                return False
+            if scaling.busy_fraction > model.band.target / MAX_TREND_FACTOR or model.get_burst_work_s(name):
                 return False
         return all(source.lagging_partition is None for source in model.sources.values())
 
