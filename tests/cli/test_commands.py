@@ -7,6 +7,17 @@ import pytest
 from streamscale.cli.main import main
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import build_report, send_request
+from tests.support.waiting import wait_until
+
+ORDERS_JOB = """
+from streamscale import Job
+from streamscale.connectors import JsonLinesSource
+
+job = Job("orders")
+orders = job.source("orders", JsonLinesSource("orders", key="customer"))
+orders.sink("all")
+orders.map("amount", lambda order: order["amount"]).sink("amounts")
+"""
 
 
 @pytest.fixture(scope="module")
@@ -53,7 +64,7 @@ def test_every_control_can_be_set_and_reset(run_main):
     run_main(
         "configure job --target-utilization 0.6 --freshness-target-s 9 --slot-quota 4 --bounds count=2: --advisory"
     )
-    run_main("configure job --schedule events 5e4 23:00+02:00 01:00 --no-scale-down 2030-05-01T18:00 2030-05-02")
+    run_main("configure job --schedule events 5e4 23:00+02:00 1:00 --no-scale-down 2030-05-01T18:00 2030-05-02")
     assert [" ".join(line.split()) for line in run_main("pause job").splitlines()[1:]] == [
         "autoscaling paused",
         "policy default",
@@ -86,6 +97,7 @@ def test_dashboard_token_can_read_but_is_not_the_cluster_token(run_main, cluster
         ("nodes --drain absent", "no node 'absent'"),
         ("submit absent.py", "cannot read job file absent.py"),
         ("rescale job count", "NAME=VALUE"),
+        ("rescale job \udcff=1", "not valid UTF-8"),
         ("rescale job count=99", "outside its bounds"),
         ("configure job --target-utilization nan", "not a finite number"),
         ("configure job --target-utilization 75", "target_utilization is 75"),
@@ -100,3 +112,22 @@ def test_dashboard_token_can_read_but_is_not_the_cluster_token(run_main, cluster
 )
 def test_invalid_input_exits_with_status_2_and_its_cause(run_main, command, expected):
     assert expected in run_main(command, expected_status=2)
+
+
+def test_failing_job_shows_its_traceback_and_continues_with_fixed_code(run_main, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "orders").mkdir()
+    (tmp_path / "orders/0.jsonl").write_text('{"customer": "a", "amount": 5}\nmalformed\n{"customer": "b"}\n')
+    (tmp_path / "job.py").write_text(ORDERS_JOB)
+    with start_cluster(tmp_path) as cluster:
+        monkeypatch.setenv("STREAMSCALE_DIRECTORY", str(cluster.directory.root))
+        run_main("submit job.py")
+        wait_until(lambda: "KeyError: 'amount'" in run_main("status"))
+        fixed_code = ORDERS_JOB.replace('["amount"]', '.get("amount", 0)')
+        (tmp_path / "job.py").write_text(fixed_code, encoding="utf-8-sig", newline="\r\n")
+        run_main("submit job.py")
+        wait_until(lambda: run_main("read orders --sink amounts").split() == ["5", "0"])
+        assert "all, amounts" in run_main("read orders", expected_status=2)
+        assert json.loads(run_main("read orders --sink all --with-metadata").splitlines()[1])["key"] == "b"
+        dead_letter = json.loads(run_main("read orders --dead-letters"))
+        assert (dead_letter["record"], dead_letter["partition"], dead_letter["offset"]) == ("malformed", "0.jsonl", 31)

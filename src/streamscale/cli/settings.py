@@ -113,6 +113,7 @@ def _parse_period(start: str, end: str) -> dict[str, float]:
 
 def _parse_time(text: str) -> tuple[float, bool]:
     """Return the Unix time, and whether text is a time of day."""
+    text = f"0{text}" if text[1:2] == ":" else text
     is_daily = text[2:3] == ":"
     try:
         value = (

@@ -89,7 +89,10 @@ class ClusterClient:
         return self._send_request("PUT", path, api.ExternalJobControls, report)
 
     def _send_request(self, method: str, path: str, response_type: type[Response], request: object = None) -> Response:
-        body = None if request is None else msgspec.json.encode(request)
+        try:
+            body = None if request is None else msgspec.json.encode(request)
+        except UnicodeEncodeError as error:
+            raise InvalidInputError(f"{error.object!r} is not valid UTF-8") from error
         if body is not None and len(body) > api.MAX_REQUEST_BYTES:
             raise InvalidInputError(f"the request has {len(body)} bytes; the limit is {api.MAX_REQUEST_BYTES}")
         deadline_s = time.monotonic() + self._timeout_s

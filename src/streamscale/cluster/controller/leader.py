@@ -36,6 +36,7 @@ IDLE_EVALUATION_INTERVAL_S = 2.0
 MAX_HISTORY_WRITES_PER_S = 100
 MAX_PERIODIC_WRITES_PER_S = 10
 PERIODIC_WRITE_INTERVAL_S = 10.0
+EXPIRY_INTERVAL_S = 5.0
 MANUAL_RESCALE_TIMEOUT_S = 60.0  # plus three node start-ups
 
 logger = structlog.get_logger()
@@ -140,7 +141,7 @@ class Leader:
         timeout_s = MANUAL_RESCALE_TIMEOUT_S + 3 * self.config.node_startup_s
         waiting_since_s: dict[tuple[str, int], float] = {}
         while True:
-            await asyncio.sleep(5.0)
+            await asyncio.sleep(EXPIRY_INTERVAL_S)
             now_s = time.time()
             self.external.remove_expired_jobs(now_s)
             await self.nodes.prune_ledger(now_s)

@@ -1,0 +1,20 @@
+from streamscale.cluster.api import RescaleRequest
+from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.controller import endpoints
+from streamscale.cluster.controller.leader import start_leader
+from streamscale.cluster.submission import SubmitRequest
+from streamscale.engine.protocol import JobProgram
+from tests.cluster.controller.test_nodes import acquire_term
+from tests.support.reported_jobs import GRAPH
+from tests.support.waiting import wait_until_async
+
+
+async def test_manual_rescale_that_is_never_placed_expires(tmp_path, object_store, monkeypatch):
+    for name in ("MANUAL_RESCALE_TIMEOUT_S", "EXPIRY_INTERVAL_S"):
+        monkeypatch.setattr(f"streamscale.cluster.controller.leader.{name}", 0.01)
+    config = ControllerConfig(access=None, controller_id="controller", node_startup_s=0)
+    async with acquire_term(tmp_path) as term, start_leader(config, term, object_store, None) as leader:
+        await endpoints.submit_job(leader, "job", SubmitRequest(graph=GRAPH, program=JobProgram("job.py", "")))
+        await endpoints.rescale_job(leader, "job", RescaleRequest({"count": 2}))
+        await wait_until_async(lambda: leader.archive.get_history("job")[-1].action == "refuse")
+        assert leader.table.jobs["job"].record.manual_parallelism is None
