@@ -3,7 +3,7 @@
 import argparse
 
 from streamscale.cli import role_arguments
-from streamscale.cli.arguments import Subparsers, parse_number
+from streamscale.cli.arguments import Subparsers, parse_number, parse_positive_number
 from streamscale.cluster.config import (
     DEFAULT_API_PORT,
     CommandProviderConfig,
@@ -25,6 +25,13 @@ def add_parser(subparsers: Subparsers) -> None:
     )
     role_arguments.add_node_count_arguments(parser, DEFAULT_MAX_NODES)
     role_arguments.add_node_size_arguments(parser)
+    parser.add_argument(
+        "--time-scale",
+        type=parse_positive_number,
+        default=1.0,
+        metavar="FACTOR",
+        help="the time_scale of the scenario that `bench` runs on this cluster (default: 1, real time)",
+    )
     group = parser.add_argument_group(
         "node provider",
         "Without these commands, nodes come from the pool of running agents. "
@@ -64,6 +71,7 @@ def run(arguments: argparse.Namespace) -> None:
         max_nodes=arguments.max_nodes,
         min_nodes=arguments.min_nodes,
         node_startup_s=default_startup_s if arguments.node_startup_s is None else arguments.node_startup_s,
+        time_scale=arguments.time_scale,
         min_billing_s=arguments.min_billing_s,
     )
     run_role(config)

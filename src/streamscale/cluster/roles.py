@@ -1,6 +1,7 @@
 """Runs a controller, a coordinator or an agent in the current process."""
 
 import asyncio
+import os
 import signal
 import time
 from collections.abc import Coroutine
@@ -12,9 +13,14 @@ import uvloop
 from streamscale.cluster.config import ControllerConfig, CoordinatorConfig, RoleConfig
 from streamscale.logs import configure_logging
 
+# NumPy and the S3 client would each start a thread per core, in every process.
+THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "TOKIO_WORKER_THREADS": "4"}
+
 
 def run_role(config: RoleConfig, start_time_s: float = 0.0) -> None:
     """Run the role from the Unix time start_time_s until SIGINT or SIGTERM."""
+    for name, value in THREAD_LIMITS.items():
+        os.environ.setdefault(name, value)
     uvloop.run(_run_until_signal(_create_service(config), start_time_s))
 
 
