@@ -41,16 +41,22 @@ class Bundler:
         self._loop = asyncio.get_running_loop()
         # (job, slot index, epoch) -> the start time of each unfinished checkpoint.
         self._start_times_s: dict[tuple[str, int, int], float] = {}
+        # By job: the start times of its last two checkpoints.
+        self._recent_starts_s: dict[str, tuple[float, float]] = {}
         self._queued: list[_Upload] = []
         self._queued_bytes = 0
         self._queued_tick_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     def expect_checkpoint(self, job: str, slot_index: int, epoch: int) -> None:
-        self._start_times_s[job, slot_index, epoch] = self._loop.time()
+        now_s = self._start_times_s[job, slot_index, epoch] = self._loop.time()
+        _, latest_s = self._recent_starts_s.get(job, (0.0, 0.0))
+        if now_s - latest_s > _TICK_WIDTH_S:
+            self._recent_starts_s[job] = (latest_s, now_s)
 
     def cancel_checkpoints(self, job: str, slot_index: int) -> None:
         """Stop waiting for a worker that has exited or rolled back."""
+        self._recent_starts_s.pop(job, None)
         self._start_times_s = {key: value for key, value in self._start_times_s.items() if key[:2] != (job, slot_index)}
         self._flush_if_complete()
 
@@ -68,11 +74,14 @@ class Bundler:
         self._flush_if_complete()
 
     def _flush_if_complete(self) -> None:
-        if self._queued and (
-            self._queued_bytes >= _MAX_BUNDLE_BYTES
-            or all(abs(start_s - self._queued_tick_s) > _TICK_WIDTH_S for start_s in self._start_times_s.values())
-        ):
+        if self._queued and (self._queued_bytes >= _MAX_BUNDLE_BYTES or self._is_tick_complete()):
             self._flush_queue()
+
+    def _is_tick_complete(self) -> bool:
+        # A small job can finish before another job's coordinator has started its checkpoint of the same tick.
+        due_times_s = (2 * latest_s - previous_s for previous_s, latest_s in self._recent_starts_s.values())
+        times_s = (*self._start_times_s.values(), *due_times_s)
+        return all(abs(time_s - self._queued_tick_s) > _TICK_WIDTH_S for time_s in times_s)
 
     def _flush_queue(self) -> None:
         if self._timer:
