@@ -14,6 +14,7 @@ MAX_SCALE_DOWN_DELAY_WINDOWS = 4
 # Following a daily curve takes about this many rescales per Timing.rescale_history_s. More raise the cost of each.
 USUAL_RESCALE_COUNT = 5.0
 MAX_FREQUENCY_FACTOR = 6.0
+LARGE_SAVING_FRACTION = 0.25  # exempt from that increase
 
 
 class GroupChange(msgspec.Struct, gc=False):
@@ -82,6 +83,7 @@ class Damping(msgspec.Struct):
         self.scale_down_delay_s *= math.exp(-elapsed_s / timing.memory_s)
         self.recent_rescale_count *= math.exp(-elapsed_s / timing.rescale_history_s)
 
-    def is_scale_down_due(self, rescale_cost_s: float) -> bool:
-        frequency_factor = min(max(self.recent_rescale_count / USUAL_RESCALE_COUNT, 1.0) ** 4, MAX_FREQUENCY_FACTOR)
-        return self.saving_s >= frequency_factor * rescale_cost_s and self.oversized_s > self.scale_down_delay_s
+    def is_scale_down_due(self, rescale_cost_s: float, saving_fraction: float) -> bool:
+        if saving_fraction < LARGE_SAVING_FRACTION:
+            rescale_cost_s *= min(max(self.recent_rescale_count / USUAL_RESCALE_COUNT, 1.0) ** 4, MAX_FREQUENCY_FACTOR)
+        return self.saving_s >= rescale_cost_s and self.oversized_s > self.scale_down_delay_s

@@ -235,4 +235,4 @@ class DefaultPolicy:
         if model.settings.advisory:
             return saving_fraction > 0
         cost_s = model.timing.rescale_cost_s + get_pause_cost_s(model)
-        return demand.is_settled and self._damping.is_scale_down_due(cost_s)
+        return demand.is_settled and self._damping.is_scale_down_due(cost_s, saving_fraction)

@@ -47,7 +47,7 @@ class DrainPlan(msgspec.Struct):
             if work_s <= 0:
                 continue
             load = loads[name]
-            steady_capacity = load / target + (1 - target)
+            steady_capacity = load / target
             max_capacity = min(sizers[name].get_max_capacity(), MAX_CAPACITY_RATIO * max(steady_capacity, 2))
             drain_s = max(drain_s, _get_drain_time_s(work_s, max_capacity - load))
             spare_slots = max(steady_capacity - load, self.extra_loads.get(name, 0.0))

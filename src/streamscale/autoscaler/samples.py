@@ -21,6 +21,13 @@ class Interval(msgspec.Struct, gc=False):
     backpressured_s: float = 0.0
     starts_generation: bool = False
 
+    def add_work(self, other: "Interval") -> None:
+        """Add the duration, busy time and processed records of other."""
+        self.duration_s += other.duration_s
+        self.busy_s += other.busy_s
+        self.records_in += other.records_in
+        self.records_out += other.records_out
+
 
 class SampleTracker:
     def __init__(self, graph: JobGraph, max_age_s: float) -> None:

@@ -1,5 +1,7 @@
 """Sums the intervals of window operators, and of the operators downstream of them, over whole windows."""
 
+import copy
+
 import msgspec
 
 from streamscale.autoscaler.samples import Interval
@@ -22,25 +24,28 @@ class Cycle(msgspec.Struct):
 
 class _FiringDetector(msgspec.Struct):
     is_window: bool
-    period_s: float = 0.0
-    since_firing_s: float = 0.0
+    last_period: Interval = msgspec.field(default_factory=Interval)
+    since_firing: Interval = msgspec.field(default_factory=Interval)
     output_interval_count: int = 1  # consecutive intervals with output
 
     def detect_firing(self, interval: Interval, max_window_s: float) -> bool:
         """Return whether interval is the first of a new cycle."""
-        is_firing = self.since_firing_s >= max_window_s
+        is_firing = self.since_firing.duration_s >= max_window_s
         if interval.records_out > 0:
             if self.output_interval_count == 0:
                 is_firing = True
                 self.is_window = self.is_window or interval.records_out >= MIN_BURST_RECORD_COUNT
-            elif self.output_interval_count >= CONTINUOUS_INTERVAL_COUNT and self.since_firing_s >= self.period_s:
-                is_firing, self.since_firing_s = True, 0.0
+            elif (
+                self.output_interval_count >= CONTINUOUS_INTERVAL_COUNT
+                and self.since_firing.duration_s >= self.last_period.duration_s
+            ):
+                is_firing, self.since_firing = True, Interval()
             self.output_interval_count += 1
         elif interval.records_in > 0:
             self.output_interval_count = 0
         if is_firing:
-            self.period_s, self.since_firing_s = self.since_firing_s, 0.0
-        self.since_firing_s += interval.duration_s
+            self.last_period, self.since_firing = self.since_firing, Interval()
+        self.since_firing.add_work(interval)
         return is_firing
 
 
@@ -74,13 +79,12 @@ class WindowCycles:
                 cycle = self.open_cycles[name] = Cycle(is_whole=True)
             if interval := intervals.get(name):
                 cycle.intervals.append(interval)
-                # A window that is recognized by its first burst has already been open for one period.
-                overall = self.totals.setdefault(name, Interval(self._detectors[window].period_s))
-                for total in (cycle.total, overall):
-                    total.duration_s += interval.duration_s
-                    total.busy_s += interval.busy_s
-                    total.records_in += interval.records_in
-                    total.records_out += interval.records_out
+                cycle.total.add_work(interval)
+                if name not in self.totals:
+                    # A window that is recognized by its first burst has already been open for one period.
+                    period = self._detectors[window].last_period
+                    self.totals[name] = copy.copy(period) if name == window else Interval(period.duration_s)
+                self.totals[name].add_work(interval)
         return completed
 
     def measure_burst_s(self, name: str, cycle: Cycle | None = None) -> float:
@@ -108,5 +112,5 @@ class WindowCycles:
             if operator.is_stateful and self._detectors[operator.name].is_window:
                 candidates.append(operator.name)
             if candidates:
-                windows[operator.name] = max(candidates, key=lambda name: self._detectors[name].period_s)
+                windows[operator.name] = max(candidates, key=lambda name: self._detectors[name].last_period.duration_s)
         return windows
