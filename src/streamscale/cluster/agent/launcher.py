@@ -1,6 +1,7 @@
 """Creates worker processes: their directories, programs and configuration."""
 
 import asyncio
+import os
 import secrets
 from collections.abc import Callable
 from functools import lru_cache
@@ -30,6 +31,8 @@ class WorkerLauncher:
         self._credentials = credentials
         self._store_url = store.url
         self._fork_client = fork_client
+        # In memory, because a write to a disk file can wait for the file system's journal.
+        self._budget_path = f"/proc/{os.getpid()}/fd/{os.memfd_create('slot-budget')}"
         self._directory = directory
         self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
 
@@ -48,7 +51,7 @@ class WorkerLauncher:
                 bind_host=self._config.access.bind_host,
                 advertise_host=self._config.access.advertise_host,
                 state_directory=str(process.state_directory),
-                budget_path=str(self._directory / "slot-budget"),
+                budget_path=self._budget_path,
                 node_slot_count=self._config.size.slot_count,
             )
 

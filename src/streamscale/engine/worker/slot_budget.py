@@ -10,6 +10,8 @@ _TIME = struct.Struct("d")
 _MAX_CREDIT_S = 0.15
 # One long call in one job delays the node's other jobs by at most this much.
 _MAX_CHARGE_S = 1.5
+# Shorter work, and work that finds the file locked, is added to the next charge.
+_MIN_CHARGE_S = 0.01
 
 
 class BusyClock:
@@ -34,11 +36,18 @@ class SlotBudget:
     def __init__(self, path: str, slot_count: int) -> None:
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         self._slot_count = slot_count
+        self._uncharged_s = 0.0
 
     def charge(self, busy_s: float, now_s: float) -> float:
         """Account for work that ended at now_s, and return how long this worker must wait before its next."""
-        busy_s = min(busy_s, _MAX_CHARGE_S)
-        fcntl.flock(self._descriptor, fcntl.LOCK_EX)
+        busy_s = self._uncharged_s = min(self._uncharged_s + busy_s, _MAX_CHARGE_S)
+        if busy_s < _MIN_CHARGE_S:
+            return 0.0
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return 0.0
+        self._uncharged_s = 0.0
         try:
             paid_until_s: float = _TIME.unpack(os.pread(self._descriptor, _TIME.size, 0).ljust(_TIME.size, b"\0"))[0]
             paid_until_s = max(paid_until_s, now_s - busy_s - _MAX_CREDIT_S) + busy_s / self._slot_count
