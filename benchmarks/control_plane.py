@@ -121,7 +121,7 @@ def print_commit_gaps(store, periods):
     starts_s = np.concatenate(list(times_s.values()))
     ends_s = np.concatenate([[*times[1:], max(last_s, times[-1])] for times in times_s.values()])
     for name, (start_s, end_s) in periods.items():
-        gaps_s = (ends_s - starts_s)[(ends_s > start_s) & (starts_s < end_s)]
+        gaps_s = (ends_s - starts_s)[(ends_s > start_s) & (ends_s <= end_s)]
         median_s, p99_s, longest_s = np.percentile(gaps_s, [50, 99, 100])
         print(f"gap between commits, {name}: median {median_s:.2f} s, p99 {p99_s:.2f} s, longest {longest_s:.2f} s")
 

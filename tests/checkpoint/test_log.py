@@ -101,6 +101,9 @@ def test_retention_removes_only_old_published_output_of_its_job(objects):
     retention.expire_output({"a": Expiry(time_s=13, published_epoch=23)})
     assert read_epochs(CommitReader(objects.store, SHARD, "a")) == list(range(12, 24))
     assert read_epochs(CommitReader(objects.store, SHARD, "b")) == list(range(1, 24))
+    retention.expire_output({"a": Expiry(time_s=99, published_epoch=23)})
+    assert read_epochs(CommitReader(objects.store, SHARD, "a")) == list(range(20, 24))
+    assert objects.list_history() == {4: 1, 8: 1, 12: 1, 16: 1, 20: 1, 24: 0}
     first_commit = next(CommitReader(objects.store, SHARD, "a").read_commits())
     assert first_commit.checkpoint.new_partitions == {"events": ["first"]}
 

@@ -38,9 +38,11 @@ class OutputRetention:
         if not jobs:
             return
         first_sequence = min(self._done_sequences.get(job, 0) for job in jobs)
+        # Readers take commits above the watermark from the entries, so that output must stay readable.
+        watermark = self._objects.read_watermark()
         for sequence, revision in self._objects.list_history(first_sequence).items():
             unvisited = {job for job in jobs if self._done_sequences.get(job, 0) < sequence}
-            if not unvisited:
+            if not unvisited or sequence > watermark:
                 continue
             index, _ = read_history_index(self._objects.store, self._objects.get_history_path(sequence, revision))
             for job in unvisited & index.keys():

@@ -1,5 +1,7 @@
 """Faults on real processes under load. Each test ends by verifying every output record."""
 
+from pathlib import Path
+
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from tests.support.cluster import CountingJob, rescale_and_wait, start_cluster, wait_for_state
 from tests.support.waiting import wait_until
@@ -72,3 +74,17 @@ def test_job_commits_and_changes_coordinator_while_etcd_is_down(tmp_path):
             job.verify_output()
     finally:
         etcd.stop()
+
+
+def test_unwritable_manifest_log_stalls_the_job_with_the_reason(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        job = start_job(cluster)
+        manifests = Path(cluster.access.store_url) / "manifests"
+        cluster.coordinators[0].pause()
+        saved_manifests = manifests.rename(tmp_path / "saved-manifests")
+        manifests.symlink_to(manifests)  # Every access fails with ELOOP.
+        cluster.coordinators[0].resume()
+        wait_until(lambda: "cannot access the manifest log" in job.client.get_job(job.name).status.reason)
+        (tmp_path / "link").symlink_to(saved_manifests)
+        (tmp_path / "link").replace(manifests)
+        job.verify_output()

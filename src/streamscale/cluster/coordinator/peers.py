@@ -1,7 +1,7 @@
 """Detects the failure of other coordinators directly, so that a takeover waits neither for a lease nor for etcd."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing, suppress
 
 import msgspec
@@ -19,7 +19,7 @@ _CHECK_INTERVAL_S = 0.1
 class PeerMonitor:
     """on_failure is called once for each broken connection, with the peer's last status and the other peers' IDs."""
 
-    def __init__(self, credentials: Credentials, on_failure: Callable[[PeerStatus, set[str]], None]) -> None:
+    def __init__(self, credentials: Credentials, on_failure: Callable[[PeerStatus, set[str]], Awaitable[None]]) -> None:
         self._credentials = credentials
         self._on_failure = on_failure
         self._statuses: dict[str, PeerStatus] = {}  # by address
@@ -50,4 +50,4 @@ class PeerMonitor:
                 await asyncio.sleep(_CHECK_INTERVAL_S)
                 silence_s += _CHECK_INTERVAL_S
         if status := self._statuses.pop(address, None):
-            self._on_failure(status, {each.coordinator_id for each in self._statuses.values()})
+            await self._on_failure(status, {each.coordinator_id for each in self._statuses.values()})

@@ -1,13 +1,16 @@
 """The coordinator process: drives CoordinatorCore with sockets, timers and the two stores."""
 
 import asyncio
+import gc
 import itertools
 import time
 from pathlib import Path
 
 import structlog
 
+from streamscale.checkpoint.layout import list_shards
 from streamscale.cluster.config import CoordinatorConfig
+from streamscale.cluster.coordinator.clock import SteadyClock
 from streamscale.cluster.coordinator.connections import InboundConnections
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.garbage_process import supervise_collector
@@ -25,12 +28,17 @@ from streamscale.transport.credentials import Credentials, load_credentials
 from streamscale.transport.endpoints import format_address, listen
 
 _TICKS_PER_S = 10
+_STORE_PROBE_TIMEOUT_S = 2.0
+# Each checkpoint tick allocates thousands of short-lived messages without cycles. At CPython's default
+# threshold of 700 they get promoted, which triggers collections of the whole heap.
+_GC_ALLOCATION_THRESHOLD = 100_000
 
 logger = structlog.get_logger()
 
 
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Run until cancelled."""
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
     credentials = load_credentials(Path(config.access.credentials_directory))
     store = open_store(config.access.store_url)
     await _verify_store(store)
@@ -53,7 +61,7 @@ async def _verify_store(store: ObjectStore) -> None:
 class _Service:
     def __init__(self, config: CoordinatorConfig, store: ObjectStore, metadata: MetadataStore) -> None:
         self._config = config
-        self._clock_offset_s = time.time() - time.monotonic()
+        self._get_time_s = SteadyClock().get_time_s
         self._core = CoordinatorCore(self._get_time_s())
         self._has_events = asyncio.Event()
         self._connections = InboundConnections(self._core, self._get_time_s, self._has_events.set)
@@ -86,10 +94,6 @@ class _Service:
             self._records.mirror.close()
             listener.close()
 
-    def _get_time_s(self) -> float:
-        """Return Unix time that never steps."""
-        return time.monotonic() + self._clock_offset_s
-
     def _handle_record(self, record: JobRecord, revision: int) -> None:
         if record.shard not in self._core.job_names:
             self._leases.notify_new_shard()
@@ -100,11 +104,16 @@ class _Service:
         """Its owner collects the garbage of all shards, which share bundles. Two collectors at once are safe."""
         return min(self._core.job_names, default=None) in self._runners
 
-    def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> None:
-        # If no agent is heard either, it is this coordinator that is cut off.
-        if self._core.nodes.hears_any_node(self._get_time_s()):
-            logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
-            self._leases.adopt_shards(failed_peer.shards, live_peer_ids)
+    async def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> None:
+        """If this coordinator reaches no store or no agent, the peer is no worse off and keeps its shards."""
+        if not failed_peer.shards or not self._core.nodes.hears_any_node(self._get_time_s()):
+            return
+        try:
+            await asyncio.wait_for(asyncio.to_thread(list_shards, self._environment.store), _STORE_PROBE_TIMEOUT_S)
+        except (StoreUnavailableError, TimeoutError):
+            return
+        logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
+        self._leases.adopt_shards(failed_peer.shards, live_peer_ids)
 
     def _set_shards(self, shards: set[str]) -> None:
         for shard in self._runners.keys() - shards:
@@ -157,6 +166,8 @@ class _Service:
                 self._connections.drop_agent(node_id, "no heartbeat")
             if tick % round(KEEPALIVE_INTERVAL_S * _TICKS_PER_S) == 0:
                 self._connections.send_keepalives()
-            self._connections.send_status(PeerStatus(self._config.coordinator_id, sorted(self._runners)))
+            # Silence makes the other coordinators take over, if they can do better.
+            if self._core.nodes.hears_any_node(self._get_time_s()) and not self._core.store_errors:
+                self._connections.send_status(PeerStatus(self._config.coordinator_id, sorted(self._runners)))
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
             self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])

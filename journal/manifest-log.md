@@ -1,0 +1,44 @@
+# The manifest log
+
+## Problem
+
+4,000 jobs commit every second. One manifest each would be 4,000 PUT/s, and a manifest that lists all live segments
+grows with the state. Old manifests must be deleted, which lets a paused coordinator create one again.
+
+## Decisions
+
+**Incremental entries per shard.** A shard of up to 250 jobs writes at most ten entries a second, and a shard with one
+job writes without delay. Shards fill one after the other instead of by hash, so a small cluster pays for one log.
+
+**Folding at fixed sequence numbers.** Every 100 entries become a history object and a snapshot. Folding by time or
+size would let two writers produce overlapping history. With fixed boundaries a fenced writer can only store what its
+successor would store.
+
+**The watermark is the second-newest snapshot.** These options were reasoned about, not built:
+
+| Check after each write | Why not |
+| --- | --- |
+| Read a watermark object that is overwritten | A delayed write can lower it |
+| Verify that the previous entry, or the writer's own marker, still exists | A delayed duplicate of the writer's own request can create it again |
+| The newest snapshot | Safe, but a reader at the head would fall back to history at every fold |
+
+The chosen check costs one listing per entry.
+
+**The request stays in the job record until a manifest names its outcome.** A rescale's start is logged too, so its
+generation number is never reused and a successor knows what to abort.
+
+## Seeded interleavings
+
+The simulation runs the real state machine and log. Wrong guesses that it corrected:
+
+- Removing the rule that only workers of the latest checkpoint keep their state broke nothing in 500 seeds, because a
+  returning node's workers are stopped first. The rule matters only if that command is lost, so it has a directed test.
+- The search for a violation without the reader's watermark check took 50 s, since reader and writer must both be
+  paused at the same position. The simulation now resumes a reader together with each fenced writer.
+- The first checker applied new bounds when a rescale was logged as completed, and reported violations in 14 of 100
+  seeds. A restart commits its assignment, and with it the bounds, one manifest earlier.
+
+## Limits
+
+History objects are never merged, so a busy shard gains up to 8,640 a day, and a full garbage collection pass reads
+the index of each. Snapshots are encoded in the event loop, in time proportional to the shard's live segments.

@@ -1,0 +1,54 @@
+import numpy as np
+
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.cluster.coordinator.measurements import JobMeasurements
+from streamscale.engine.protocol import KeyGroupLoad, LoadReport, MetricsReport
+from streamscale.graph.assignment import Slot
+from tests.cluster.coordinator.simulation.worker import GRAPH
+
+PARALLELISM = {"events": 1, "count": 2}
+
+
+def add_metrics(measurements, node_id, now_s, generation=1, **operators):
+    measurements.add_metrics(Slot(node_id, -1), MetricsReport(1, generation, operators), now_s)
+
+
+def add_loads(measurements, key_groups):
+    arrays = np.array(key_groups, "<u2"), np.ones(len(key_groups), "<f4"), np.full(len(key_groups), 100, "<i8")
+    measurements.add_loads(LoadReport(1, 1, {"count": KeyGroupLoad(*(array.tobytes() for array in arrays))}), 6)
+
+
+def test_merged_metrics_cover_one_generation_and_show_the_oldest_report():
+    measurements = JobMeasurements({}, None)
+    for node_id, now_s, generation in [("a", 4, 2), ("b", 9, 2), ("c", 9, 1), ("d", 9, 3)]:
+        add_metrics(measurements, node_id, now_s, generation, count=OperatorMetrics(subtask_count=1, age_s=0.5))
+    operators = measurements.merge_metrics(1, 2, now_s=10).operators
+    assert operators == {"count": OperatorMetrics(subtask_count=2, age_s=6.5)}
+    assert measurements.merge_metrics(2, 2, now_s=10) is None
+
+
+def test_state_size_is_not_lowered_by_partial_reports():
+    measurements = JobMeasurements({"count": 1200}, None)
+    add_loads(measurements, [0, 1, 2])
+    assert measurements.state_bytes == {"count": 1200}
+    assert measurements.get_key_group_stats(GRAPH, {})["count"].state_bytes.tolist() == [200] * 6
+    add_loads(measurements, [3, 4, 5])
+    assert measurements.state_bytes == {"count": 600}
+
+
+def test_key_groups_of_idle_partitions_have_load():
+    stats = JobMeasurements({}, None).get_key_group_stats(GRAPH, {"events": ["first", "second"]})
+    assert np.flatnonzero(stats["events"].loads).tolist() == [0, 1]
+
+
+def test_loads_need_complete_metrics_and_freshness_includes_the_backlog():
+    measurements = JobMeasurements({}, None)
+    measurements.record_checkpoint(cut_time_s=10, caught_up_at_s=10, now_s=10.2)
+    assert measurements.estimate_freshness_s(11) == 1
+    for now_s in (96, 100):
+        source = OperatorMetrics(1, elapsed_s=now_s, busy_s=now_s / 4, records_arrived=100 * now_s, backlog=2000)
+        add_metrics(measurements, "a", now_s, events=source, count=source, publish=source)
+        loads = measurements.sample_loads(measurements.merge_metrics(1, 1, now_s), GRAPH, PARALLELISM)
+    assert {group: load.cpu for group, load in loads.items()} == {"events": 0.25}
+    measurements.record_checkpoint(cut_time_s=100, caught_up_at_s=None, now_s=100.2)
+    assert measurements.estimate_freshness_s(101) == 21
