@@ -47,6 +47,7 @@ class SkewModel(msgspec.Struct, gc=False):
 
     hot_share: float = 0.0  # of the group's load, in its busiest key group
     residual_skew: float = 1.0  # the busiest subtask's load over the mean
+    residual_parallelism: int = 1  # at which residual_skew was measured
     skewed_s: float = 0.0  # for how long movable load has overloaded one subtask, in this generation
     balanced_s: float = 0.0  # in this generation
     rebalance_count: int = 0  # consecutive reassignments that did not remove the skew
@@ -66,9 +67,14 @@ class SkewModel(msgspec.Struct, gc=False):
             if busiest < self.residual_skew * mean:
                 self.residual_skew = 1 + (self.residual_skew - 1) * math.exp(-duration_s / memory_s)
 
-    def accept_skew(self, mean: float, busiest: float) -> None:
+    def accept_skew(self, mean: float, busiest: float, parallelism: int) -> None:
         """Size for the busiest subtask from now on."""
         self.residual_skew = busiest / max(mean, busiest / MAX_RESIDUAL_SKEW)
+        self.residual_parallelism = parallelism
+
+    def predict_skew(self, parallelism: int) -> float:
+        """Fewer subtasks have more key groups each, which evens out their loads."""
+        return 1 + (self.residual_skew - 1) * min(parallelism / self.residual_parallelism, 1.0) ** 2
 
     def record_reassignment(self, time_s: float) -> None:
         """Note a new generation. Repeated rebalances back off exponentially."""

@@ -159,4 +159,4 @@ def _update_skew(
         # The subtask that waits for the external system is not overloaded by its key groups.
         skew.skewed_s, skew.residual_skew = 0.0, 1.0
     elif skew.is_skewed and (skew.rebalance_count >= MAX_FAILED_REBALANCE_COUNT or not can_rebalance):
-        skew.accept_skew(mean, busiest)
+        skew.accept_skew(mean, busiest, parallelism)

@@ -19,7 +19,7 @@ class GroupSizer:
         self._measured_parallelism = members[0].parallelism or 1
         self._exponent = scaling.cost_exponent
         self._fixed_load = min(sum([operator.fixed_load for operator in members]), model.band.target / 2)
-        self._hot_share, self._residual_skew = skew.hot_share, skew.residual_skew
+        self._skew, self._hot_share = skew, skew.hot_share
         self.minimum, self.maximum = model.bounds[name]
         self.upper_constraint: Constraint = "max_parallelism"
         partition_count = get_partition_limit(model, name)
@@ -37,7 +37,7 @@ class GroupSizer:
         """Return the mean busy fraction, raised where skew would take the busiest subtask out of the band."""
         mean_partition_count = self._partition_count / parallelism or 1.0
         partition_skew = math.ceil(mean_partition_count) / mean_partition_count
-        skew = max(partition_skew, self._residual_skew) / (1 + self._band.width)
+        skew = max(partition_skew, self._skew.predict_skew(parallelism)) / (1 + self._band.width)
         busy_slots = self._model.predict_busy_slots(self._name, self._get_divisible_load(load), parallelism)
         return busy_slots / parallelism * max(skew, 1.0)
 
