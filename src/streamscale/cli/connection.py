@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from streamscale.cli.arguments import Subparsers
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.transport.urls import parse_http_url
 
 if TYPE_CHECKING:
     from streamscale.cluster.client import ClusterClient
@@ -69,13 +70,7 @@ def create_client(arguments: argparse.Namespace) -> "ClusterClient":
 
 
 def _validate_url(url: str) -> str:
-    from urllib.parse import urlsplit
-
-    try:
-        parts = urlsplit(url)
-        is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and not parts.path
-    except ValueError:
-        is_valid = False
-    if not is_valid:
+    parts = parse_http_url(url)
+    if parts is None or parts.path:
         raise InvalidInputError(f"controller URL {url!r} must be http://HOST:PORT or https://HOST:PORT")
     return url

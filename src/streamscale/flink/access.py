@@ -3,9 +3,9 @@
 import ssl
 from dataclasses import dataclass, field
 from pathlib import Path
-from urllib.parse import urlsplit
 
 from streamscale.errors import InvalidInputError
+from streamscale.transport.urls import parse_http_url
 
 
 @dataclass(frozen=True)
@@ -18,12 +18,8 @@ def normalize_url(url: str) -> str:
     """Return url without a trailing slash or the web UI's fragment. Raise InvalidInputError if it is invalid."""
     if "@" in url:
         raise InvalidInputError("a Flink URL must not contain credentials; use --authorization-file")
-    try:
-        parts = urlsplit(url)
-        is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and not parts.query
-    except ValueError:
-        is_valid = False
-    if not is_valid:
+    parts = parse_http_url(url)
+    if parts is None:
         raise InvalidInputError(f"the Flink URL is {url!r}; expected http://HOST:PORT or https://HOST:PORT")
     return parts._replace(fragment="").geturl().rstrip("/")
 
