@@ -46,6 +46,8 @@ class MockCluster:
         self.restart_pause_s = 2.0
         self.cooldown_until_s = 0.0
         self.metrics_frozen_until_s = 0.0
+        self.checkpoints_cached_until_s = 0.0
+        self.restored_checkpoint_age_s = 0.0
         self.silent_subtask_count = 0
         self.put_error = None  # (status, whether the write applies)
         self.now_s = START_TIME_S
@@ -55,7 +57,7 @@ class MockCluster:
         self.restarts = []  # the parallelism after each
         self._restore_s = None
         self._served_metrics = {}
-        self._start_execution(0.0)
+        self.start_execution(0.0)
 
     def get_parallelism(self):
         return [vertex.parallelism for vertex in self.vertices]
@@ -76,7 +78,7 @@ class MockCluster:
         application.router.add_route("*", "/{path:.*}", self._handle_request)
         return application
 
-    def _start_execution(self, pause_s):
+    def start_execution(self, pause_s):
         self._start_s, self._running_s = self.now_s, self.now_s + pause_s
         self._counters = {vertex.id: {"records": 0.0, "busy": 0.0, "backpressured": 0.0} for vertex in self.vertices}
 
@@ -97,7 +99,7 @@ class MockCluster:
                 vertex.parallelism = parallelism
             self.restarts.append(target)
             self._restore_s = self.now_s
-            self._start_execution(self.restart_pause_s)
+            self.start_execution(self.restart_pause_s)
 
     def _process_second(self):
         capacities = [vertex.parallelism / vertex.cost_s for vertex in self.vertices]
@@ -175,9 +177,12 @@ class MockCluster:
         return {"plan": {"type": "STREAMING", "nodes": [] if self.state == "CREATED" else nodes[::-1]}}
 
     def _get_checkpoints(self):
-        restored = self._restore_s and {"id": 1, "restore_timestamp": int(self._restore_s * 1000)}
         completed = {"id": 2, "trigger_timestamp": int(self.now_s * 1000)}
-        return {"latest": {"completed": completed, "restored": restored}, "history": [completed]}
+        if self._restore_s is None or self.now_s < self.checkpoints_cached_until_s:
+            return {"latest": {"completed": completed, "restored": None}, "history": [completed]}
+        restored = {"id": 1, "restore_timestamp": int(self._restore_s * 1000)}
+        older = {"id": 1, "trigger_timestamp": int((self._restore_s - self.restored_checkpoint_age_s) * 1000)}
+        return {"latest": {"completed": completed, "restored": restored}, "history": [completed, older]}
 
     def _put_requirements(self, body):
         if body.keys() != self.bounds.keys():

@@ -107,6 +107,32 @@ async def test_rescale_is_followed_through_the_cooldown_and_the_restore(attach_j
     assert [line["pause_s"] for line in lines if line["outcome"] == "committed"] == [25]
 
 
+async def test_pause_is_recorded_although_checkpoint_statistics_are_cached(attach_job):
+    cluster = build_cluster()
+    cluster.checkpoints_cached_until_s, cluster.restored_checkpoint_age_s = cluster.now_s + 60, 3
+    async with attach_job(cluster) as job:
+        await job.run_for(60)
+    assert [entry.pause_s for entry in job.history if entry.outcome == "committed"] == [3 + cluster.restart_pause_s]
+
+
+async def test_outage_before_a_restore_is_not_a_restart_cost(attach_job):
+    cluster = build_cluster()
+    cluster.restored_checkpoint_age_s = 3600
+    cluster.bounds[cluster.vertices[1].id] = (1, 4)
+    async with attach_job(cluster) as job:
+        assert (await job.run_for(10)).restart_pause_s == cluster.restart_pause_s
+
+
+async def test_no_scale_down_before_the_backlog_of_a_restart_is_measured(attach_job):
+    cluster = build_cluster(parallelism=12)
+    async with attach_job(cluster, apply=False) as job:
+        assert (await job.run_for(30)).recommended_slot_count < 12
+        cluster.start_execution(pause_s=65)
+        report = await job.run_for(70)
+    assert report.detail.status.backlog > 0
+    assert report.recommended_slot_count == 12
+
+
 async def test_previous_execution_metrics_are_ignored(attach_job):
     cluster = build_cluster()
     async with attach_job(cluster) as job:

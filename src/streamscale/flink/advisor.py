@@ -33,6 +33,7 @@ class JobAdvisor:
         self.settings = _restrict_settings(settings, topology.graph)
         self.diagnosis = Diagnosis()
         self.backlog: int | None = None
+        self._has_source_intervals = False  # until then the policy does not know the backlog that a restart left
         self._converter = MetricsConverter()
         self._is_apply_enabled = options.apply
         self._disk_per_slot_bytes = options.taskmanager_disk_bytes / slots_per_taskmanager
@@ -62,7 +63,9 @@ class JobAdvisor:
         if snapshot.is_running:
             metrics = self._converter.convert_snapshot(snapshot, topology, now_s)
             self.autoscaler.observe_metrics(metrics, topology.get_parallelism())
-            if self.diagnosis.has_backlog_metrics and all(name in metrics.operators for name in topology.graph.sources):
+            sources = [metrics.operators.get(name) for name in topology.graph.sources]
+            self._has_source_intervals = all(source and source.elapsed_s > 0 for source in sources)
+            if self.diagnosis.has_backlog_metrics and all(sources):
                 self.backlog = sum(operator.backlog for operator in metrics.operators.values())
 
     def make_decision(
@@ -102,7 +105,7 @@ class JobAdvisor:
             self._disk_per_slot_bytes,
             snapshot.state_bytes,
             self.diagnosis.unmeasured_groups,
-            self.diagnosis.is_demand_known,
+            self.diagnosis.is_demand_known and self._has_source_intervals,
         )
 
 

@@ -94,7 +94,7 @@ class JobController:
         return replace(
             report,
             detail=build_job_detail(self._name, state_name, advisor, decision, explanation),
-            is_conclusive=decision.is_measured,
+            is_conclusive=decision.is_measured and snapshot.is_running,
             slot_count=topology.count_held_slots(),
             recommended_slot_count=topology.count_slots(recommended),
             restart_pause_s=self._restart_pause_s or None,
@@ -115,10 +115,10 @@ class JobController:
         # While one part of the key is unchanged, Flink may serve it from its cache.
         if not snapshot.is_running or any(map(operator.eq, snapshot.execution_key, self._measured_execution)):
             return
-        self._restart_pause_s = pause_s = await fetch_restart_pause_s(self._client, self._summary.job_id, snapshot)
-        self._measured_execution = snapshot.execution_key
+        pending = self._rescaler.pending if self._options.apply else None
+        pause_s = await fetch_restart_pause_s(self._client, self._summary.job_id, snapshot, pending is not None)
+        self._restart_pause_s, self._measured_execution = pause_s, snapshot.execution_key
         if pause_s:
-            pending = self._rescaler.pending if self._options.apply else None
             duration_s = min(now_s - pending.entry.time_s, self._options.rescale_timeout_s) if pending else 0.0
             advisor.autoscaler.record_rescale(max(duration_s, pause_s + self._options.interval_s), pause_s)
 

@@ -70,14 +70,14 @@ class Rescaler:
     async def follow_rescale(
         self, snapshot: JobSnapshot, topology: Topology, minimums: Parallelism, pause_s: float | None, now_s: float
     ) -> None:
-        """End the pending rescale if its outcome is known. pause_s is the cost of the job's latest restart."""
+        """End the pending rescale if its outcome is known. pause_s is None until the latest restart is measured."""
         pending = self.pending
         if pending is None:
             return
         duration_s = now_s - pending.entry.time_s
         if snapshot.has_graph and _get_running_parallelism(snapshot) == pending.upper_bounds:
             # A restore has no deadline: withdrawing the request now would cause a second restart.
-            if snapshot.is_running:
+            if snapshot.is_running and (pause_s is not None or duration_s > self._timeout_s):
                 self._end_rescale(replace(pending.entry, outcome="committed", duration_s=duration_s, pause_s=pause_s))
         elif get_upper_bounds(snapshot.requirements) != pending.upper_bounds:
             self._abort_rescale(pending.entry, "the request did not reach Flink, or another client replaced it")

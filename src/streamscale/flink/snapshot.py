@@ -107,8 +107,12 @@ async def fetch_requirements(client: FlinkClient, job_id: str) -> responses.Requ
         raise
 
 
-async def fetch_restart_pause_s(client: FlinkClient, job_id: str, snapshot: JobSnapshot) -> float:
-    """Return the time from the restored checkpoint until all subtasks ran again, or 0 if the job never restarted."""
+async def fetch_restart_pause_s(client: FlinkClient, job_id: str, snapshot: JobSnapshot, is_rescale: bool) -> float:
+    """Return the time that the latest restart took until all subtasks ran, or 0 if the job never restarted.
+
+    A rescale counts from the trigger of its checkpoint, because later work is repeated. Any other restart counts from
+    the start of the restore, because the outage before it, such as a wait for slots, is no cost of rescaling.
+    """
     restored = snapshot.checkpoints.latest.restored
     if restored is None:
         return 0.0
@@ -118,8 +122,8 @@ async def fetch_restart_pause_s(client: FlinkClient, job_id: str, snapshot: JobS
         (subtask.timestamps.get("RUNNING", 0) for times in vertex_times if times for subtask in times.subtasks),
         default=0,
     )
-    # Flink keeps only the last few checkpoints in its history.
-    triggers_ms = (entry.trigger_ms for entry in snapshot.checkpoints.history if entry.id == restored.id)
+    history = snapshot.checkpoints.history if is_rescale else []
+    triggers_ms = (entry.trigger_ms for entry in history if entry.id == restored.id)
     return max(0, resumed_ms - next(triggers_ms, restored.restore_ms)) / 1000
 
 

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -120,7 +121,13 @@ class FlinkCluster:
             return json.load(response)
 
     def get_json(self, path: str):
-        return self.send_request("GET", path)
+        while True:
+            try:
+                return self.send_request("GET", path)
+            except urllib.error.HTTPError as error:
+                # On an overloaded machine, Flink cancels some requests for a job's graph.
+                if b"CancellationException" not in error.read():
+                    raise
 
     def start_taskmanager(self) -> None:
         name = f"taskmanager-{len(self.processes)}"
