@@ -6,6 +6,7 @@ import signal
 import subprocess
 import tempfile
 import uuid
+from contextlib import nullcontext
 from pathlib import Path
 from unittest import mock
 
@@ -60,7 +61,9 @@ class MinioServer:
 
     def _is_ready(self):
         self.process.verify_running()
-        with mock.patch.dict(os.environ, self.environment):
+        # patch.dict empties os.environ for a moment on exit, which breaks a process start in another thread.
+        is_configured = self.environment.items() <= os.environ.items()
+        with nullcontext() if is_configured else mock.patch.dict(os.environ, self.environment):
             try:
                 open_store(self.create_url()).verify_preconditions()
             except StoreUnavailableError:

@@ -1,0 +1,100 @@
+"""A user who keeps rescaling, reconfiguring, upgrading and cancelling jobs, and draining nodes, through the API."""
+
+import random
+import time
+from contextlib import suppress
+from functools import partial
+
+from benchmarks.promise_check.recording import Request
+from benchmarks.promise_check.workload import ACCOUNT_COUNT, JOBS, MAX_PARALLELISM
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from tests.support.cluster import submit_file
+
+JOB_WEIGHTS = {"pipeline": 8, "large": 3, "small-0": 2, "small-1": 1}
+
+
+class Administrator:
+    def __init__(self, deployment, recording, seed):
+        self._deployment = deployment
+        self._recording = recording
+        self._random = random.Random(f"requests-{seed}")
+        self._client = deployment.cluster.create_client(timeout_s=1.5)
+        self._retrying_client = deployment.cluster.create_client(timeout_s=120)
+
+    def submit_job(self, name, rescale_mode="live"):
+        job = JOBS[name]
+        parameters = {
+            "input": self._deployment.input_directory,
+            "output": self._deployment.output_directory,
+            "dsn": self._deployment.dsn,
+            "account_count": ACCOUNT_COUNT,
+            "revision": len(self._recording.requests),  # makes each submission an upgrade
+            **{field: getattr(job, field) for field in ("key_groups", "cost_ms", "payload_bytes", "parallelism")},
+        }
+        submit_file(
+            self._retrying_client,
+            job.get_path(),
+            {parameter: str(value) for parameter, value in parameters.items()},
+            name,
+            settings_patch={"paused": not job.is_autoscaled},
+            checkpoint_interval_s=job.checkpoint_interval_s,
+            rescale_mode=rescale_mode,
+        )
+
+    def send_random_request(self):
+        (job,) = self._random.choices(list(JOB_WEIGHTS), list(JOB_WEIGHTS.values()))
+        weights = {
+            self._rescale_job: 80,
+            self._change_bounds: 12,
+            self._exceed_bounds: 3,
+            self._drain_node: 2,
+            self._upgrade_job: 2,
+            self._cancel_and_resume_job: 1,
+        }
+        self._random.choices(list(weights), list(weights.values()))[0](job)
+
+    def resume_cancelled_jobs(self):
+        """Undo cancellations that timed out, and that a paused controller applied later."""
+        for status in self._retrying_client.list_jobs():
+            if status.state in ("cancelling", "cancelled"):
+                self._upgrade_job(status.name)
+
+    def _rescale_job(self, job):
+        groups = self._random.sample(JOBS[job].groups, self._random.randint(1, min(4, len(JOBS[job].groups))))
+        parallelism = {self._random.choice(group): self._random.randint(1, MAX_PARALLELISM) for group in groups}
+        self._record_request(job, "rescale", parallelism, partial(self._client.rescale_job, job, parallelism))
+
+    def _exceed_bounds(self, job):
+        parallelism = {self._random.choice(JOBS[job].groups)[-1]: MAX_PARALLELISM + 1}
+        self._record_request(job, "rescale", parallelism, partial(self._client.rescale_job, job, parallelism))
+
+    def _change_bounds(self, job):
+        operator = JOBS[job].groups[1][0]
+        lower, upper = self._random.choice([(1, 2), (2, 3), (3, 4), (2, 2), (1, 3), (1, 4), (1, 4), (1, 4)])
+        patch = {"bounds": {operator: {"min_parallelism": lower, "max_parallelism": upper}}}
+        send = partial(self._client.update_settings, job, patch)
+        self._record_request(job, "bounds", {operator: [lower, upper]}, send)
+
+    def _drain_node(self, _job):
+        if node_ids := sorted(self._deployment.cluster.get_agents()):
+            node_id = self._random.choice(node_ids)
+            self._record_request("", "drain", {"node": node_id}, partial(self._client.drain_node, node_id))
+
+    def _upgrade_job(self, job):
+        mode = "restart" if self._random.random() < 0.2 else "live"
+        self._record_request(job, "submit", {"mode": mode}, partial(self.submit_job, job, mode))
+
+    def _cancel_and_resume_job(self, job):
+        self._record_request(job, "cancel", {}, partial(self._client.cancel_job, job))
+        time.sleep(self._random.uniform(0, 2))
+        self._upgrade_job(job)
+
+    def _record_request(self, job, action, arguments, send):
+        request = Request(time.time(), job, action, arguments)
+        self._recording.requests.append(request)
+        with suppress(ClusterUnavailableError):
+            try:
+                send()
+                request.outcome = "accepted"
+            except InvalidInputError:
+                request.outcome = "refused"

@@ -1,0 +1,140 @@
+"""The checks of P3 to P5 and of liveness. Each function yields (promise, description) for every violation."""
+
+from collections import Counter, defaultdict
+
+from benchmarks.promise_check.workload import ACCOUNT_COUNT, JOBS, MAX_PARALLELISM, NODE_DISK_MB
+
+FRESHNESS_TARGET_S = 5.0
+# A node that has been silent for this long has no current metrics.
+MAX_METRICS_AGE_S = 5.0
+
+
+def list_rescales(recording):
+    """Return (job, latest RescaleRecord) for each rescale that started, without the first placements."""
+    latest = {(commit.job, commit.rescale.rescale_id): commit.rescale for commit in recording.commits if commit.rescale}
+    return [(job, rescale) for (job, _), rescale in latest.items() if rescale.generation and rescale.old_parallelism]
+
+
+def list_steady_latencies(recording):
+    """Return (seconds from fsync to `read --follow`, output name) for the events of the steady periods."""
+    latencies = []
+    for name, output in recording.outputs.items():
+        for line, received_at_s in zip(output.followed, output.received_at_s, strict=False):
+            if "id" in line["record"]:
+                appended_at_s = recording.appended_at_s[line["record"]["id"]]
+                if any(start_s <= appended_at_s <= end_s for start_s, end_s in recording.steady_periods):
+                    latencies.append((received_at_s - appended_at_s, name))
+    return latencies
+
+
+def check_bounds(recording):
+    first_requested_s = {}
+    for request in recording.requests:
+        if request.action == "bounds" and request.outcome != "refused":
+            for operator, bounds in request.arguments.items():
+                first_requested_s.setdefault((request.job, operator, *bounds), request.time_s)
+        is_accepted_rescale = (request.action, request.outcome) == ("rescale", "accepted")
+        if is_accepted_rescale and max(request.arguments.values()) > MAX_PARALLELISM:
+            yield "P3 bounds", f"{request} exceeds max_parallelism"
+    observations = [("API", item.job, item.time_s, item.parallelism, item.bounds) for item in recording.samples]
+    for commit in recording.commits:
+        if deployment := commit.deployment:
+            parallelism = deployment.assignment.get_parallelism()
+            observations.append(("log", commit.job, commit.time_s, parallelism, deployment.bounds))
+    for origin, job, time_s, parallelism, bounds in observations:
+        context = f"{origin}, {job} at {time_s:.2f}"
+        for first, *others in JOBS[job].groups if parallelism else ():
+            lower, upper = bounds[first]
+            was_requested = first_requested_s.get((job, first, lower, upper), float("inf")) <= time_s
+            if (lower, upper) != (1, MAX_PARALLELISM) and not was_requested:
+                yield "P3 bounds", f"{context}: no request set the bounds of {first} to {bounds[first]}"
+            if not lower <= parallelism[first] <= upper:
+                yield "P3 bounds", f"{context}: {first} has parallelism {parallelism[first]}; bounds {bounds[first]}"
+            if any(parallelism.get(operator, parallelism[first]) != parallelism[first] for operator in others):
+                yield "P3 forward", f"{context}: {parallelism}"
+
+
+def check_single_rescale(recording):
+    in_flight, parallelism, outcomes = defaultdict(set), {}, {}
+    for commit in recording.commits:
+        job, rescale = commit.job, commit.rescale
+        if rescale and rescale.outcome == "in_flight":
+            in_flight[job].add(rescale.rescale_id)
+            if len(in_flight[job]) > 1:
+                yield "P3 one rescale", f"{job}: {sorted(in_flight[job])} are in flight at {commit.time_s:.2f}"
+        elif rescale:
+            in_flight[job].discard(rescale.rescale_id)
+            if (outcome := outcomes.setdefault((job, rescale.rescale_id), rescale.outcome)) != rescale.outcome:
+                yield "P3 one rescale", f"{job}: {rescale.rescale_id} was {outcome}, and then {rescale.outcome}"
+        if commit.deployment:
+            old, new = parallelism.get(job), commit.deployment.assignment.get_parallelism()
+            if old and new and old != new and not (rescale and rescale.new_parallelism == new):
+                yield "P3 one rescale", f"{job}: parallelism changed without a rescale at {commit.time_s:.2f}"
+            parallelism[job] = new
+
+
+def check_freshness(recording):
+    for latency_s, name in sorted(list_steady_latencies(recording), reverse=True):
+        if latency_s > FRESHNESS_TARGET_S:
+            yield "P4 freshness", f"{name}: a record arrived after {latency_s:.1f} s under steady load"
+
+
+def check_reported_rescales(recording):
+    outcomes = {(job, rescale.rescale_id): rescale.outcome for job, rescale in list_rescales(recording)}
+    for job, entries in recording.history.items():
+        for entry in entries:
+            outcome = outcomes.get((job, entry.entry_id))
+            if outcome is None or entry.outcome not in ("committed", "aborted"):
+                continue
+            if (entry.outcome == "committed") != (outcome == "completed"):
+                yield "P4 report", f"{job}: history says {entry.outcome}, the log {outcome}: {entry}"
+            elif outcome == "completed" and None in (entry.pause_s, entry.lag_window_s):
+                yield "P4 report", f"{job}: history has no pause or lag window: {entry}"
+
+
+def check_state_fit(recording):
+    for commit in recording.commits:
+        rescale, job = commit.rescale, JOBS[commit.job]
+        if not (commit.deployment and rescale and rescale.old_parallelism.get("counts")):
+            continue
+        assignment = commit.deployment.assignment
+        slots = assignment.placement.get("counts", ())
+        if len(slots) in (0, rescale.old_parallelism["counts"]):
+            continue
+        key_group_counts = Counter(slots[owner].node_id for owner in assignment.get_owners("counts"))
+        state_bytes = ACCOUNT_COUNT * job.payload_bytes * max(key_group_counts.values()) // key_group_counts.total()
+        if state_bytes > NODE_DISK_MB * 2**20:
+            yield "P5 state fit", f"{commit.job}: {rescale} put {state_bytes} bytes on one node"
+
+
+def check_deferral(recording):
+    """The policy must not resize a job while a node of its current attempt is paused or partitioned."""
+    faults = [fault for fault in recording.faults if fault.action in ("pause", "partition")]
+    for job, rescale in list_rescales(recording):
+        if not JOBS[job].is_autoscaled or rescale.old_parallelism == rescale.new_parallelism:
+            continue
+        time_s = rescale.requested_at_s
+        commits = [commit for commit in recording.commits if commit.job == job and commit.time_s < time_s]
+        attempt_start_s = min(commit.time_s for commit in commits if commit.attempt == commits[-1].attempt)
+        deployed = next(commit for commit in reversed(commits) if commit.deployment)
+        node_ids = {slot.node_id for slot in deployed.deployment.assignment.get_slots()}
+        for fault in faults:
+            is_affected = fault.target in node_ids and max(attempt_start_s, deployed.time_s) < fault.start_s
+            if is_affected and fault.start_s + MAX_METRICS_AGE_S < time_s < fault.end_s:
+                yield "P5 metrics", f"{job}: {rescale} was requested during {fault}"
+
+
+def check_liveness(recording):
+    for failure in recording.liveness_failures:
+        yield "liveness", failure
+
+
+CONTROL_CHECKS = (
+    check_bounds,
+    check_single_rescale,
+    check_freshness,
+    check_reported_rescales,
+    check_state_fit,
+    check_deferral,
+    check_liveness,
+)

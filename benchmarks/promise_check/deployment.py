@@ -1,0 +1,72 @@
+"""The system under test: three etcd members, MinIO, PostgreSQL, two controllers and three coordinators."""
+
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.promise_check.workload import NODE_DISK_MB
+from streamscale.cluster.config import NodeSize
+from streamscale.cluster.local import LocalCluster, LocalClusterOptions
+from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from tests.support.services import MinioServer, PostgresServer, run_sql
+
+COLUMNS = "id bigint, branch integer, count integer, digest bigint"
+
+
+@dataclass
+class Deployment:
+    cluster: LocalCluster
+    etcd: LocalEtcdCluster
+    minio: MinioServer
+    postgres: PostgresServer
+    dsn: str
+    input_directory: Path
+    output_directory: Path
+
+
+@contextmanager
+def start_deployment(directory, seed):
+    with ExitStack() as stack:
+        minio = MinioServer(directory / "minio")
+        # By default MinIO keeps deleted objects for 5 minutes.
+        os.environ.update(minio.environment, MINIO_API_DELETE_CLEANUP_INTERVAL="10s")
+        etcd, postgres = LocalEtcdCluster(directory / "etcd"), PostgresServer()
+        for server, stop in ((minio, minio.stop), (etcd, etcd.stop), (postgres, postgres.remove)):
+            server.start()
+            stack.callback(stop)
+        dsn = postgres.create_database()
+        run_sql(dsn, f"CREATE TABLE items (position bigserial, key integer, {COLUMNS})")
+        run_sql(dsn, f"CREATE TABLE totals (key integer PRIMARY KEY, {COLUMNS})")
+        options = LocalClusterOptions(
+            metadata_url=etcd.url,
+            store_url=minio.create_url(),
+            node_size=NodeSize(slot_count=2, memory_mb=4096, disk_mb=NODE_DISK_MB),
+            max_nodes=7,
+            controller_count=2,
+            coordinator_count=3,
+            time_scale=600,
+            seed=seed,
+        )
+        cluster = stack.enter_context(LocalCluster(directory / "cluster", options))
+        yield Deployment(cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output")
+
+
+@contextmanager
+def repeat_in_background(function, interval_s):
+    """Call function repeatedly in a thread. Its exception, if any, is raised on exit."""
+    stopped = threading.Event()
+
+    def repeat_function():
+        while not stopped.wait(interval_s):
+            function()
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(repeat_function)
+        try:
+            yield
+        finally:
+            stopped.set()
+            future.result()

@@ -1,0 +1,178 @@
+"""The oracle for P1 and P2. It uses only the recorded input and output, and no code of the engine or of the jobs.
+
+Each function yields (promise, description) for every violation.
+"""
+
+import random
+import zlib
+from collections import Counter, defaultdict
+from functools import cache
+from itertools import pairwise
+
+from benchmarks.promise_check.workload import JOBS
+
+WINDOW_MS = 3000
+TIMER_DELAY_MS = 2000
+
+
+def group_by_key(records):
+    groups = defaultdict(list)
+    for record in records:
+        groups[record["key"]].append(record)
+    return groups
+
+
+def get_records(recording, name):
+    return [line["record"] for line in recording.outputs[name].followed]
+
+
+def compute_user_records(events):
+    states, records = {}, []
+    for event in events:
+        count, digest = states.pop(event.user, (0, 0))
+        count, digest = count + 1, zlib.crc32(b"%d" % event.id, digest)
+        records.append({"key": event.user, "id": event.id, "item": event.item, "count": count, "digest": digest})
+        if event.id % 17:
+            states[event.user] = (count, digest)
+    return records
+
+
+def compute_count_records(events, payload_bytes):
+    get_digest = cache(lambda account: zlib.crc32(random.Random(account).randbytes(payload_bytes)))
+    counts, records = Counter(), []
+    for event in events:
+        account = event.account
+        counts[account] += 1
+        records.append({"key": account, "id": event.id, "count": counts[account], "digest": get_digest(account)})
+    return records
+
+
+def list_item_inputs(events):
+    return [(event.id, branch) for event in events for branch in range(1 + event.id % 3)]
+
+
+def compute_item_records(events, inputs):
+    """Replay inputs, (event ID, branch) pairs, in the given order: partitions may interleave in any way."""
+    users, states, records = compute_user_records(events), {}, []
+    for event_id, branch in inputs:
+        item = events[event_id].item
+        count, digest = states.get(item, (0, 0))
+        text = b"%d/%d/%d" % (event_id, branch, users[event_id]["digest"])
+        count, digest = states[item] = (count + 1, zlib.crc32(text, digest))
+        records.append({"key": item, "id": event_id, "branch": branch, "count": count, "digest": digest})
+    return records
+
+
+def check_exactly_once(name, actual, expected):
+    actual, expected = Counter(actual), Counter(expected)
+    for identity in expected - actual:
+        yield "P1 lost", f"{name}: {identity}"
+    for identity in actual - expected:
+        yield "P1 duplicated" if identity in expected else "P1 wrong", f"{name}: {identity}"
+
+
+def check_source_order(name, records, events):
+    latest = {}
+    for record in records:
+        stream, position = (record["key"], events[record["id"]].partition), (record["id"], record.get("branch", 0))
+        if position < latest.get(stream, position):
+            yield "P2 order", f"{name}: {record} follows {latest[stream]}"
+        latest[stream] = position
+
+
+def check_values(name, records, expected_records):
+    for record, expected in zip(records, expected_records, strict=True):
+        if record != expected:
+            yield "P1 wrong", f"{name}: {record}; expected {expected}"
+
+
+def check_event_records(name, records, expected, events):
+    yield from check_exactly_once(name, [record["id"] for record in records], range(len(events)))
+    yield from check_source_order(name, records, events)
+    yield from check_values(name, records, [expected[record["id"]] for record in records])
+
+
+def check_keyed_outputs(recording):
+    events, users = recording.events, compute_user_records(recording.events)
+    yield from check_event_records("user-output", get_records(recording, "pipeline/user-output"), users, events)
+    yield from check_event_records("file sink", recording.file_records, users, events)
+    for name in recording.outputs:
+        job, sink = name.split("/")
+        if sink == "count-output":
+            expected = compute_count_records(events, JOBS[job].payload_bytes)
+            yield from check_event_records(name, get_records(recording, name), expected, events)
+    item_outputs = {"item-output": get_records(recording, "pipeline/item-output"), "PostgreSQL": recording.table_rows}
+    for name, records in item_outputs.items():
+        inputs = [(record["id"], record["branch"]) for record in records]
+        yield from check_exactly_once(name, inputs, list_item_inputs(events))
+        yield from check_source_order(name, records, events)
+        yield from check_values(name, records, compute_item_records(events, inputs))
+
+
+def check_fired_records(name, results, rejected_ids, events):
+    members = [{"key": result["key"], "id": event_id} for result in results for event_id in result["ids"]]
+    expected_ids = [event.id for event in events if not event.is_final]
+    yield from check_exactly_once(name, [member["id"] for member in members] + rejected_ids, expected_ids)
+    yield from check_source_order(name, members, events)
+    yield from check_values(name, members, [{**member, "key": events[member["id"]].item} for member in members])
+
+
+def check_windows(recording):
+    events, results = recording.events, get_records(recording, "pipeline/window-output")
+    rejected = [letter["record"] for letter in get_records(recording, "pipeline/dead-letters")]
+    malformed_lines = [record.strip() for record in rejected if isinstance(record, str)]
+    late_ids = [record["id"] for record in rejected if not isinstance(record, str)]
+    yield from check_exactly_once("dead letters", malformed_lines, recording.malformed_lines)
+    yield from check_fired_records("windows", results, late_ids, events)
+    for event_id in late_ids:
+        if not events[event_id].may_be_late:
+            yield "event time", f"{events[event_id]} was in order, but was rejected as late"
+    for key_results in group_by_key(results).values():
+        for previous, result in pairwise(key_results):
+            if result["end_ms"] <= previous["end_ms"]:
+                yield "P2 order", f"window {result} follows {previous}"
+    for result in results:
+        if any(not 0 < result["end_ms"] - events[event_id].time_ms <= WINDOW_MS for event_id in result["ids"]):
+            yield "event time", f"window {result} has an event of another window"
+
+
+def check_timers(recording):
+    events, results = recording.events, get_records(recording, "pipeline/timer-output")
+    yield from check_fired_records("timers", results, [], events)
+    for result in results:
+        if result["end_ms"] != events[result["ids"][0]].time_ms + TIMER_DELAY_MS:
+            yield "event time", f"timer {result} is not the one that its first event set"
+    for key_results in group_by_key(results).values():
+        for previous, result in pairwise(key_results):
+            for event in (events[event_id] for event_id in result["ids"]):
+                if event.time_ms <= previous["end_ms"] and not event.may_be_late:
+                    yield "event time", f"the timer of {previous['end_ms']} ms fired before {event}"
+
+
+def check_immutability(recording):
+    for name, output in recording.outputs.items():
+        if output.followed != output.reread:
+            counts = f"{len(output.followed)} and {len(output.reread)} records"
+            yield "immutable output", f"{name}: `read --follow` and a later `read` differ; they returned {counts}"
+    for name, checksums in recording.file_checksums.items():
+        if len(checksums) > 1:
+            yield "immutable output", f"file {name} changed or disappeared"
+
+
+def check_tables(recording):
+    committed = group_by_key(get_records(recording, "pipeline/item-output"))
+    if group_by_key(recording.table_rows) != committed:
+        yield "PostgreSQL", "the inserted rows differ from the committed output"
+    if group_by_key(recording.upserted_rows) != {key: records[-1:] for key, records in committed.items()}:
+        yield "PostgreSQL", "the upserted rows are not the last committed record of each key"
+    for previous, snapshot in pairwise([{}, *recording.table_snapshots]):
+        for key, (row_count, highest_count, _) in snapshot.items():
+            if row_count != highest_count:
+                yield "PostgreSQL", f"a query saw {row_count} rows of key {key}, with counts up to {highest_count}"
+        for key, old_values in previous.items():
+            values = snapshot.get(key, (0, 0, 0))
+            if any(value < old_value for value, old_value in zip(values, old_values, strict=True)):
+                yield "PostgreSQL", f"key {key} went back from {old_values} to {values}"
+
+
+OUTPUT_CHECKS = (check_keyed_outputs, check_windows, check_timers, check_immutability, check_tables)

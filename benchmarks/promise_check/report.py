@@ -1,0 +1,50 @@
+"""Verifies a recording, and counts what its run exercised."""
+
+from collections import Counter, defaultdict
+
+from benchmarks.promise_check.control_checks import CONTROL_CHECKS, list_rescales
+from benchmarks.promise_check.output_checks import OUTPUT_CHECKS
+from benchmarks.promise_check.workload import JOBS
+
+
+def find_violations(recording):
+    """Return the descriptions of all violations, by promise."""
+    violations = defaultdict(list)
+    for check in OUTPUT_CHECKS + CONTROL_CHECKS:
+        for promise, description in check(recording):
+            violations[promise].append(description)
+    return dict(violations)
+
+
+def count_coverage(recording):
+    rescales = list_rescales(recording)
+    counts = Counter(
+        {
+            "events": len(recording.events),
+            "output records": sum(len(output.followed) for output in recording.outputs.values()),
+            "PostgreSQL rows": len(recording.table_rows),
+            "PostgreSQL snapshots": len(recording.table_snapshots),
+            "API samples": len(recording.samples),
+            "faults": len(recording.faults),
+            "attempts": len({(commit.job, commit.attempt) for commit in recording.commits}),
+        }
+    )
+    counts.update(f"requests accepted: {item.action}" for item in recording.requests if item.outcome == "accepted")
+    for job, rescale in rescales:
+        counts[f"rescales {rescale.outcome}: {rescale.mode}"] += 1
+        if JOBS[job].is_autoscaled and rescale.old_parallelism != rescale.new_parallelism:
+            counts["rescales started by the policy"] += 1
+    for fault in recording.faults:
+        counts[f"faults of {fault.role}"] += 1
+        counts[f"faults by {fault.action}"] += 1
+        counts["faults during another fault"] += any(
+            other.start_s < fault.start_s < other.end_s for other in recording.faults
+        )
+        phases = set()
+        for _, rescale in rescales:
+            entered = [phase for phase, start_s in rescale.phases if start_s <= fault.start_s]
+            if rescale.started_at_s <= fault.start_s <= (rescale.ended_at_s or 0):
+                phases.add(entered[-1] if entered else "reserve")
+        counts["faults during a rescale"] += bool(phases)
+        counts.update(f"faults during a rescale: {phase}" for phase in phases)
+    return counts

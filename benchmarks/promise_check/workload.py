@@ -1,0 +1,134 @@
+"""The jobs of a run, and the producer of their input."""
+
+import math
+import os
+import random
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.promise_check.recording import Event
+
+INITIAL_PARTITION_COUNT = 6
+MAX_PARTITION_COUNT = 10
+ACCOUNT_COUNT = 10_000
+ITEM_COUNT = 200
+STEADY_RATE = 150
+TRAFFIC_PERIOD_S = 70
+MAX_PARALLELISM = 4
+NODE_DISK_MB = 96
+DEAD_LETTERS = "dead-letters"
+
+
+@dataclass(frozen=True)
+class JobDefinition:
+    file_name: str = "counter.py"
+    # The first operator of each forward group, with the others.
+    groups: tuple[tuple[str, ...], ...] = (("events",), ("counts", "count-output"))
+    sinks: tuple[str, ...] = ("count-output",)
+    checkpoint_interval_s: float = 1.0
+    is_autoscaled: bool = False
+    key_groups: int = 64
+    cost_ms: float = 0.0
+    payload_bytes: int = 8
+    parallelism: int = 1
+
+    def get_path(self):
+        return Path(__file__).parent / "jobs" / self.file_name
+
+
+JOBS = {
+    "pipeline": JobDefinition(
+        "pipeline.py",
+        groups=(
+            ("events",),
+            ("users", "user-output", "right"),
+            ("left",),
+            ("items", "item-totals"),
+            ("item-output",),
+            ("windows", "window-output"),
+            ("timers", "timer-output"),
+        ),
+        sinks=("user-output", "item-output", "window-output", "timer-output", DEAD_LETTERS),
+        checkpoint_interval_s=0.5,
+    ),
+    "autoscaled": JobDefinition(is_autoscaled=True, cost_ms=5),
+    # It has its own shard, and its state exceeds one node's disk.
+    "large": JobDefinition(key_groups=4096, payload_bytes=10_500, parallelism=3),
+    "small-0": JobDefinition(checkpoint_interval_s=0.25),
+    "small-1": JobDefinition(),
+    "small-2": JobDefinition(),
+}
+
+
+class Producer:
+    """Appends skewed events, with some late ones, malformed lines, half-written lines and new partitions."""
+
+    def __init__(self, directory, recording, seed):
+        self.is_steady = True
+        self._directory = directory
+        self._recording = recording
+        self._random = random.Random(f"input-{seed}")
+        self._partition_count = INITIAL_PARTITION_COUNT
+        self._produced_until_s = None
+        directory.mkdir()
+        self._append_events([self._create_event(partition) for partition in range(self._partition_count)])
+
+    def append_due_events(self):
+        now_s = time.monotonic()
+        rate = STEADY_RATE
+        if not self.is_steady:
+            rate *= 1.1 + 0.9 * math.sin(2 * math.pi * now_s / TRAFFIC_PERIOD_S)
+            if self._partition_count < MAX_PARTITION_COUNT and self._random.random() < 0.002:
+                self._partition_count += 1
+        event_count = round(rate * (now_s - (self._produced_until_s or now_s)))
+        self._produced_until_s = now_s
+        partitions = self._random.choices(range(self._partition_count), k=event_count)
+        self._append_events(list(map(self._create_event, partitions)))
+
+    def append_final_events(self):
+        events = list(map(self._create_event, range(self._partition_count)))
+        time_ms = round((time.time() + 3600) * 1000)
+        for event in events:
+            event.item, event.time_ms, event.is_final = ITEM_COUNT, time_ms, True
+        self._append_events(events)
+
+    def _draw_skewed(self, count):
+        return int(count ** self._random.random()) - 1
+
+    def _create_event(self, partition):
+        account = self._draw_skewed(ACCOUNT_COUNT // MAX_PARTITION_COUNT) * MAX_PARTITION_COUNT + partition
+        delay_ms = 20_000 if self._random.random() < 0.005 else 0
+        event = Event(
+            id=len(self._recording.events),
+            partition=partition,
+            user=f"usér-{account}",
+            account=account,
+            item=self._draw_skewed(ITEM_COUNT),
+            time_ms=round(time.time() * 1000) - delay_ms,
+            may_be_late=bool(delay_ms) or partition >= INITIAL_PARTITION_COUNT,
+        )
+        self._recording.events.append(event)
+        self._recording.appended_at_s.append(0.0)
+        return event
+
+    def _append_events(self, events):
+        by_partition = defaultdict(list)
+        for event in events:
+            by_partition[event.partition].append(event)
+        for partition, appended in by_partition.items():
+            content = msgspec.json.Encoder().encode_lines(appended)
+            if self._random.random() < 0.01:
+                self._recording.malformed_lines.append(f"malformed after {appended[-1].id}")
+                content += f"{self._recording.malformed_lines[-1]}\n".encode()
+            split_index = self._random.randrange(len(content))
+            with (self._directory / f"{partition}.jsonl").open("ab") as file:
+                for chunk in (content[:split_index], content[split_index:]):
+                    file.write(chunk)
+                    file.flush()
+                    os.fsync(file.fileno())
+            for event in appended:
+                self._recording.appended_at_s[event.id] = time.time()
