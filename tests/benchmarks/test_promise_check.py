@@ -1,0 +1,148 @@
+"""The promise check's verifier accepts a correct recording, and detects each kind of violation."""
+
+import copy
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.promise_check import output_checks as oracle
+from benchmarks.promise_check.recording import Event, Fault, JobSample, Output, Recording, Request
+from benchmarks.promise_check.report import find_violations
+from streamscale.checkpoint.manifest import Deployment, JobCommit, RescaleRecord
+from streamscale.cluster.api import HistoryEntry
+from streamscale.graph.assignment import Assignment, Slot
+
+BOUNDS = {"events": (1, 4), "counts": (1, 4)}
+
+
+def build_output(records):
+    lines = [{"record": record} for record in records]
+    return Output(copy.deepcopy(lines), [1.0] * len(lines), copy.deepcopy(lines))
+
+
+def build_deployment(subtask_count):
+    slots = tuple(Slot(f"node-{index}", 0) for index in range(subtask_count))
+    owners = b"".join((group % subtask_count).to_bytes(2, "little") for group in range(12))
+    return Deployment(Assignment(1, {"events": slots[:1], "counts": slots}, {"counts": owners}), BOUNDS)
+
+
+def build_rescale_commits(job, subtask_count):
+    """Return the first placement of job, at 2 subtasks, and the start and the end of a rescale at 20 s."""
+    old, new = {"events": 1, "counts": 2}, {"events": 1, "counts": subtask_count}
+    rescale = RescaleRecord("first", "live", "", 2, old, new, 20.0, 20.0)
+    return [
+        JobCommit(job, 1, 0.0, deployment=build_deployment(2)),
+        JobCommit(job, 1, 20.0, rescale=rescale),
+        JobCommit(
+            job, 1, 21.0, deployment=build_deployment(subtask_count), rescale=replace(rescale, outcome="completed")
+        ),
+    ]
+
+
+def build_recording():
+    events = [Event(index, 0, "user", 0, 7, 1000 * index) for index in range(6)]
+    users = oracle.compute_user_records(events)
+    items = oracle.compute_item_records(events, oracle.list_item_inputs(events))
+    outputs = {
+        "pipeline/user-output": users,
+        "pipeline/item-output": items,
+        "pipeline/window-output": [
+            {"key": 7, "end_ms": 3000, "ids": [0, 1, 2]},
+            {"key": 7, "end_ms": 6000, "ids": [3, 4, 5]},
+        ],
+        "pipeline/timer-output": [
+            {"key": 7, "end_ms": 2000, "ids": [0, 1, 2]},
+            {"key": 7, "end_ms": 5000, "ids": [3, 4, 5]},
+        ],
+        "pipeline/dead-letters": [{"record": "malformed"}],
+        "small-0/count-output": oracle.compute_count_records(events, 8),
+    }
+    entry = HistoryEntry(
+        entry_id="first", time_s=20, action="rescale", reason="", outcome="committed", pause_s=0, lag_window_s=0
+    )
+    return Recording(
+        events=events,
+        appended_at_s=[0.5] * len(events),
+        malformed_lines=["malformed"],
+        steady_periods=[(0, 1)],
+        outputs={name: build_output(records) for name, records in outputs.items()},
+        samples=[JobSample(1.0, "small-0", "running", "", {"events": 1, "counts": 2, "count-output": 2}, {**BOUNDS})],
+        history={"autoscaled": [entry]},
+        commits=build_rescale_commits("autoscaled", 3),
+        file_checksums={"part.jsonl": {1}},
+        file_records=users,
+        table_rows=items,
+        upserted_rows=[{**items[-1]}],
+        table_snapshots=[{7: (3, 3, 3)}, {7: (6, 6, 6)}],
+    )
+
+
+def get_lines(recording, sink):
+    return recording.outputs[f"pipeline/{sink}"].followed
+
+
+def get_record(recording, sink, index):
+    return get_lines(recording, sink)[index]["record"]
+
+
+def reject_punctual_event(recording):
+    event_id = get_record(recording, "window-output", 0)["ids"].pop()
+    get_lines(recording, "dead-letters").append({"record": {"record": {"id": event_id}}})
+
+
+def fire_timer_early(recording):
+    get_record(recording, "timer-output", 1).update(end_ms=4000, ids=[2, 3, 4, 5])
+    get_record(recording, "timer-output", 0)["ids"].pop()
+
+
+def insert_rescale(recording, index, **fields):
+    commit = recording.commits[1]
+    recording.commits.insert(index, replace(commit, rescale=replace(commit.rescale, **fields)))
+
+
+MUTATIONS = [
+    ("P1 lost", lambda recording: get_lines(recording, "user-output").pop()),
+    ("P1 lost", lambda recording: get_lines(recording, "item-output").pop()),
+    ("P1 lost", lambda recording: get_lines(recording, "window-output").pop()),
+    ("P1 lost", lambda recording: get_lines(recording, "dead-letters").pop()),
+    ("P1 lost", lambda recording: recording.outputs["small-0/count-output"].followed.pop()),
+    ("P1 duplicated", lambda recording: recording.file_records.append(recording.file_records[-1])),
+    ("P1 duplicated", lambda recording: recording.table_rows.append(recording.table_rows[-1])),
+    ("P1 duplicated", lambda recording: get_record(recording, "timer-output", 1)["ids"].append(5)),
+    ("P1 wrong", lambda recording: get_record(recording, "user-output", 3).update(digest=0)),
+    ("P1 wrong", lambda recording: get_record(recording, "item-output", 3).update(count=9)),
+    ("P2 order", lambda recording: get_lines(recording, "user-output").reverse()),
+    ("P2 order", lambda recording: recording.table_rows.reverse()),
+    ("P2 order", lambda recording: get_lines(recording, "window-output").reverse()),
+    ("event time", lambda recording: get_record(recording, "window-output", 1).update(end_ms=9000)),
+    ("event time", reject_punctual_event),
+    ("event time", fire_timer_early),
+    ("immutable output", lambda recording: recording.outputs["pipeline/user-output"].reread.pop()),
+    ("immutable output", lambda recording: recording.file_checksums["part.jsonl"].add(2)),
+    ("PostgreSQL", lambda recording: recording.upserted_rows[0].update(count=1)),
+    ("PostgreSQL", lambda recording: recording.table_snapshots.append({7: (7, 8, 8)})),
+    ("PostgreSQL", lambda recording: recording.table_snapshots.append({7: (6, 6, 5)})),
+    ("P3 bounds", lambda recording: recording.commits.extend(build_rescale_commits("small-0", 5))),
+    ("P3 bounds", lambda recording: recording.samples[0].bounds.update(counts=(2, 3))),
+    ("P3 bounds", lambda recording: recording.requests.append(Request(0, "", "rescale", {"counts": 5}, "accepted"))),
+    ("P3 forward", lambda recording: recording.samples[0].parallelism.update(counts=3)),
+    ("P3 one rescale", lambda recording: insert_rescale(recording, 2, rescale_id="second")),
+    ("P3 one rescale", lambda recording: insert_rescale(recording, 2, outcome="aborted")),
+    ("P4 freshness", lambda recording: recording.outputs["pipeline/user-output"].received_at_s.insert(0, 6.0)),
+    ("P4 report", lambda recording: setattr(recording.history["autoscaled"][0], "lag_window_s", None)),
+    ("P4 report", lambda recording: setattr(recording.history["autoscaled"][0], "outcome", "aborted")),
+    ("P5 state fit", lambda recording: recording.commits.extend(build_rescale_commits("large", 1))),
+    ("P5 metrics", lambda recording: recording.faults.append(Fault("workers", "pause", "node-1", 10, 30))),
+    ("liveness", lambda recording: recording.liveness_failures.append("timed out")),
+]
+
+
+def test_correct_recording_has_no_violations():
+    assert find_violations(build_recording()) == {}
+
+
+@pytest.mark.parametrize(("promise", "mutate_recording"), MUTATIONS)
+def test_violation_is_detected(promise, mutate_recording):
+    recording = build_recording()
+    mutate_recording(recording)
+    assert promise in find_violations(recording)
