@@ -75,7 +75,7 @@ class StubWorker:
                 self._checkpoint_count = random.randrange(COMPACTION_INTERVAL)
                 self._adopt_assignment(command.assignment)
             case protocol.Prefetch():
-                self._next_assignment = command.assignment
+                self._next_assignment = command.assignment if command.addresses else self._next_assignment
                 self._emit(protocol.Prefetched(self._attempt, command.assignment.generation, command.epoch, 0))
             case protocol.StartEpoch():
                 if command.generation != self._assignment.generation:

@@ -7,6 +7,7 @@ attempt of the jobs on it, so nothing is ever resent on a later connection. Work
 
 import msgspec
 
+from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.records import JobSummary, NodeCapacity, ProgramRef
 from streamscale.engine.protocol import WorkerCommand, WorkerEvent
 
@@ -68,6 +69,13 @@ class Relay(JobCommand):
 
     slot_indexes: list[int]
     command: WorkerCommand
+    # By slot index: replaces the segments of a Deploy or Prefetch, whose other, large fields all workers share.
+    segments: dict[int, list[SegmentRef]] = {}
+
+    def build_worker_command(self, slot_index: int) -> WorkerCommand:
+        if slot_index not in self.segments:
+            return self.command
+        return msgspec.structs.replace(self.command, segments=self.segments[slot_index])
 
 
 class NodeCommands(msgspec.Struct, array_like=True):

@@ -82,7 +82,8 @@ class Prefetch(Message):
     """Announce the next generation, and load the key groups that it adds to this worker up to epoch.
 
     Sent to every old and new worker (a new worker gets a Deploy of the current assignment first, with
-    no segments), and again after later commits. Each is answered by Prefetched once it is loaded.
+    no segments). After later commits it is sent again, with only the assignment's generation and no addresses,
+    to the workers that gain state. Each is answered by Prefetched once it is loaded.
     """
 
     assignment: Assignment

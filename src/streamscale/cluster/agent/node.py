@@ -109,7 +109,6 @@ class Node:
 
     def _relay_command(self, job: _Job, relay: Relay) -> None:
         command = relay.command
-        frame = msgspec.msgpack.encode(command)
         # The coordinator is told about a missing worker by the Failed event of its exit.
         for worker in filter(None, map(job.workers.get, relay.slot_indexes)):
             if isinstance(command, Deploy):
@@ -117,7 +116,7 @@ class Node:
                 self._bundler.cancel_checkpoints(job.name, worker.slot_index)
             elif isinstance(command, StartEpoch) and command.is_checkpoint:
                 self._bundler.expect_checkpoint(job.name, worker.slot_index, command.epoch)
-            worker.process.send_frame(frame)
+            worker.process.send_frame(msgspec.msgpack.encode(relay.build_worker_command(worker.slot_index)))
 
     def _find_refusal(self, job: _Job, command: SetWorkers) -> str:
         if self._is_released and command.workers:

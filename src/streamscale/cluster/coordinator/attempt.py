@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, RescaleRecord
-from streamscale.checkpoint.references import OutputRef
+from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs import CheckpointDraft, EpochTracker
 from streamscale.cluster.coordinator.publication import (
@@ -59,8 +59,11 @@ class Attempt:
         context.pacer.start_attempt()
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
-        for slot in sorted(self.slots):
-            self.deploy_worker(slot, [output for holder, output in parts if holder == slot], lazy_restore)
+        segments = {slot: list[SegmentRef]() for slot in self.slots} | context.distribute_segments(self.assignment)
+        for slot in sorted({slot for slot, _ in parts}):
+            unpublished = [output for holder, output in parts if holder == slot]
+            self.deploy_workers({slot: segments.pop(slot)}, unpublished, lazy_restore)
+        self.deploy_workers(segments, [], lazy_restore)
         if parts:
             self._publications.add_parts(parts)
             self._announce_commit()
@@ -78,7 +81,9 @@ class Attempt:
     def is_ready_for_rescale(self) -> bool:
         return self.has_checkpoint and not self._has_leaving_workers
 
-    def deploy_worker(self, slot: Slot, unpublished: list[OutputRef], lazy_restore: bool = True) -> None:
+    def deploy_workers(
+        self, segments: dict[Slot, list[SegmentRef]], unpublished: list[OutputRef], lazy_restore: bool = True
+    ) -> None:
         context = self._context
         deploy = Deploy(
             attempt=context.attempt,
@@ -88,12 +93,12 @@ class Attempt:
             watermark_ms=self.epochs.watermark_ms,
             partitions={source: list(names) for source, names in self.epochs.partitions.items()},
             offsets={source: dict(offsets) for source, offsets in context.committed.offsets.items()},
-            segments=context.select_segments(self.assignment, slot),
+            segments=[],
             unpublished=unpublished,
             variables=context.record.variables,
             lazy_restore=lazy_restore,
         )
-        context.workers.send_command(slot, deploy)
+        context.workers.send_segments(deploy, segments)
 
     def start_epochs(self, now_s: float) -> float:
         """Start the epochs that are due. Return when the next is due, or infinity if that depends on an event."""

@@ -1,5 +1,7 @@
 """The coordinator's side of the node protocol: connections from agents, subscribers and other coordinators."""
 
+import asyncio
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -21,6 +23,8 @@ from streamscale.transport.connection import Connection
 
 # A peer with this much unsent data, such as a paused controller, is disconnected.
 _MAX_BUFFERED_BYTES = 256 << 20
+# Deploying thousands of workers takes seconds to encode, during which heartbeats must go on.
+_MAX_SEND_TIME_S = 0.05
 
 _encoder = msgspec.msgpack.Encoder()
 _hello_decoder: msgspec.msgpack.Decoder[Hello] = msgspec.msgpack.Decoder(Hello)
@@ -70,9 +74,12 @@ class InboundConnections:
 
     def send_commands(self) -> None:
         pending = self._core.instructions.commands
-        for node_id, commands in pending.items():
-            self._agents[node_id].send([_encoder.encode(NodeCommands(commands))])
-        pending.clear()
+        deadline_s = time.monotonic() + _MAX_SEND_TIME_S
+        for node_id in list(pending):
+            self._agents[node_id].send([_encoder.encode(NodeCommands(pending.pop(node_id)))])
+            if time.monotonic() > deadline_s:
+                asyncio.get_running_loop().call_soon(self._on_event)
+                return
 
     def send_keepalives(self) -> None:
         _broadcast_message(self._agents.values(), NodeCommands([]))

@@ -1,5 +1,7 @@
 """What the parts of one job's state machine share, and the only way in which they write to the manifest log."""
 
+import numpy as np
+
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.checkpoint.shard_state import ShardState
@@ -10,7 +12,10 @@ from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.balancing import find_moved_key_groups
 from streamscale.graph.spec import JobGraph
+
+_NO_LOADER = -1
 
 
 class JobContext:
@@ -79,20 +84,25 @@ class JobContext:
         self._max_generation += 1
         return self._max_generation
 
-    def select_segments(
-        self, assignment: Assignment, slot: Slot, previous: Assignment | None = None, after_epoch: int = 0
-    ) -> list[SegmentRef]:
-        """Return the live segments of the key groups that slot owns in assignment and not in previous."""
+    def distribute_segments(
+        self, assignment: Assignment, previous: Assignment | None = None, after_epoch: int = 0
+    ) -> dict[Slot, list[SegmentRef]]:
+        """Map each slot that has state in assignment and not in previous to its live segments after after_epoch."""
         graph, catalog = self.record.graph, self._shard.catalogs[self.name]
-        segments = []
-        for operator in graph.operators:
-            group = graph.group_names[operator.name]
-            if operator.is_stateful and slot in assignment.placement[group]:
-                mask = assignment.get_owned_mask(group, slot)
-                if previous is not None:
-                    mask &= ~previous.get_owned_mask(group, slot)
-                segments += catalog.select_segments(operator.name, mask, after_epoch)
-        return segments
+        slots = sorted(assignment.get_slots())
+        slot_ids = {slot: index for index, slot in enumerate(slots)}
+        segments: dict[int, list[SegmentRef]] = {}
+        for operator in self.deployment.stateful_operators:
+            group = graph.group_names[operator]
+            loaders = np.array([slot_ids[slot] for slot in assignment.placement[group]])[assignment.get_owners(group)]
+            if previous is not None:
+                loaders[~find_moved_key_groups(previous, assignment, group)] = _NO_LOADER
+            for slot_id in np.unique(loaders).tolist():
+                segments.setdefault(slot_id, [])
+            for segment in catalog.select_segments(operator, loaders != _NO_LOADER, after_epoch):
+                for slot_id in set(loaders[np.frombuffer(segment.info.key_groups, "<u2")].tolist()):
+                    segments[slot_id].append(segment)
+        return {slots[slot_id]: selected for slot_id, selected in segments.items() if slot_id != _NO_LOADER}
 
     def log_message(self, message: str) -> None:
         self.instructions.log_messages.append((self.name, message))

@@ -28,7 +28,6 @@ class PrefetchRounds:
         self._context = context
         self._attempt = attempt
         self._target = target
-        self._slots = attempt.slots | target.get_slots()
         self._deadline_s = now_s + ROUND_TIMEOUT_S
         # A checkpoint that started before the rescale may compact, after which the superseded segments are deleted.
         self._awaited_epoch = attempt.last_checkpoint_epoch
@@ -63,18 +62,20 @@ class PrefetchRounds:
         if len(durations_s) >= MAX_ROUND_COUNT or (len(durations_s) >= 4 and durations_s[-1] > 0.8 * durations_s[-3]):
             return "ready" if durations_s[-1] <= MAX_FINAL_ROUND_S else "diverging"
         self._start_round(now_s)
-        return "loading"
+        return "loading" if self._loading else "ready"
 
     def _start_round(self, now_s: float) -> None:
         context = self._context
-        addresses = context.workers.list_addresses(self._slots)
-        largest_bytes = 0
-        for slot, _ in addresses:
-            segments = context.select_segments(self._target, slot, self._attempt.assignment, self.epoch)
-            largest_bytes = max(largest_bytes, sum(segment.location.length for segment in segments))
-            prefetch = Prefetch(context.attempt, self._target, addresses, context.committed.epoch, segments)
-            context.workers.send_command(slot, prefetch)
+        segments = context.distribute_segments(self._target, self._attempt.assignment, self.epoch)
         self.epoch = context.committed.epoch
-        self._loading = set(self._slots)
+        if self._durations_s:
+            command = Prefetch(context.attempt, Assignment(self._target.generation, {}, {}), [], self.epoch, [])
+        else:
+            slots = self._attempt.slots | self._target.get_slots()
+            segments = {slot: segments.get(slot, []) for slot in slots}
+            command = Prefetch(context.attempt, self._target, context.workers.list_addresses(slots), self.epoch, [])
+        context.workers.send_segments(command, segments)
+        self._loading = set(segments)
+        largest_bytes = max((sum(each.location.length for each in share) for share in segments.values()), default=0)
         self._round_started_at_s = now_s
         self._deadline_s = now_s + ROUND_TIMEOUT_S + largest_bytes / _MIN_LOAD_BYTES_PER_S

@@ -184,8 +184,7 @@ class Rescale:
             self._enter_phase("stop", now_s)
             return
         attempt.is_rescaling = True
-        for slot in sorted(self._target.get_slots() - attempt.slots):
-            attempt.deploy_worker(slot, [])
+        attempt.deploy_workers({slot: [] for slot in self._target.get_slots() - attempt.slots}, [])
         self.prefetch = PrefetchRounds(self._context, attempt, self._target, now_s)
         self._enter_phase("prefetch", now_s)
 

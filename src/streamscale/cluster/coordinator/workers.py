@@ -3,11 +3,12 @@
 from collections.abc import Iterable, Mapping
 
 from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.node_protocol import Relay, Reservation, SetWorkers, WorkerSpec, WorkersSet
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import WorkerCommand
+from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand
 from streamscale.graph.assignment import Placement, Slot
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 
@@ -98,8 +99,11 @@ class WorkerSet:
         for node_id, slot_indexes in recipients.items():
             self._send(node_id, Relay(self._job, command.attempt, slot_indexes, command))
 
-    def send_command(self, slot: Slot, command: WorkerCommand) -> None:
-        self.broadcast_command({slot.node_id: [slot.index]}, command)
+    def send_segments(self, command: Deploy | Prefetch, segments: Mapping[Slot, list[SegmentRef]]) -> None:
+        """Send command to each slot of segments, with that slot's segments."""
+        for node_id, slot_indexes in group_by_node(segments).items():
+            node_segments = {index: segments[Slot(node_id, index)] for index in slot_indexes}
+            self._send(node_id, Relay(self._job, command.attempt, slot_indexes, command, node_segments))
 
     def _send(self, node_id: str, command: SetWorkers | Relay) -> None:
         if node_id in self._nodes:

@@ -144,8 +144,11 @@ class SimulatedCoordinator(Process):
         self.schedule_step(0.25, self._run_tick)
 
     def _send_summary(self):
+        """A real controller keeps the highest attempt. During faults the simulated ones take any summary."""
+        latest = self._cluster.summary
         for summary in self.core.build_summaries([JOB], self.scheduler.now_s):
-            self._cluster.summary = summary
+            if self.scheduler.has_faults or latest is None or summary.attempt >= latest.attempt:
+                self._cluster.summary = summary
 
 
 class ModelAgent(Process):
@@ -177,8 +180,8 @@ class ModelAgent(Process):
                 continue
             self._attempt, self._job_link = command.attempt, link
             if isinstance(command, Relay):
-                for worker in filter(None, map(self.workers.get, command.slot_indexes)):
-                    worker.handle_command(command.command)
+                for index in filter(self.workers.get, command.slot_indexes):
+                    self.workers[index].handle_command(command.build_worker_command(index))
             else:
                 self._set_workers(link, command)
 

@@ -73,7 +73,7 @@ class ModelWorker:
                 if command.generation == self._assignment.generation:
                     self._state = {key_group: self._state[key_group] for key_group in self._list_owned("count")}
             case protocol.Prefetch():
-                self._next_assignment = command.assignment
+                self._next_assignment = command.assignment if command.addresses else self._next_assignment
                 self._load_segments(self._prefetched, command.segments)
                 self._emit(protocol.Prefetched(self.attempt, command.assignment.generation, command.epoch, 3 << 20))
             case protocol.CancelPrefetch():
