@@ -52,7 +52,8 @@ def _spread_subtasks(ledger: Ledger, demand: JobDemand, current: Placement | Non
         for node_id, node in ledger.nodes.items()
         if not node.is_cordoned
     }
-    placement = place_lost_subtasks(current or {}, demand, nodes)
+    kept = {name: slots[: demand[name].parallelism] for name, slots in (current or {}).items()}
+    placement = place_lost_subtasks(kept, demand, nodes)
     state_bytes = {name: group.state_bytes for name, group in demand.items()}
     free_bytes = {node_id: node.free_disk_bytes for node_id, node in nodes.items()}
     if current and placement and find_state_overflow(current, placement, state_bytes, free_bytes):

@@ -1,0 +1,13 @@
+from streamscale.graph.assignment import Slot
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity, get_footprints
+from streamscale.scheduler.ledger import Ledger
+from streamscale.scheduler.overcommit import overcommit_job
+from streamscale.scheduler.placement import PlacementOptions
+
+
+def test_scale_down_whose_state_fits_on_no_node_has_no_placement():
+    ledger, current = Ledger(), {"group": (Slot("first", 0), Slot("second", 0))}
+    for slot in current["group"]:
+        ledger.add_node(slot.node_id, NodeCapacity(2, 8 * WORKER_MEMORY_BYTES, disk_bytes=1000))
+    ledger.set_footprints("job", get_footprints(current, current, {"group": GroupDemand(2, 1.0, 1200)}))
+    assert overcommit_job(ledger, "job", {"group": GroupDemand(1, 1.0, 1200)}, current, PlacementOptions()) is None
