@@ -48,3 +48,8 @@ def test_node_that_a_recovery_left_is_reported_once():
     job = create_rescaling_job()
     job.set_summary(replace(SUMMARY, attempt=3, generation=2, placement=NEW_PLACEMENT), 1)
     assert [job.consume_failed_node_ids() for _ in range(2)] == [{"old"}, set()]
+
+
+def test_new_leader_does_not_report_an_old_job_as_pending():
+    assert TrackedJob(RECORD, 1, 100).build_status(0, "", 100).state == "unknown"
+    assert TrackedJob(replace(RECORD, submitted_at_s=99), 1, 100).build_status(0, "", 100).state == "pending"

@@ -180,6 +180,8 @@ class TrackedJob:
             return "cancelling" if self.placement else "cancelled", ""
         if (silence_s := now_s - self._summary_received_at_s) > SUMMARY_TIMEOUT_S:
             return "unknown", f"No coordinator has reported the job for {silence_s:.0f} s."
+        if self.summary is None and now_s - self.record.submitted_at_s > SUMMARY_TIMEOUT_S:
+            return "unknown", "No coordinator has reported the job to this controller yet."
         if self.summary is None or self.summary.state == "cancelled":
             return "pending", ""
         if self.summary.state == "running" and self.request:
