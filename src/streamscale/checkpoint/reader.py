@@ -6,7 +6,7 @@ import xxhash
 
 from streamscale.checkpoint.history import read_history
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.manifest import JobCommit, RescaleRecord
+from streamscale.checkpoint.manifest import JobCommit
 from streamscale.checkpoint.references import ObjectRange, OutputRef
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
@@ -64,9 +64,3 @@ def read_output(store: ObjectStore, output: OutputRef) -> bytes:
             f"output part {info.part_index} of sink {info.sink!r} at epoch {info.epoch} does not match its checksum"
         )
     return data
-
-
-def read_rescales(store: ObjectStore, shard: str, job: str) -> list[RescaleRecord]:
-    """Return the latest record of each of the job's rescales, oldest first."""
-    commits = CommitReader(store, shard, job).read_commits()
-    return list({commit.rescale.rescale_id: commit.rescale for commit in commits if commit.rescale}.values())

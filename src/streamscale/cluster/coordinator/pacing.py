@@ -108,7 +108,7 @@ class EpochPacer:
 
     def record_epoch(self, records_read: int, work_s: float, span_s: float, is_limited: bool) -> None:
         """Learn from a completed epoch. span_s is the time from the previous epoch's start to its own."""
-        self.is_backlogged = is_limited
+        self.is_backlogged = is_limited and records_read > 0
         weight = min(1.0, max(span_s, work_s) / 2.0)
         utilization = min(1.0, work_s / max(span_s, 1e-3))
         self._utilization += weight * (utilization - self._utilization)
