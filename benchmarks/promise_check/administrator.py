@@ -7,6 +7,7 @@ from functools import partial
 
 from benchmarks.promise_check.recording import Request
 from benchmarks.promise_check.workload import ACCOUNT_COUNT, JOBS, MAX_PARALLELISM
+from streamscale.cluster.records import get_bounds
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from tests.support.cluster import submit_file
 
@@ -58,6 +59,13 @@ class Administrator:
         for status in self._retrying_client.list_jobs():
             if status.state in ("cancelling", "cancelled"):
                 self._upgrade_job(status.name)
+
+    def are_bounds_in_effect(self):
+        for detail in map(self._retrying_client.get_job, JOBS):
+            for operator, bounds in detail.settings.bounds.items():
+                if get_bounds(detail.graph)[operator] != (bounds.min_parallelism, bounds.max_parallelism):
+                    return False
+        return True
 
     def _rescale_job(self, job):
         groups = self._random.sample(JOBS[job].groups, self._random.randint(1, min(4, len(JOBS[job].groups))))

@@ -66,6 +66,7 @@ def record_run(directory, seed, fault_count):
                 run_steady_period()
             producer.append_final_events()
             time.sleep(FINAL_OUTPUT_DELAY_S)
+            expect_condition(administrator.are_bounds_in_effect, "the last requested bounds to take effect")
         for process in cluster.controllers + cluster.coordinators:
             if not process.is_running():
                 recording.liveness_failures.append(f"{process.name} exited without a fault")
