@@ -126,6 +126,25 @@ def test_drain_capacity_is_reported_apart_from_the_steady_need():
     assert group.reserved_slots - group.drain_slots == pytest.approx(7 / 0.75)
 
 
+@pytest.mark.parametrize("start_s", [1, 2, 3, 4, 5, 8, 30])
+def test_job_whose_input_starts_late_keeps_its_size_and_reservations(start_s):
+    job = FluidJob(environment=Environment(240), rates={"events": lambda time_s: 10_000 * (time_s > start_s)})
+    decisions = [job.run_for(1).decision for _ in range(60)]
+    assert job.rescales == []
+    assert min(each.groups["sessions"].reserved_slots for each in decisions if each.is_measured) > 9
+
+
+def test_job_that_never_has_input_is_scaled_down():
+    assert FluidJob(rates={"events": 0}).run_for(60).get_history("sessions") == [1]
+
+
+def test_unconfirmed_rise_cancels_a_scale_down():
+    job = FluidJob(settings=JobSettings(advisory=True), rates={"events": 1000})
+    assert job.run_for(30).decision.action == "recommend"
+    job.rates = {"events": 10_000}
+    assert job.run_for(1).decision.action == "hold"
+
+
 def test_short_outage_keeps_the_capacity_and_a_long_one_releases_it():
     job = FluidJob().run_for(20)
     job.rates = {"events": 0}

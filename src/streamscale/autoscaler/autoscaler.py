@@ -110,7 +110,7 @@ class JobAutoscaler:
     def _defer_decision(self, now_s: float) -> Decision:
         parallelism, samples = self._parallelism, self._model.samples
         proposal = Proposal(
-            parallelism, "Waiting for the first metrics.", dict.fromkeys(parallelism, "missing_metrics")
+            parallelism, "Waiting for the first records to be measured.", dict.fromkeys(parallelism, "missing_metrics")
         )
         decision = self._build_decision(now_s, proposal)
         if defect := samples.find_defect(now_s):

@@ -218,6 +218,7 @@ class DefaultPolicy:
         model = self._model
         return not (
             self._drain.is_catching_up
+            or any(source.forecast.has_unconfirmed_rise() for source in model.sources.values())
             or model.skew[name].skewed_s > 0
             or model.is_awaiting_window(name)
             or self._is_reversal(now_s, name, -1, sizer, demand)

@@ -101,6 +101,9 @@ class ArrivalForecast(msgspec.Struct):
         variance = slow.level_variance + lead_s * (2 * slow.covariance + lead_s * slow.slope_variance)
         return math.sqrt(self.noise_variance * variance)
 
+    def has_unconfirmed_rise(self) -> bool:
+        return bool(self.outliers) and self.outliers[0][0] > self.rate
+
     def is_steady(self) -> bool:
         """Return whether noise around mean_rate can explain the current rate."""
         slow = self.slow

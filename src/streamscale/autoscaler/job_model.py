@@ -103,6 +103,12 @@ class JobModel:
             self._is_measured = all(operator.parallelism for operator in self.operators.values()) and all(
                 source.forecast.sample_count for source in self.sources.values()
             )
+            # A job that was sized for traffic keeps that size for a while if its input starts later.
+            has_input = any(source.forecast.recent_peak_rate for source in self.sources.values())
+            self._is_measured &= has_input or all(
+                operator.parallelism == 1 or operator.unchanged_s >= self.timing.reversal_window_s
+                for operator in self.operators.values()
+            )
         return self._is_measured and self.samples.find_defect(now_s) is None
 
     def is_group_ready(self, group: str, parallelism: int) -> bool:
