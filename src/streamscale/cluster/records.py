@@ -132,6 +132,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     generation: int
     placement: Placement  # the committed one
     reason: str = ""
+    bounds: Bounds = {}  # committed with placement; the job record can be ahead of them or behind
     metrics: JobMetrics | None = None
     state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
     committed_epoch: int = 0

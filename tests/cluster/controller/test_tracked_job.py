@@ -53,3 +53,9 @@ def test_node_that_a_recovery_left_is_reported_once():
 def test_new_leader_does_not_report_an_old_job_as_pending():
     assert TrackedJob(RECORD, 1, 100).build_status(0, "", 100).state == "unknown"
     assert TrackedJob(replace(RECORD, submitted_at_s=99), 1, 100).build_status(0, "", 100).state == "pending"
+
+
+def test_reported_bounds_are_those_of_the_reported_placement():
+    job = create_rescaling_job()
+    job.set_summary(replace(SUMMARY, generation=2, placement=NEW_PLACEMENT, bounds={"count": (1, 20)}), 1)
+    assert job.get_deployed_graph().groups["count"].max_parallelism == 20

@@ -137,7 +137,7 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
     decision = leader.driver.get_decision(name)
     return api.JobDetail(
         status=leader.driver.get_status(job, time.time()),
-        graph=job.record.graph,
+        graph=job.get_deployed_graph(),
         settings=job.record.settings,
         parallelism=job.parallelism,
         operators=leader.driver.explain_job(name),

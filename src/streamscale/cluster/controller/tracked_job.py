@@ -1,6 +1,7 @@
 """One engine job as the leader sees it: its record, its coordinator's summary and the request in flight."""
 
 import math
+from contextlib import suppress
 
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
@@ -10,7 +11,9 @@ from streamscale.cluster.controller.job_changes import get_changed_bounds
 from streamscale.cluster.coordinator.requests import get_node_ids
 from streamscale.cluster.records import JobRecord, JobSummary, RescaleRequest, apply_bounds
 from streamscale.control.views import JobView
+from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Placement
+from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand
 
 # A job whose coordinator has been silent for this long has an unknown state.
@@ -122,6 +125,14 @@ class TrackedJob:
             if None not in rates:
                 self.source_rate = sum(rate or 0.0 for rate in rates)
         return metrics
+
+    def get_deployed_graph(self) -> JobGraph:
+        """Return the graph with the bounds that were committed together with self.parallelism."""
+        graph = self.record.graph
+        if self.summary and self._filter_placement(self.summary.placement):
+            with suppress(InvalidInputError):  # an upgrade has put operators with disjoint bounds in one group
+                return apply_bounds(graph, self.summary.bounds)
+        return graph
 
     def get_node_ids(self) -> set[str]:
         """Return the nodes that the job runs on or is moving to, without those that its coordinator has lost."""

@@ -185,6 +185,7 @@ class JobMachine:
             generation=assignment.generation,
             placement=assignment.placement,
             reason=reason,
+            bounds=committed.deployment.bounds,
             metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),
             state_bytes=context.measurements.state_bytes,
             committed_epoch=committed.epoch,
