@@ -60,6 +60,11 @@ class Administrator:
             if status.state in ("cancelling", "cancelled"):
                 self._upgrade_job(status.name)
 
+    def release_reservations(self):
+        """Paused jobs keep their slots, which fill the cluster. Advisory ones keep only their parallelism."""
+        for name, job in JOBS.items():
+            self._retrying_client.update_settings(name, {"paused": False, "advisory": not job.is_autoscaled})
+
     def are_bounds_in_effect(self):
         for detail in map(self._retrying_client.get_job, JOBS):
             for operator, bounds in detail.settings.bounds.items():

@@ -109,11 +109,14 @@ def check_keyed_outputs(recording):
         yield from check_values(name, records, compute_item_records(events, inputs))
 
 
+def list_members(results):
+    return [{"key": result["key"], "id": event_id} for result in results for event_id in result["ids"]]
+
+
 def check_fired_records(name, results, rejected_ids, events):
-    members = [{"key": result["key"], "id": event_id} for result in results for event_id in result["ids"]]
+    members = list_members(results)
     expected_ids = [event.id for event in events if not event.is_final]
     yield from check_exactly_once(name, [member["id"] for member in members] + rejected_ids, expected_ids)
-    yield from check_source_order(name, members, events)
     yield from check_values(name, members, [{**member, "key": events[member["id"]].item} for member in members])
 
 
@@ -132,6 +135,7 @@ def check_windows(recording):
             if result["end_ms"] <= previous["end_ms"]:
                 yield "P2 order", f"window {result} follows {previous}"
     for result in results:
+        yield from check_source_order("windows", list_members([result]), events)
         if any(not 0 < result["end_ms"] - events[event_id].time_ms <= WINDOW_MS for event_id in result["ids"]):
             yield "event time", f"window {result} has an event of another window"
 
@@ -139,6 +143,7 @@ def check_windows(recording):
 def check_timers(recording):
     events, results = recording.events, get_records(recording, "pipeline/timer-output")
     yield from check_fired_records("timers", results, [], events)
+    yield from check_source_order("timers", list_members(results), events)
     for result in results:
         if result["end_ms"] != events[result["ids"][0]].time_ms + TIMER_DELAY_MS:
             yield "event time", f"timer {result} is not the one that its first event set"

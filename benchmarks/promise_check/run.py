@@ -13,6 +13,7 @@ from tests.support.waiting import wait_until
 
 STEADY_PERIOD_S = 10
 RECOVERY_TIMEOUT_S = 90
+CAUGHT_UP_LAG_S = 3
 # Covers the last windows, timers and publications. P4 allows 5 s.
 FINAL_OUTPUT_DELAY_S = 8
 
@@ -27,23 +28,19 @@ def record_run(directory, seed, fault_count):
             states = {sample.job: (sample.state, sample.reason) for sample in recording.samples}
             recording.liveness_failures.append(f"{error}; job states: {states}")
 
-    def wait_for_output():
-        """Wait until each sink that emits a record per event has reached the current end of the input."""
-        event_count = len(recording.events)
+    def has_output_until(time_s):
+        """Return whether each sink that emits a record per event has caught up with the input of time_s."""
+        event_count = sum(0 < appended_at_s <= time_s for appended_at_s in recording.appended_at_s)
         names = [name for name in recording.outputs if name.endswith(("count-output", "user-output"))]
-        expect_condition(
-            lambda: all(len(recording.outputs[name].followed) >= event_count for name in names),
-            f"the output of {event_count} events",
-        )
+        return all(len(recording.outputs[name].followed) >= max(event_count, 1) for name in names)
 
     def run_steady_period():
-        for _ in range(3):  # each wait covers the input that arrived during the previous one
-            if not recording.liveness_failures:
-                wait_for_output()
-        recording.steady_periods.append((time.time(), time.time() + STEADY_PERIOD_S))
+        expect_condition(lambda: has_output_until(time.time() - CAUGHT_UP_LAG_S), "all jobs to catch up")
+        end_s = time.time() + STEADY_PERIOD_S
+        recording.steady_periods.append((time.time(), end_s))
         time.sleep(STEADY_PERIOD_S)
         if not recording.liveness_failures:
-            wait_for_output()
+            expect_condition(lambda: has_output_until(end_s), "the output of the steady period")
 
     with start_deployment(directory, seed) as deployment:
         cluster, observer = deployment.cluster, Observer(deployment, recording)
@@ -63,6 +60,7 @@ def record_run(directory, seed, fault_count):
                     FaultInjector(deployment, recording, seed).inject_faults(fault_count)
                 producer.is_steady = True
                 administrator.resume_cancelled_jobs()
+                administrator.release_reservations()
                 run_steady_period()
             producer.append_final_events()
             time.sleep(FINAL_OUTPUT_DELAY_S)

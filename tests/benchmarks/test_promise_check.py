@@ -115,6 +115,8 @@ MUTATIONS = [
     ("P2 order", lambda recording: recording.table_rows.reverse()),
     ("P2 order", lambda recording: get_lines(recording, "window-output").reverse()),
     ("event time", lambda recording: get_record(recording, "window-output", 1).update(end_ms=9000)),
+    ("P2 order", lambda recording: get_record(recording, "window-output", 0)["ids"].reverse()),
+    ("P2 order", lambda recording: get_lines(recording, "timer-output").reverse()),
     ("event time", reject_punctual_event),
     ("event time", fire_timer_early),
     ("immutable output", lambda recording: recording.outputs["pipeline/user-output"].reread.pop()),
