@@ -53,3 +53,7 @@ such events need a local cluster.
 - Peak sizing counted only live state. With 100 kB payloads rewritten by every record, a node's disk reached 156% of
   its size, because overwritten values stay until their checkpoint commits. Sizing now includes them.
 - Wiping two etcd members hung the run, since a quorum cannot be restored. It is now refused.
+- Sizing assumed 1 µs of engine time per keyed record. In `day-cpu.toml` on a 32-core machine the true processing
+  rates showed at least 4.4 µs with 2,000-byte payloads and 2.1 µs with 200-byte ones, so `sessions` "sized for the
+  peak" ran at a utilization of 0.8 instead of 0.75. Constants fitted to those two minima raise that scenario's
+  static size from 18 nodes to 19, and leave that of `day.toml` at 17.

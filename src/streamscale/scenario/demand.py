@@ -11,6 +11,9 @@ from streamscale.scenario.model import ScenarioJob
 
 # The engine's own busy time per input record in large batches, by kind of operator.
 ENGINE_COSTS_US = {"source": 0.3, "map": 0.1, "keyed": 1.0, "window": 1.0, "sink": 0.3}
+# Reading payloads adds a cost for each record, and one for each byte of each distinct key (journal/synthetic-job.md).
+PAYLOAD_READ_COST_US = 0.85
+PAYLOAD_BYTE_COST_US = 0.0018
 # The stored size of a key's identity and counters, in addition to its payload.
 KEY_OVERHEAD_BYTES = 40
 UNCOMMITTED_CHECKPOINT_COUNT = 2
@@ -75,6 +78,10 @@ class DemandSeries:
             loads_us += self.input_rates[name] * ENGINE_COSTS_US[self._job.graph.operators_by_name[name].kind]
             if operator := self._job.operators.get(name):
                 loads_us += self._work[name] * np.asarray(parallelism, np.float64) ** operator.cost_exponent
+                if self._job.reads_payloads and operator.is_stateful and operator.state_bytes_per_key:
+                    key_rates = count_distinct_keys(self._job.table, name, self.input_rates[name])
+                    loads_us += self.input_rates[name] * PAYLOAD_READ_COST_US
+                    loads_us += key_rates * operator.state_bytes_per_key * PAYLOAD_BYTE_COST_US
         return loads_us / 1e6
 
     def get_state_bytes(self, group: str) -> Floats:

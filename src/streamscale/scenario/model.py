@@ -42,6 +42,8 @@ class ScenarioJob:
     table: JobTable  # operators are in topological order
     sources: dict[str, SourceTraffic]
     events: list[Event]  # those that target a source or operator of this job
+    # True in bench. The simulated engine spends no time on payloads, so its sizing must not include any.
+    reads_payloads: bool = False
 
     @cached_property
     def graph(self) -> JobGraph:

@@ -68,7 +68,10 @@ def bench_running_cluster(scenario: Scenario, cluster: BenchCluster, options: Be
 def _execute_run(
     scenario: Scenario, cluster: BenchCluster, options: BenchOptions, display: ProgressDisplay
 ) -> BenchRun:
-    jobs = [resample_long_curves(job, scenario.table.duration_s) for job in scenario.jobs]
+    jobs = [
+        resample_long_curves(dataclasses.replace(job, reads_payloads=True), scenario.table.duration_s)
+        for job in scenario.jobs
+    ]
     rescale_mode = options.rescale_mode or DEFAULT_RESCALE_MODE
     run = BenchRun(dataclasses.replace(scenario, jobs=jobs), cluster, options.policy, rescale_mode, display)
     configure_logging("bench")

@@ -111,10 +111,10 @@ class BenchRun:
             tasks.create_task(self._count_decisions())
             await self._submitter.start_traffic(self.timer.start_time_s)
             await self.timer.sleep_until(0)
-            await self._submitter.start_autoscaling(self.timer.start_time_s)
             tasks.create_task(self._sample_progress(observer))
             if self.resources:
                 tasks.create_task(self._sample_resources(self.resources))
+            await self._submitter.start_autoscaling(self.timer.start_time_s)
             if local:
                 driver = EventDriver(self.scenario, local, self.cluster.etcd, observer, self.traces, self.timer)
                 self.faults = await driver.run_events()
