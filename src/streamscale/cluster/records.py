@@ -138,7 +138,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     committed_epoch: int = 0
     last_commit_time_s: float | None = None
     freshness_s: float | None = None  # estimated age of the oldest source event that no commit covers
-    # Nodes of placement that are unreachable and whose subtasks fit on no other node. The job waits until a
+    # Nodes of placement that are unreachable or refuse subtasks that fit on no other node. The job waits until a
     # node joins, or for a RescaleRequest, which is applied as a restart whenever the job is not running.
     lost_nodes: tuple[str, ...] = ()
     rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]

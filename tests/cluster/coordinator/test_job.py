@@ -228,3 +228,21 @@ def test_older_record_revision_is_ignored(cluster):
     coordinator.core.update_record(replace(cluster.record, desired_state="cancelled"), 1, cluster.scheduler.now_s)
     cluster.scheduler.run_for(10)
     assert cluster.summary.state == "running"
+
+
+def test_recovery_leaves_a_node_that_keeps_refusing_its_surviving_workers(cluster):
+    cluster.agents["a"].refusal = "the disk is full"
+    cluster.agents["b"].crash()
+    cluster.run_until(lambda: cluster.summary.placement != INITIAL_PLACEMENT and cluster.summary.state == "running")
+    assert {slot.node_id for slots in cluster.summary.placement.values() for slot in slots} <= {"c", "d"}
+
+
+def test_job_that_every_node_refuses_asks_the_controller_for_nodes(cluster):
+    for agent in cluster.agents.values():
+        agent.refusal = "the disk is full"
+    cluster.agents["b"].crash()
+    wait_for_state(cluster, "stalled")
+    cluster.scheduler.run_for(5)
+    assert cluster.summary.lost_nodes
+    for agent in cluster.agents.values():
+        agent.refusal = ""

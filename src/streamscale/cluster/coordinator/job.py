@@ -6,6 +6,7 @@ placement, a back-off or room for lost subtasks). At most one Rescale runs besid
 
 import math
 import zlib
+from collections import Counter
 
 import msgspec
 
@@ -30,6 +31,8 @@ from streamscale.graph.spec import JobGraph
 
 POLL_INTERVAL_S = 0.25
 RESERVATION_UPDATE_INTERVAL_S = 3.0
+# A job that fits only on nodes that refused it waits this long for a controller before it asks them again.
+REFUSAL_TIMEOUT_S = 10.0
 # A cancelled job gets this long to commit and publish what it has read.
 CANCEL_TIMEOUT_S = 5.0
 # Agents detect hung workers. This catches what they cannot see, such as a partition between two nodes.
@@ -45,7 +48,8 @@ class JobMachine:
         self._launch: Launch | None = None
         self._rescale: Rescale | None = None
         self._backoff = Backoff()
-        self._refusing_nodes: set[str] = set()
+        self._refusal_counts = Counter[str]()  # by node, since the last successful launch
+        self._refusals_expire_at_s = 0.0
         self._lost_nodes: tuple[str, ...] = ()
         self._cancel_deadline_s = math.inf
         # Spread over the interval, so that thousands of jobs do not all update their reservations at once.
@@ -266,11 +270,12 @@ class JobMachine:
             return
         if failed_nodes := workers.unanswered_nodes | workers.refusals.keys():
             reason = workers.describe_refusals() or f"workers did not start within {LAUNCH_TIMEOUT_S:g} s"
-            self._refusing_nodes |= failed_nodes
+            self._refusal_counts.update(failed_nodes)
             self._backoff.record_failure(reason, False, now_s)
+            self._refusals_expire_at_s = max(now_s, self._backoff.retry_at_s) + REFUSAL_TIMEOUT_S
             self._end_attempt(reason, now_s)
         else:
-            self._refusing_nodes.clear()
+            self._refusal_counts.clear()
             self._attempt, self._launch = Attempt(self.context, not launch.is_restart, now_s), None
 
     def _start_recovery(self, now_s: float) -> None:
@@ -285,11 +290,12 @@ class JobMachine:
         missing_nodes = sorted(node_id for node_id in self._get_node_ids() if node_id not in context.nodes)
         if now_s < self._backoff.retry_at_s or (missing_nodes and context.nodes.is_in_grace_period(now_s)):
             return
-        if assignment := plan_recovery(context, self._refusing_nodes, now_s):
+        if assignment := plan_recovery(context, self._refusal_counts, now_s):
             self._launch = Launch(context, build_deployment(graph, assignment, context.loads), now_s)
         else:
-            self._lost_nodes = tuple(missing_nodes)
-            self._refusing_nodes.clear()
+            self._lost_nodes = tuple(sorted(self._get_node_ids() & {*missing_nodes, *self._refusal_counts}))
+            if now_s >= self._refusals_expire_at_s:
+                self._refusal_counts.clear()
 
     def _admit_request(self, now_s: float) -> None:
         context, request = self.context, self.context.get_new_request()

@@ -1,6 +1,6 @@
 """Starts a job's next attempt: waits out the back-off, moves lost subtasks, commits the attempt, starts workers."""
 
-from collections.abc import Collection
+from collections import Counter
 
 import numpy as np
 
@@ -72,17 +72,17 @@ class Launch:
         return committed.attempt if self.is_restart or slot in committed.cold_slots else committed.checkpoint_attempt
 
 
-def plan_recovery(context: JobContext, refusing_nodes: Collection[str], now_s: float) -> Assignment | None:
+def plan_recovery(context: JobContext, refusal_counts: Counter[str], now_s: float) -> Assignment | None:
     """Return an assignment on connected nodes at unchanged parallelism, or None if there is no room for one.
 
-    refusing_nodes keep the workers that took part in the latest checkpoint, and get nothing else.
+    A node that refused once keeps only the workers that took part in the latest checkpoint; after that, none.
     """
     current, nodes = context.deployment.assignment, context.nodes
     cold_slots = context.committed.cold_slots
     lost_slots = {
         slot
         for slot in current.get_slots()
-        if slot.node_id not in nodes or (slot.node_id in refusing_nodes and slot in cold_slots)
+        if slot.node_id not in nodes or refusal_counts[slot.node_id] >= (1 if slot in cold_slots else 2)
     }
     if not lost_slots:
         return current
@@ -90,9 +90,9 @@ def plan_recovery(context: JobContext, refusing_nodes: Collection[str], now_s: f
         group: tuple(_NO_SLOT if slot in lost_slots else slot for slot in slots)
         for group, slots in current.placement.items()
     }
-    node_ids = get_node_ids(survivors) | nodes.select_candidates(8 + 2 * len(lost_slots), refusing_nodes, now_s)
+    node_ids = get_node_ids(survivors) | nodes.select_candidates(8 + 2 * len(lost_slots), refusal_counts, now_s)
     headrooms = {
-        node_id: NodeHeadroom(0, 0, 0, 0) if node_id in refusing_nodes else nodes.get_headroom(node_id)
+        node_id: NodeHeadroom(0, 0, 0, 0) if node_id in refusal_counts else nodes.get_headroom(node_id)
         for node_id in sorted(node_ids - {_NO_SLOT.node_id})
     }
     state_bytes = context.measurements.state_bytes

@@ -22,11 +22,14 @@ def compute_reservations(placement: Placement, loads: Mapping[str, SubtaskLoad])
     reservations: Reservations = {}
     for group, slots in placement.items():
         load = loads.get(group, SubtaskLoad())
-        for slot in slots:
+        # As in the scheduler, each slot of a group gets an equal share, however many of its subtasks run there.
+        distinct_slots = dict.fromkeys(slots)
+        share = len(slots) / len(distinct_slots)
+        for slot in distinct_slots:
             node = reservations.setdefault(slot.node_id, {})
             held = node.get(slot.index, Reservation())
-            cpu = min(1.0, held.cpu + load.cpu)
-            node[slot.index] = Reservation(cpu, WORKER_MEMORY_BYTES, held.disk_bytes + load.state_bytes)
+            cpu = min(1.0, held.cpu + share * load.cpu)
+            node[slot.index] = Reservation(cpu, WORKER_MEMORY_BYTES, held.disk_bytes + int(share * load.state_bytes))
     return reservations
 
 
