@@ -1,6 +1,7 @@
 """Runs a controller, a coordinator or an agent in the current process."""
 
 import asyncio
+import gc
 import os
 import signal
 import time
@@ -10,8 +11,11 @@ from typing import Any
 
 import uvloop
 
-from streamscale.cluster.config import ControllerConfig, CoordinatorConfig, RoleConfig
+from streamscale.cluster.config import AgentConfig, ControllerConfig, CoordinatorConfig, RoleConfig
 from streamscale.logs import configure_logging
+
+# Reports live for a second. At the default of 700, that is long enough to cause frequent full collections.
+GARBAGE_COLLECTION_THRESHOLD = 100_000
 
 # NumPy and the S3 client would each start a thread per core, in every process.
 THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "TOKIO_WORKER_THREADS": "4"}
@@ -21,6 +25,8 @@ def run_role(config: RoleConfig, start_time_s: float = 0.0) -> None:
     """Run the role from the Unix time start_time_s until SIGINT or SIGTERM."""
     for name, value in THREAD_LIMITS.items():
         os.environ.setdefault(name, value)
+    if not isinstance(config, AgentConfig):
+        gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
     uvloop.run(_run_until_signal(_create_service(config), start_time_s))
 
 

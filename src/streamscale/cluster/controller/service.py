@@ -1,7 +1,6 @@
 """The controller process. It serves HTTP throughout, and alternates between standby and leader."""
 
 import asyncio
-import gc
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -20,15 +19,12 @@ from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import Credentials, load_credentials
 
 SHUTDOWN_TIMEOUT_S = 1.0
-# A summary lives for a second. At the default of 700, that is long enough to cause frequent full collections.
-GARBAGE_COLLECTION_THRESHOLD = 100_000
 
 logger = structlog.get_logger()
 
 
 async def run_controller(config: ControllerConfig) -> None:
     """Run until cancelled."""
-    gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
     credentials = load_credentials(Path(config.access.credentials_directory))
     store = open_store(config.access.store_url)
     metadata = open_metadata_store(config.access.metadata_url, credentials)

@@ -1,7 +1,6 @@
 """The coordinator process: drives CoordinatorCore with sockets, timers and the two stores."""
 
 import asyncio
-import gc
 import itertools
 import time
 from pathlib import Path
@@ -29,16 +28,12 @@ from streamscale.transport.endpoints import format_address, listen
 
 _TICKS_PER_S = 10
 _STORE_PROBE_TIMEOUT_S = 2.0
-# Each checkpoint tick allocates thousands of short-lived messages without cycles. At CPython's default
-# threshold of 700 they get promoted, which triggers collections of the whole heap.
-_GC_ALLOCATION_THRESHOLD = 100_000
 
 logger = structlog.get_logger()
 
 
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Run until cancelled."""
-    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
     credentials = load_credentials(Path(config.access.credentials_directory))
     store = open_store(config.access.store_url)
     await _verify_store(store)
