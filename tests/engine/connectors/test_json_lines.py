@@ -33,19 +33,20 @@ def test_partitions_are_the_visible_json_lines_files(tmp_path):
     assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log@18473489"]
 
 
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
 @pytest.mark.parametrize("seed", range(5))
-def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed):
+def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed, newline):
     generator = random.Random(seed)
-    expected = [{"id": index, "text": "é\u2028" * generator.randrange(30)} for index in range(200)]
-    content = "".join(json.dumps(record, ensure_ascii=False) + "\n" for record in expected).encode()
+    expected = [{"id": index, "text": "Å\u2028" * generator.randrange(30)} for index in range(200)]
+    content = "".join(json.dumps(record, ensure_ascii=False) + newline for record in expected).encode()
     source, records, offset = JsonLinesSource(tmp_path, key="id"), [], 0
     with open(tmp_path / NAME, "wb", buffering=0) as file:
-        file.write(content[: content.index(b"\n") + 1])
+        file.write(content[: content.index(newline.encode()) + 1])
         (partition,) = source.list_partitions()
         while offset < len(content):
             file.write(content[file.tell() : file.tell() + generator.randrange(200)])
             (end,) = source.get_end_offsets([partition])
-            assert end == max(content.rfind(last_byte, 0, file.tell()) for last_byte in b"}\n") + 1
+            assert end == max(content.rfind(last_byte, 0, file.tell()) for last_byte in b"}\r\n") + 1
             result = source.read([OffsetRange(partition, offset, generator.randint(offset, end))])
             assert not result.dead_letters
             records += result.batch.to_records()
@@ -66,6 +67,22 @@ def test_whole_last_record_needs_no_newline(tmp_path):
     second = read_to_end(source, *first.next_offsets)
     assert (source.list_partitions(), second.dead_letters) == (partitions, [])
     assert (first.batch.to_records(), second.batch.to_records()) == ([{"id": 1}], [{"id": 2}])
+
+
+def test_json_array_without_a_newline_is_a_dead_letter(tmp_path):
+    (letter,) = read_content(tmp_path, b'[{"id": 1}, {"id": 2}]').dead_letters
+    assert "got `array`" in letter.reason
+
+
+def test_utf_16_is_named_in_the_dead_letters(tmp_path):
+    letters = read_content(tmp_path, '{"id": 1}\n{"id": 2}\n'.encode("utf-16")).dead_letters
+    assert ["UTF-16" in letter.reason for letter in letters] == [True, True]
+
+
+def test_file_given_as_the_directory_is_refused(tmp_path):
+    (tmp_path / NAME).touch()
+    with pytest.raises(InvalidInputError, match=f"pass its directory and pattern='{NAME}'"):
+        JsonLinesSource(tmp_path / NAME)
 
 
 MALFORMED_LINES = {

@@ -5,7 +5,7 @@ import os
 from collections.abc import Sequence
 from fnmatch import fnmatch
 from pathlib import Path
-from typing import BinaryIO, NamedTuple, Unpack
+from typing import NamedTuple, TextIO, Unpack
 
 import msgspec
 import xxhash
@@ -18,8 +18,11 @@ from streamscale.engine.connectors.json_source import (
     JsonSource,
     SourceBatchBuilder,
 )
+from streamscale.errors import InvalidInputError
 
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
+_LINE_ENDS = (b"\n", b"\r")
+_VALUE_ENDS = (b"}", b"]")
 _SCAN_BYTES = 16 << 10
 _FINGERPRINT_BYTES = 4096
 # A record of the maximum size, with a byte order mark and CRLF, fits; a longer one is cut but still too large.
@@ -31,7 +34,7 @@ class _FileStatus(NamedTuple):
     size_bytes: int = 0
     partition: str = ""  # empty until the first line is complete
     end_offset: int = 0  # after the last newline
-    unterminated_bytes: int = 0  # of a whole JSON object that follows it
+    unterminated_bytes: int = 0  # of a whole JSON object or array that follows it
 
 
 class JsonLinesSource(JsonSource):
@@ -44,6 +47,10 @@ class JsonLinesSource(JsonSource):
     def __init__(self, directory: str | Path, *, pattern: str | None = None, **options: Unpack[JsonOptions]) -> None:
         super().__init__(**options)
         self._directory = Path(directory).expanduser().absolute()
+        if self._directory.is_file():
+            raise InvalidInputError(
+                f"directory {str(directory)!r} is a file; pass its directory and pattern={self._directory.name!r}"
+            )
         self._pattern = pattern
         self._statuses: dict[str, _FileStatus] = {}
 
@@ -63,7 +70,7 @@ class JsonLinesSource(JsonSource):
         builder = SourceBatchBuilder(self)
         for partition, offset, end in ranges:
             name = _get_file_name(partition)
-            with open(self._directory / name, "rb") as file:
+            with _open_lines(self._directory / name) as file:
                 self._seek_line(file, partition, offset)
                 while offset < end:
                     line, length = _read_line(file)
@@ -90,54 +97,64 @@ class JsonLinesSource(JsonSource):
             attributes = os.stat(path)
             version, size_bytes = (attributes.st_ino, attributes.st_mtime_ns), attributes.st_size
             if (version, size_bytes) != (status.version, status.size_bytes):
-                with open(path, "rb") as file:
+                with _open_lines(path) as file:
                     partition = _read_partition_name(file, name)
                     if partition != status.partition or size_bytes <= status.size_bytes:
                         status = _FileStatus()
                     end_offset = _find_line_end(file, status.size_bytes, size_bytes) or status.end_offset
                     last_line = os.pread(file.fileno(), min(size_bytes - end_offset, _MAX_LINE_BYTES), end_offset)
-                status = _FileStatus(version, size_bytes, partition, end_offset, _measure_whole_object(last_line))
+                status = _FileStatus(version, size_bytes, partition, end_offset, _measure_whole_value(last_line))
         except FileNotFoundError:
             self._verify_directory()
             return _FileStatus()
         self._statuses[name] = status
         return status
 
-    def _seek_line(self, file: BinaryIO, partition: str, offset: int) -> None:
+    def _seek_line(self, file: TextIO, partition: str, offset: int) -> None:
         """Move to offset, and verify that this is still the file in which a line ended there."""
         name = _get_file_name(partition)
         is_same_file = _read_partition_name(file, name) == partition
-        file.seek(max(offset - 1, 0))
-        if not is_same_file or (offset and file.read(1) not in (b"\n", b"}")):
+        file.seek(offset)
+        if not is_same_file or (offset and os.pread(file.fileno(), 1, offset - 1) not in _LINE_ENDS + _VALUE_ENDS):
             raise InputDeletedError(
                 f"{self._directory / name} was truncated or replaced after {offset} bytes were read; "
                 "restore it, or rename it and set skip_deleted=True"
             )
 
 
+def _open_lines(path: str | Path) -> TextIO:
+    """Text mode ends a line at LF, CRLF or CR. Latin-1 maps each byte to one character, which preserves offsets."""
+    return open(path, encoding="latin-1", newline="")
+
+
+def _read_line_prefix(file: TextIO, max_bytes: int) -> bytes:
+    return file.readline(max_bytes).encode("latin-1")
+
+
 def _get_file_name(partition: str) -> str:
     return partition.rpartition("@")[0]
 
 
-def _read_partition_name(file: BinaryIO, file_name: str) -> str:
-    prefix = file.readline(_FINGERPRINT_BYTES)
-    is_complete = prefix.endswith(b"\n") or len(prefix) == _FINGERPRINT_BYTES or _measure_whole_object(prefix)
+def _read_partition_name(file: TextIO, file_name: str) -> str:
+    prefix = _read_line_prefix(file, _FINGERPRINT_BYTES)
+    is_complete = prefix.endswith(_LINE_ENDS) or len(prefix) == _FINGERPRINT_BYTES or _measure_whole_value(prefix)
     return f"{file_name}@{xxhash.xxh32_hexdigest(prefix.rstrip())}" if is_complete else ""
 
 
-def _find_line_end(file: BinaryIO, start: int, end: int) -> int:
+def _find_line_end(file: TextIO, start: int, end: int) -> int:
     """Return the offset after the last newline between start and end, or 0 if there is none."""
     for chunk_end in range(end, start, -_SCAN_BYTES):
         chunk_start = max(start, chunk_end - _SCAN_BYTES)
-        index = os.pread(file.fileno(), chunk_end - chunk_start, chunk_start).rfind(b"\n")
+        chunk = os.pread(file.fileno(), chunk_end - chunk_start, chunk_start)
+        index = max(map(chunk.rfind, _LINE_ENDS))
         if index >= 0:
             return chunk_start + index + 1
     return 0
 
 
-def _measure_whole_object(line: bytes) -> int:
-    """Return the length of the JSON object in a line without a newline, or 0 if the line may be half-written."""
-    if len(line) > MAX_RECORD_BYTES or not line.rstrip().endswith(b"}"):
+def _measure_whole_value(line: bytes) -> int:
+    """Return the length of the JSON object or array in a line without a newline, or 0 if it may be half-written."""
+    if len(line) > MAX_RECORD_BYTES or not line.rstrip().endswith(_VALUE_ENDS):
         return 0
     try:
         msgspec.json.decode(line.removeprefix(codecs.BOM_UTF8), type=msgspec.Raw)
@@ -146,13 +163,13 @@ def _measure_whole_object(line: bytes) -> int:
     return len(line.rstrip())
 
 
-def _read_line(file: BinaryIO) -> tuple[bytes, int]:
+def _read_line(file: TextIO) -> tuple[bytes, int]:
     """Return up to _MAX_LINE_BYTES of the next line and its full length, which is 0 if it may be half-written."""
-    line = chunk = file.readline(_MAX_LINE_BYTES)
+    line = chunk = _read_line_prefix(file, _MAX_LINE_BYTES)
     length = len(line)
-    while not chunk.endswith(b"\n"):
+    while not chunk.endswith(_LINE_ENDS):
         if len(chunk) < _MAX_LINE_BYTES:
-            return line.rstrip(), _measure_whole_object(line)
-        chunk = file.readline(_MAX_LINE_BYTES)
+            return line.rstrip(), _measure_whole_value(line)
+        chunk = _read_line_prefix(file, _MAX_LINE_BYTES)
         length += len(chunk)
     return line, length

@@ -119,7 +119,8 @@ class SourceBatchBuilder:
             self._offsets.append(offset)
         except (ValueError, msgspec.DecodeError) as error:
             text = content[:_MAX_DEAD_LETTER_BYTES].decode(errors="backslashreplace")
-            self._dead_letters.append(DeadLetter(str(error), text, partition, offset))
+            reason = "the record has NUL bytes, as UTF-16 does; expected JSON in UTF-8" if b"\0" in content else error
+            self._dead_letters.append(DeadLetter(str(reason), text, partition, offset))
 
     def finish_range(self, next_offset: int) -> None:
         self._range_boundaries.append(len(self._rows))
