@@ -1,6 +1,6 @@
 import pytest
 
-from streamscale.engine.program import load_job, read_program
+from streamscale.engine.program import format_job_traceback, load_job, read_program
 from streamscale.errors import InvalidInputError
 
 PREAMBLE = """from streamscale import Job, get_context
@@ -34,9 +34,20 @@ def test_forward_groups_intersect_their_bounds(tmp_path):
         ("other = Job('other')", "defines 2 Job objects"),
         ("missing_name", "job.py, line 5: NameError"),
         ("def", "SyntaxError"),
+        ("events.sink(object())", "line 5: an operator's first argument has type object; expected its name"),
+        ("events.map('parse', str, min_parallelism='2')", "min_parallelism of 'parse' is '2'; expected an integer"),
+        ("import sibling_module", "only the job file is submitted"),
+        ("get_context().parameters['input']", "KeyError: 'input'; parameters given with -p NAME=VALUE: name"),
         pytest.param("#" * 2**20, "the limit is 1048576", id="too-large"),
     ],
 )
 def test_invalid_job_file_names_the_cause(tmp_path, line, message):
     with pytest.raises(InvalidInputError, match=message):
         load_graph(tmp_path, (PREAMBLE + line).encode())
+
+
+def test_traceback_starts_in_the_job_file(tmp_path):
+    with pytest.raises(InvalidInputError) as caught:
+        load_graph(tmp_path, (PREAMBLE + "1 / 0").encode())
+    assert format_job_traceback(caught.value.__cause__).splitlines()[1] == '  File "job.py", line 5, in <module>'
+    assert "in load_graph" in format_job_traceback(caught.value)

@@ -57,6 +57,8 @@ def run(arguments: argparse.Namespace) -> None:
     )
     name = job.name if arguments.name is None else arguments.name
     detail = create_client(arguments).submit_job(name, request)
+    if not any(operator.kind == "sink" for operator in request.graph.operators):
+        print(f"streamscale: warning: {name} has no output; end a stream with .sink(NAME)", file=sys.stderr)
     if arguments.json:
         print_json(detail)
     else:

@@ -5,6 +5,7 @@ import operator as standard_operator
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
+from numbers import Integral
 from typing import Any, TypedDict, Unpack
 
 from numpy.typing import DTypeLike
@@ -63,6 +64,7 @@ class Job:
 
     def __init__(self, name: str, key_groups: int = 256) -> None:
         validate_name("job name", name)
+        _validate_integers(name, {"key_groups": key_groups})
         self.name = name
         self.key_group_count = key_groups
         self.vertices: list[Vertex] = []
@@ -70,6 +72,7 @@ class Job:
     def source(self, name: str, connector: Source, **bounds: Unpack[Bounds]) -> "Stream":
         if not isinstance(connector, Source):
             raise InvalidInputError(f"connector of source {name!r} is {connector!r}; expected a Source")
+        _validate_integers(name, bounds)
         self.vertices.append(Vertex(OperatorSpec(name, "source", **bounds), connector, ()))
         return Stream(self, (Input(name),))
 
@@ -200,6 +203,9 @@ class Stream:
     def _add_operator(
         self, name: str, kind: OperatorKind, implementation: Operator, bounds: Bounds, window_size_ms: int = 0
     ) -> "Stream":
+        if not isinstance(name, str):
+            raise InvalidInputError(f"an operator's first argument has type {type(name).__name__}; expected its name")
+        _validate_integers(name, bounds)
         default_partitioning: Partitioning = "forward"
         signature = [f"window of {window_size_ms} ms"] if window_size_ms else []
         if isinstance(implementation, StatefulOperator):
@@ -210,6 +216,12 @@ class Stream:
         spec = OperatorSpec(name, kind, edges, state_signature=", ".join(signature), publishes=publishes, **bounds)
         self.job.vertices.append(Vertex(spec, implementation, self.inputs))
         return Stream(self.job, (Input(name),))
+
+
+def _validate_integers(name: str, options: Mapping[str, object]) -> None:
+    for option, value in options.items():
+        if not isinstance(value, Integral | None):
+            raise InvalidInputError(f"{option} of {name!r} is {value!r}; expected an integer")
 
 
 def _convert_window_size(name: str, size_s: float) -> int:

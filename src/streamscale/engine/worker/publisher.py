@@ -2,7 +2,6 @@
 
 import math
 import time
-import traceback
 from collections.abc import Mapping
 from functools import cached_property
 
@@ -11,6 +10,7 @@ from streamscale.checkpoint.reader import read_output
 from streamscale.checkpoint.references import OutputRef
 from streamscale.engine.connectors.base import OutputPart, Sink
 from streamscale.engine.encoding import decode_batch
+from streamscale.engine.program import format_job_traceback
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.storage.base import ObjectStore
 
@@ -59,7 +59,7 @@ class Publisher:
             )
             self._sinks[info.sink].publish(part)
         except Exception as error:
-            self.stall_reason = f"sink {info.sink!r} cannot publish: {error}\n{traceback.format_exc()}"
+            self.stall_reason = f"sink {info.sink!r} cannot publish: {error}\n{format_job_traceback(error)}"
             self._retry_at_s = time.monotonic() + self._retry_delay_s
             self._retry_delay_s = min(2 * self._retry_delay_s, _MAX_RETRY_DELAY_S)
             return None

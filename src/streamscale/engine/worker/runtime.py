@@ -2,11 +2,11 @@
 
 import math
 import time
-import traceback
 
 from streamscale.engine.context import get_context
 from streamscale.engine.exchange.messages import Handover, Records
 from streamscale.engine.exchange.peers import MessagesLost
+from streamscale.engine.program import format_job_traceback
 from streamscale.engine.protocol import (
     CancelPrefetch,
     Commit,
@@ -101,7 +101,7 @@ class WorkerRuntime:
     def _fail(self, error: BaseException) -> None:
         operator = self._attempt.current_operator if self._attempt else ""
         summary = f"{f'operator {operator!r}' if operator else 'the worker'} raised {type(error).__name__}: {error}"
-        reason = f"{summary[:1000]}\n{traceback.format_exc()[:8000]}"
+        reason = f"{summary[:1000]}\n{format_job_traceback(error)[:8000]}"
         self._environment.emit(Failed(self._attempt_number, reason, is_persistent=True))
         self._close_attempt()
         # The exception may have interrupted an update of the local state, so the next attempt restores all of it.
