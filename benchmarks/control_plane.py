@@ -86,6 +86,10 @@ def measure_steady_period(cluster, client, etcd, duration_s):
     pids = {process.name: process.get_pid() for process in cluster.controllers + cluster.coordinators}
     pids |= {f"etcd-{index}": pid for index, pid in enumerate(etcd.get_pids())}
     processes = {name: psutil.Process(pid) for name, pid in pids.items()}
+    for coordinator in cluster.coordinators:
+        for child in processes[coordinator.name].children():
+            processes["garbage collector"] = child
+    psutil.cpu_percent()
     for process in processes.values():
         process.cpu_percent()
     write_log, started_s = Path(os.environ[WRITE_LOG_VARIABLE]), time.time()
@@ -98,6 +102,7 @@ def measure_steady_period(cluster, client, etcd, duration_s):
         status_durations_s.append(time.monotonic() - command_started_s)
         time.sleep(2)
     print(f"PUT/s: {(read_write_totals(write_log)[0] - first_put_count) / (time.time() - started_s):.0f}")
+    print(f"machine: {psutil.cpu_percent():.0f}% busy")
     print(f"nodes in use: {client.get_cluster_status().node_count}")
     print(f"longest time without an evaluation: {max(evaluation_ages_s):.1f} s")
     print(f"status command: median {np.median(status_durations_s):.2f} s, longest {max(status_durations_s):.2f} s")
@@ -166,7 +171,9 @@ def main():
             run_period()
             periods[name] = (started_s, time.time())
         print(f"job states at the end: {dict(Counter(job.state for job in client.list_jobs()))}")
-    print_commit_gaps(open_store(cluster.access.store_url), periods)
+    store = open_store(cluster.access.store_url)
+    print(f"state bundles per node at the end: {len(store.list_objects('state')) / node_count:.0f}")
+    print_commit_gaps(store, periods)
     shutil.rmtree(cluster.access.store_url)
 
 
