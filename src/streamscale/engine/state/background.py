@@ -1,5 +1,6 @@
 """The threads that download state and rewrite local files. They never access the table."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -15,6 +16,12 @@ RETRY_TIMEOUT_S = 20.0
 _RETRY_INTERVAL_S = 0.2
 _READ_THREAD_COUNT = 4
 _COPY_THREAD_COUNT = 2
+# After a copy its thread sleeps this multiple of the copy's duration, times the fraction of its time that
+# the compute thread waits for the disk. Cached state is copied at full speed; uncached state yields the disk.
+_BACKOFF_GAIN = 30.0
+_MAX_BACKOFF_RATIO = 8.0
+_MAX_BACKOFF_S = 0.5
+_DISK_WAIT_HORIZON_S = 2.0
 
 
 class BackgroundIo:
@@ -26,6 +33,8 @@ class BackgroundIo:
         self.is_throttled = True
         self._object_store = object_store
         self._wake = wake
+        self._disk_wait_fraction = 0.0
+        self._disk_wait_time_s = 0.0
         self._completed = threading.Event()
         self._closed = threading.Event()
         self._read_executor = ThreadPoolExecutor(_READ_THREAD_COUNT, "state-read")
@@ -46,6 +55,15 @@ class BackgroundIo:
         self._completed.wait()
         self._completed.clear()
 
+    def record_disk_wait(self, duration_s: float) -> None:
+        """Record that the compute thread was blocked on a local read."""
+        self._disk_wait_fraction = self._get_disk_wait_fraction() + max(0.0, duration_s) / _DISK_WAIT_HORIZON_S
+        self._disk_wait_time_s = time.monotonic()
+
+    def sleep_after_copy(self, duration_s: float) -> None:
+        ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
+        self._closed.wait(min(_MAX_BACKOFF_S, ratio * duration_s))
+
     def read_ranges(self, location: ObjectRange, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         """Read each (offset, length) within location, retrying for RETRY_TIMEOUT_S. Any thread may call it."""
         absolute_ranges = [(location.offset + offset, length) for offset, length in ranges]
@@ -65,6 +83,9 @@ class BackgroundIo:
         self._closed.set()
         self._copy_executor.shutdown(cancel_futures=True)
         self._read_executor.shutdown(cancel_futures=True)
+
+    def _get_disk_wait_fraction(self) -> float:
+        return self._disk_wait_fraction * math.exp((self._disk_wait_time_s - time.monotonic()) / _DISK_WAIT_HORIZON_S)
 
     def _notify_completion(self, _future: object) -> None:
         self._completed.set()

@@ -108,7 +108,10 @@ class ValueLog:
         values = np.full(len(references), b"", object)
         offsets, lengths = references["location"] & _OFFSET_MASK, references["length"]
         for file, indexes in self._group_by_file(references["location"]):
+            blocked_s = time.monotonic() - time.thread_time()
             file_values = file.source.read_coalesced(offsets[indexes], lengths[indexes])
+            if file.descriptor >= 0:
+                self._background.record_disk_wait(time.monotonic() - time.thread_time() - blocked_s)
             file.verify_values(file_values, references["checksum"][indexes])
             values[indexes] = np.fromiter(file_values, object, len(file_values))
         result: list[bytes] = values.tolist()
@@ -227,6 +230,7 @@ class ValueLog:
         """Runs on a background thread. Return False if the copy is no longer needed."""
         if not self._live_bytes[copy.source.file_id]:
             return False
+        start_s = time.monotonic()
         source, references = copy.source.source, copy.references
         values = source.read_coalesced(references["location"] & _OFFSET_MASK, references["length"])
         copy.source.verify_values(values, references["checksum"])
@@ -235,6 +239,7 @@ class ValueLog:
             # Not for durability: it paces the copies, and prevents a backlog of dirty pages whose
             # writeback would stall the checkpoint store's fsync on the same disk.
             os.fdatasync(copy.target.descriptor)
+            self._background.sleep_after_copy(time.monotonic() - start_s)
         return True
 
     def _finish_copy(self, copy: _Copy, future: Future[bool]) -> None:
