@@ -94,6 +94,7 @@ def test_postgres_failure_leaves_the_cursor_for_a_retry(postgres_dsn):
     with pytest.raises(psycopg.errors.CheckViolation):
         sink.publish(part)
     run_sql(postgres_dsn, "ALTER TABLE events DROP CONSTRAINT small")
+    sink.publish(build_part(0, [{"id": 0}]))
     run_sql(
         postgres_dsn,
         "SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE application_name = 'streamscale'",
@@ -101,7 +102,7 @@ def test_postgres_failure_leaves_the_cursor_for_a_retry(postgres_dsn):
     with pytest.raises(psycopg.OperationalError):
         sink.publish(part)
     sink.publish(part)
-    assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY id") == [(1,), (2,)]
+    assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY id") == [(0,), (1,), (2,)]
 
 
 def test_postgres_upsert_keeps_the_last_record(postgres_dsn):
@@ -120,3 +121,45 @@ def test_postgres_names_and_values_stay_data(postgres_dsn):
     record = {"id": 1, 'a"; %s $1': "O'Brien\\\0", "ratio": math.inf, **values}
     PostgresSink(postgres_dsn, "My Events").publish(build_part(1, [record]))
     assert run_sql(postgres_dsn, 'TABLE "My Events"') == [(1, "O'Brien\\\ufffd", *values.values(), math.inf)]
+
+
+@pytest.mark.parametrize(("nulls", "expected"), [("DISTINCT", [(1,), (2,), (3,)]), ("NOT DISTINCT", [(3,)])])
+def test_postgres_upsert_compares_nulls_as_the_index_does(postgres_dsn, nulls, expected):
+    run_sql(postgres_dsn, f"CREATE TABLE users (id int, email text UNIQUE NULLS {nulls})")
+    sink = PostgresSink(postgres_dsn, "users", upsert_on="email")
+    sink.publish(build_part(1, [{"id": 1, "email": None}, {"id": 2, "email": None}]))
+    sink.publish(build_part(2, [{"id": 3, "email": None}]))
+    assert run_sql(postgres_dsn, "SELECT id FROM users ORDER BY id") == expected
+
+
+def test_postgres_field_longer_than_an_identifier_is_refused(postgres_dsn):
+    name = "x" * 64
+    run_sql(postgres_dsn, f"CREATE TABLE events (id int, {name} int)")
+    with pytest.raises(ValueError, match=r"no column 'x+'.*63 bytes"):
+        PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1, name: 2}]))
+
+
+def test_postgres_table_can_have_the_name_of_a_built_in_type(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE line (id int)")
+    PostgresSink(postgres_dsn, "line").publish(build_part(1, [{"id": 1}]))
+    assert run_sql(postgres_dsn, "TABLE line") == [(1,)]
+
+
+def test_postgres_omitted_column_of_a_not_null_domain_gets_its_default(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE DOMAIN required AS int NOT NULL; CREATE TABLE events (id int, n required DEFAULT 7)")
+    PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1}]))
+    assert run_sql(postgres_dsn, "TABLE events") == [(1, 7)]
+
+
+def test_postgres_retry_leaves_a_read_only_session(postgres_dsn):
+    database = postgres_dsn.rpartition("/")[2]
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1}]))
+    sink, part = PostgresSink(postgres_dsn, "events"), build_part(2, [{"id": 2}])
+    with psycopg.connect(postgres_dsn, autocommit=True) as connection:
+        connection.execute(f"ALTER DATABASE {database} SET default_transaction_read_only = on")
+        with pytest.raises(psycopg.Error, match="read-only"):
+            sink.publish(part)
+        connection.execute(f"ALTER DATABASE {database} RESET default_transaction_read_only")
+    sink.publish(part)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]

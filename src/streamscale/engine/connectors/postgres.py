@@ -18,6 +18,7 @@ _STATEMENT_TIMEOUT_S = 40
 _CONNECTION_DEFAULTS = {
     "application_name": "streamscale",
     "connect_timeout": 5,
+    "target_session_attrs": "read-write",
     "keepalives_idle": 5,
     "keepalives_interval": 2,
     "tcp_user_timeout": 15_000,
@@ -27,6 +28,22 @@ CREATE TABLE streamscale_cursors (
     cluster_id text, job text, sink text, key_group integer, epoch bigint NOT NULL,
     PRIMARY KEY (cluster_id, job, sink, key_group)
 )
+"""
+# Read for each part, because a cached type would round values after an ALTER TABLE.
+_SELECT_COLUMN_TYPES = """
+SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped
+"""
+# DISTINCT ON treats nulls as equal; a unique index does so only with NULLS NOT DISTINCT. This expression keeps rows
+# apart otherwise. to_jsonb reads the flag without failing on servers before version 15, which lack it.
+_NULL_DISCRIMINATOR = """
+CASE WHEN num_nulls({values}) > 0 AND NOT EXISTS (
+    SELECT FROM pg_index
+    WHERE indrelid = {table}::regclass AND to_jsonb(pg_index) ->> 'indnullsnotdistinct' = 'true'
+    AND {columns}::name[] @> ARRAY(
+        SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])
+    )
+) THEN part.index END
 """
 # One statement is one transaction: the server never holds a cursor's lock while it waits for a paused worker.
 _PUBLISH = """
@@ -42,7 +59,7 @@ INSERT INTO {table} ({columns})
 SELECT {distinct} {values}
 FROM ROWS FROM (unnest($5::integer[]), json_array_elements($6::json))
     WITH ORDINALITY AS part (key_group, record, index),
-    json_populate_record(NULL::{table}, part.record) AS typed
+    json_to_record(part.record) AS typed ({definitions})
 WHERE part.key_group IN (SELECT key_group FROM streamscale_advanced)
 ORDER BY {order}
 {conflict}
@@ -66,17 +83,23 @@ class PostgresSink(Sink):
         records = part.batch.to_records()
         if not all(isinstance(record, dict) for record in records):
             raise TypeError(f"a record for table {self._table} is not a dictionary")
-        statement = self._build_statement(sorted(set().union(*records)))
         content = msgspec.json.encode(_convert_value(records)).decode()
         if self._connection is None or self._connection.closed:
             self._connection = self._open_connection()
         parameters = [part.cluster_id, part.job_name, part.sink, part.epoch, part.key_groups.tolist(), content]
-        self._connection.execute(statement, parameters)
+        try:
+            statement = self._build_statement(self._connection, sorted(set(self._conflict_columns).union(*records)))
+            self._connection.execute(statement, parameters)
+        except Exception:
+            # After a failover the session may be on a read-only server, so the retry connects again.
+            self._connection.close()
+            raise
 
     def _open_connection(self) -> "psycopg.Connection":
         import psycopg
 
         options: dict[str, Any] = {**_CONNECTION_DEFAULTS, **psycopg.conninfo.conninfo_to_dict(self._dsn)}
+        options["client_encoding"] = "UTF8"
         connection = psycopg.connect(
             autocommit=True, prepare_threshold=None, cursor_factory=psycopg.RawCursor, **options
         )
@@ -91,8 +114,17 @@ class PostgresSink(Sink):
                 connection.execute(_CREATE_CURSOR_TABLE)
         return connection
 
-    def _build_statement(self, columns: list[str]) -> "psycopg.sql.Composed":
+    def _build_statement(self, connection: "psycopg.Connection", columns: list[str]) -> "psycopg.sql.Composed":
         from psycopg.sql import SQL, Composable, Identifier
+
+        table = Identifier(*self._table.split("."))
+        column_types: dict[str, str] = dict(connection.execute(_SELECT_COLUMN_TYPES, [table.as_string()]).fetchall())
+        if unknown_columns := [name for name in columns if name not in column_types]:
+            raise ValueError(
+                f"table {self._table} has no column {unknown_columns[0]!r}; "
+                f"names are case-sensitive and have at most 63 bytes: {', '.join(column_types)}"
+            )
+        definitions = SQL(", ").join([Identifier(name) + SQL(f" {column_types[name]}") for name in columns])
 
         def join_names(names: list[str], *qualifier: str) -> Composable:
             return SQL(", ").join(Identifier(*qualifier, name) for name in names)
@@ -100,7 +132,10 @@ class PostgresSink(Sink):
         clauses: dict[str, Composable] = {"distinct": SQL(""), "order": SQL("part.index"), "conflict": SQL("")}
         if self._conflict_columns:
             # A statement may update a row only once, so only the last record for each row is kept.
-            unique_values = join_names(self._conflict_columns, "typed")
+            values = join_names(self._conflict_columns, "typed")
+            unique_values = SQL("{values}, " + _NULL_DISCRIMINATOR).format(
+                values=values, table=table.as_string(), columns=self._conflict_columns
+            )
             clauses = {
                 "distinct": SQL("DISTINCT ON ({})").format(unique_values),
                 "order": SQL("{}, part.index DESC").format(unique_values),
@@ -108,9 +143,12 @@ class PostgresSink(Sink):
                     join_names(self._conflict_columns), join_names(columns), join_names(columns, "excluded")
                 ),
             }
-        table = Identifier(*self._table.split("."))
         return SQL(_PUBLISH).format(
-            table=table, columns=join_names(columns), values=join_names(columns, "typed"), **clauses
+            table=table,
+            definitions=definitions,
+            columns=join_names(columns),
+            values=join_names(columns, "typed"),
+            **clauses,
         )
 
 
