@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+import grpc
 import pytest
 from aetcd import rpc
 
@@ -62,6 +63,35 @@ async def test_watch_restarts_from_a_snapshot_after_compaction(etcd_url):
         changes = await anext(stream)
         assert (changes.is_snapshot, list(changes.entries)) == (True, ["added"])
         await stream.aclose()
+
+
+async def test_deletion_at_the_compacted_revision_is_not_missed(etcd_url):
+    async with open_store(etcd_url) as store:
+        revision = await store.put("deleted", b"")
+        stream = store.watch("")
+        await anext(stream)
+        await store.delete("deleted", revision)
+        await store._client.get_endpoint().keys.Compact(rpc.CompactionRequest(revision=revision + 1, physical=True))
+        await store.put("added", b"")
+        changes = await anext(stream)
+        assert (changes.is_snapshot, list(changes.entries)) == (True, ["added"])
+        await stream.aclose()
+
+
+@pytest.mark.parametrize(
+    ("code", "details"),
+    [
+        (grpc.StatusCode.FAILED_PRECONDITION, "etcdserver: rpc not supported for learner"),
+        (grpc.StatusCode.INVALID_ARGUMENT, "etcdserver: revision of auth store is old"),
+    ],
+)
+async def test_error_of_one_member_or_token_is_retried(etcd_url, code, details):
+    async def reject_request(request, metadata):
+        raise grpc.aio.AioRpcError(code, grpc.aio.Metadata(), grpc.aio.Metadata(), details)
+
+    async with open_store(etcd_url) as store:
+        store._client.get_endpoint().keys.Range = reject_request
+        assert await store.get("a") is None
 
 
 def drop_first_reply(store, after_write=None):

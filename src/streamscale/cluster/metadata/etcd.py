@@ -139,13 +139,15 @@ class EtcdStore(MetadataStore):
         while True:
             member = self._client.get_endpoint()
             with suppress(grpc.aio.AioRpcError, TimeoutError):
-                async with aclosing(self._read_watch_responses(member, prefix, revision + 1)) as responses:
+                # Older servers drop a deletion at the compacted revision, yet accept a watch that starts there.
+                # A watch that starts one revision earlier is refused instead.
+                async with aclosing(self._read_watch_responses(member, prefix, revision)) as responses:
                     async for response in responses:
                         if response.compact_revision:
                             return
-                        if response.events:
-                            revision = response.events[-1].kv.mod_revision
-                            yield self._decode_events(response.events)
+                        if events := [event for event in response.events if event.kv.mod_revision > revision]:
+                            revision = events[-1].kv.mod_revision
+                            yield self._decode_events(events)
             self._client.report_failure(member)
             await asyncio.sleep(_WATCH_RETRY_DELAY_S)
 

@@ -40,6 +40,8 @@ _PERMANENT_CODES = (
     grpc.StatusCode.OUT_OF_RANGE,
     grpc.StatusCode.FAILED_PRECONDITION,
 )
+# These have a permanent code, but another member or a new token succeeds.
+_TRANSIENT_DETAILS = ("etcdserver: rpc not supported for learner", "etcdserver: revision of auth store is old")
 
 
 class Endpoint:
@@ -94,7 +96,8 @@ class EtcdClient:
             except grpc.aio.AioRpcError as error:
                 if error.code() == grpc.StatusCode.NOT_FOUND:
                     raise LeaseExpiredError(error.details()) from error
-                cause, is_permanent = error.details(), error.code() in _PERMANENT_CODES
+                cause = error.details()
+                is_permanent = error.code() in _PERMANENT_CODES and cause not in _TRANSIENT_DETAILS
             self.report_failure(endpoint)
             if is_permanent or loop.time() + 2 * _RETRY_DELAY_S >= deadline_s:
                 raise MetadataUnavailableError(f"etcd at {endpoint.address} is unavailable: {cause}")
