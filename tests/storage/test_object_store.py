@@ -3,12 +3,13 @@ import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import numpy as np
 import pytest
 
 from streamscale.errors import InvalidInputError
-from streamscale.storage import base
+from streamscale.storage import base, s3
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, StoreUnavailableError
 from streamscale.storage.directory import DirectoryStore
 from streamscale.storage.factory import open_store
@@ -116,6 +117,47 @@ def test_create_whose_reply_is_lost_is_not_a_lost_race(s3_url, minio_server, mon
     assert not store.create("a", b"second")
     assert store.get("a") == b"first"
     proxy.close()
+
+
+@pytest.mark.parametrize("code", ["ConditionalRequestConflict", "OperationAborted"])
+def test_status_409_is_retried_and_only_412_means_that_the_object_exists(s3_url, monkeypatch, request, code):
+    responses = [(409, code), (200, ""), (409, code), (412, "PreconditionFailed")]
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_PUT(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            status, error_code = responses.pop(0)
+            self.send_response(status)
+            self.send_header("ETag", '"1"')
+            self.end_headers()
+            self.wfile.write(f"<Error><Code>{error_code}</Code></Error>".encode() if error_code else b"")
+
+    server = HTTPServer(("127.0.0.1", 0), Handler)
+    request.addfinalizer(server.server_close)
+    request.addfinalizer(server.shutdown)
+    threading.Thread(target=server.serve_forever).start()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+    store = open_store(s3_url)
+    monkeypatch.setattr(store, "_get", lambda path, max_length: b"first")
+    assert [store.create("a", b"first"), store.create("a", b"second"), responses] == [True, False, []]
+
+
+def test_large_object_is_uploaded_in_parts(s3_url, monkeypatch):
+    monkeypatch.setattr(s3, "_PART_BYTES", 5 << 20)
+    store, content = open_store(s3_url), os.urandom(6 << 20)
+    store.put("a", content)
+    assert store.get("a") == content
+    assert store._client.head("a")["e_tag"].endswith('-2"')
+
+
+def test_prefix_of_an_empty_object_is_empty(store):
+    store.put("a", b"")
+    assert store.get_prefix("a", 10) == b""
+
+
+def test_directory_bucket_is_refused(s3_url):
+    with pytest.raises(InvalidInputError, match="directory bucket"):
+        open_store("s3://bucket--use1-az4--x-s3/prefix")
 
 
 def test_stalled_upload_is_hedged(s3_url, minio_server, monkeypatch):

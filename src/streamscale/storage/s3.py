@@ -27,11 +27,15 @@ _RETRY_TIMEOUT = timedelta(seconds=5)
 _CREATE_RETRY_WINDOW_S = 1.0
 _CREATE_RETRY_DELAY_S = 0.1
 _MAX_MERGED_GAP_BYTES = 256 << 10
+# S3 limits one PUT to 5 GB, and each request must finish within _TRANSFER_TIMEOUT.
+_PART_BYTES = 128 << 20
 
 
 class S3Store(ObjectStore):
     def __init__(self, url: str) -> None:
         super().__init__(url)
+        if url.split("/")[2].endswith("--x-s3"):
+            raise InvalidInputError(f"checkpoint store {url} is a directory bucket, whose listings are not sorted")
         self._client = _create_client(url, _TRANSFER_TIMEOUT, max_retries=4)
         # An automatic retry of a conditional write would report the caller's own object as another writer's.
         self._conditional_client = _create_client(url, _CREATE_TIMEOUT, max_retries=0)
@@ -53,7 +57,9 @@ class S3Store(ObjectStore):
 
         def upload() -> None:
             self._count_write([content])
-            self._client.put(path, content, use_multipart=False)
+            self._client.put(
+                path, content, use_multipart=len(content) > _PART_BYTES, chunk_size=_PART_BYTES, max_concurrency=2
+            )
 
         self._hedger.run_upload(upload, len(content))
 
@@ -79,8 +85,8 @@ class S3Store(ObjectStore):
         try:
             self._conditional_client.put(path, content, mode="create", use_multipart=False)
         except AlreadyExistsError as error:
-            # obstore also raises this for status 409, which S3 sends while a competing write is unfinished.
-            if "ConditionalRequestConflict" in str(error):
+            # obstore also raises this for status 409, which means that a competing request was in progress.
+            if "409 Conflict" in str(error):
                 raise
             return False
         return True
@@ -88,7 +94,12 @@ class S3Store(ObjectStore):
     def _get(self, path: str, max_length: int | None) -> bytes:
         if max_length is None:
             return self._client.get(path).bytes().to_bytes()
-        return self._client.get_range(path, start=0, length=max_length).to_bytes()
+        try:
+            return self._client.get_range(path, start=0, length=max_length).to_bytes()
+        except BaseError as error:
+            if "InvalidRange" in str(error):  # No range of an empty object is satisfiable.
+                return b""
+            raise
 
     def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]:
         starts, ends = _merge_ranges(ranges)
