@@ -1,10 +1,12 @@
 """The Kafka source against librdkafka's mock broker, which speaks the Kafka protocol over TCP."""
 
+import ctypes
 import json
 import random
 
+import psutil
 import pytest
-from confluent_kafka import Producer
+from confluent_kafka import KafkaError, Producer
 
 from streamscale import OffsetRange
 from streamscale.connectors import KafkaSource
@@ -92,6 +94,39 @@ def test_input_deleted_by_retention_is_an_error_unless_skipped(broker):
         read_partition(source, 0)
     results = read_partition(KafkaSource(broker.servers, "events", skip_deleted=True), 0)
     assert [offset for result in results for offset in result.offsets] == [*range(first_offset, 16)]
+
+
+def test_transaction_markers_are_passed_also_at_the_end_and_after_a_rollback(broker):
+    producer = Producer({"bootstrap.servers": broker.servers, "transactional.id": "test", "log_level": 3})
+    producer.init_transactions(30)
+    for _ in range(3):
+        producer.begin_transaction()
+        producer.produce("events", b"{}", partition=0)
+        producer.commit_transaction(30)
+    source = KafkaSource(broker.servers, "events")
+    for start, expected_offsets in [(0, [0, 2, 4]), (1, [2, 4]), (5, [])]:
+        results = read_partition(source, start)
+        assert [offset for result in results for offset in result.offsets] == expected_offsets
+        assert results[-1].next_offsets == [6]
+
+
+@pytest.mark.parametrize("code", [KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.OFFSET_NOT_AVAILABLE])
+def test_offset_query_is_retried_after_a_leader_election(code):
+    # The Python binding does not expose the mock broker's error injection.
+    library = ctypes.CDLL(next(each.path for each in psutil.Process().memory_maps() if "librdkafka" in each.path))
+    library.rd_kafka_new.restype = library.rd_kafka_mock_cluster_new.restype = ctypes.c_void_p
+    library.rd_kafka_mock_cluster_bootstraps.restype = ctypes.c_char_p
+    handle = ctypes.c_void_p(library.rd_kafka_new(0, None, None, 0))
+    cluster = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(handle, 1))
+    try:
+        library.rd_kafka_mock_topic_create(cluster, b"events", 1, 1)
+        list_offsets_api_key = 2
+        library.rd_kafka_mock_push_request_errors(cluster, list_offsets_api_key, ctypes.c_size_t(2), code, code)
+        source = KafkaSource(library.rd_kafka_mock_cluster_bootstraps(cluster).decode(), "events")
+        assert source.get_end_offsets(["events-0"]) == [0]
+    finally:
+        library.rd_kafka_mock_cluster_destroy(cluster)
+        library.rd_kafka_destroy(handle)
 
 
 def test_cluster_reads_each_record_once_through_a_rescale_and_a_node_kill(broker, tmp_path):

@@ -57,5 +57,5 @@ class KafkaSource(JsonSource):
     def _parse_partition(self, partition: str) -> int:
         topic, _, number = partition.rpartition("-")
         if topic != self._topic:
-            raise ValueError(f"the source has offsets of topic {topic!r}; rename the source to read {self._topic!r}")
+            raise ValueError(f"the source has offsets of topic {topic!r}; use a new job name for {self._topic!r}")
         return int(number)

@@ -18,6 +18,16 @@ _MESSAGE_OVERHEAD_BYTES = 150
 _REQUEST_TIMEOUT_S = 10.0
 _FETCH_TIMEOUT_S = 0.5
 _POLL_TIMEOUT_S = 0.005
+_RETRY_DELAY_S = 0.1
+# A partition's leader is changing. librdkafka refreshes its metadata, but leaves the retry to the caller.
+_LEADER_CHANGE_CODES = (
+    KafkaError.NOT_LEADER_FOR_PARTITION,
+    KafkaError.LEADER_NOT_AVAILABLE,
+    KafkaError.REPLICA_NOT_AVAILABLE,
+    KafkaError.OFFSET_NOT_AVAILABLE,
+    KafkaError.KAFKA_STORAGE_ERROR,
+    KafkaError._TRANSPORT,
+)
 _DEFAULT_CONFIG = {
     "group.id": "streamscale",  # The client library requires one.
     "isolation.level": "read_committed",
@@ -90,12 +100,23 @@ class TopicFetcher:
     def _query_offsets(self, numbers: list[int], position: int) -> list[int]:
         # In a ListOffsets request the timestamps -2 and -1 mean the start and the end, like these constants.
         requests = [TopicPartition(self._topic, number, position) for number in numbers]
+        self._query_client.poll(0)  # librdkafka queues errors and callbacks until the client is polled.
         offsets = {}
-        for result in self._query_client.offsets_for_times(requests, timeout=_REQUEST_TIMEOUT_S):
+        for result in self._send_offset_requests(requests):
             if result.error or result.offset < 0:
                 raise ConnectionError(f"cannot query the offsets of {self._topic}-{result.partition}: {result.error}")
             offsets[result.partition] = result.offset
         return [offsets[number] for number in numbers]
+
+    def _send_offset_requests(self, requests: list[TopicPartition]) -> Any:
+        deadline_s = time.monotonic() + _REQUEST_TIMEOUT_S
+        while True:
+            try:
+                return self._query_client.offsets_for_times(requests, timeout=_REQUEST_TIMEOUT_S)
+            except KafkaException as error:
+                if error.args[0].code() not in _LEADER_CHANGE_CODES or time.monotonic() > deadline_s:
+                    raise
+            time.sleep(_RETRY_DELAY_S)
 
     def _prepare_buffer(self, number: int, start: int, end: int) -> None:
         if end < start:
