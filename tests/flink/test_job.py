@@ -205,6 +205,16 @@ async def test_rejected_write_is_recorded_and_not_repeated(attach_job):
     assert cluster.count_puts() == 1
 
 
+async def test_write_that_crosses_another_is_repeated_without_the_timeout(attach_job):
+    cluster = build_cluster()
+    cluster.put_error = (409, False)
+    async with attach_job(cluster) as job:
+        await job.run_for(60, until=cluster.count_puts)
+        cluster.put_error = None
+        await job.run_for(30)
+    assert job.get_outcomes()[-1] == "committed"
+
+
 @pytest.mark.parametrize("has_saved_state", [True, False])
 async def test_second_controller_waits_for_the_rescale_in_flight(attach_job, tmp_path, has_saved_state):
     cluster = build_cluster()

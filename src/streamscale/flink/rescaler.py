@@ -5,6 +5,7 @@ in every cycle, so it also covers a write whose response was lost, and another c
 """
 
 import math
+from http import HTTPStatus
 
 from msgspec.structs import replace
 
@@ -46,7 +47,8 @@ class Rescaler:
             if not error.is_rejection:
                 raise
             self._abort_rescale(entry, str(error))
-            self.retry_time_s = entry.time_s + self._timeout_s
+            if error.status != HTTPStatus.CONFLICT:  # Flink sends 409 only while it handles another update.
+                self.retry_time_s = entry.time_s + self._timeout_s
 
     async def replace_requirements(self, snapshot: JobSnapshot, requirements: Requirements) -> bool:
         """Write requirements unless Flink's have changed since snapshot. The check and the write are not atomic."""
