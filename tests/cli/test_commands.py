@@ -117,11 +117,13 @@ def test_invalid_input_exits_with_status_2_and_its_cause(run_main, command, expe
 def test_failing_job_shows_its_traceback_and_continues_with_fixed_code(run_main, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "orders").mkdir()
-    (tmp_path / "orders/0.jsonl").write_text('{"customer": "a", "amount": 5}\nmalformed\n{"customer": "b"}\n')
+    (tmp_path / "orders/0.txt").write_text('{"customer": "a", "amount": 5}\nmalformed\n{"customer": "b"}\n')
     (tmp_path / "job.py").write_text(ORDERS_JOB)
     with start_cluster(tmp_path) as cluster:
         monkeypatch.setenv("STREAMSCALE_DIRECTORY", str(cluster.directory.root))
         run_main("submit job.py")
+        wait_until(lambda: "Source 'orders' has found no input" in run_main("status"))
+        (tmp_path / "orders/0.txt").rename(tmp_path / "orders/0.jsonl")
         wait_until(lambda: "KeyError: 'amount'" in run_main("status"))
         fixed_code = ORDERS_JOB.replace('["amount"]', '.get("amount", 0)')
         (tmp_path / "job.py").write_text(fixed_code, encoding="utf-8-sig", newline="\r\n")
@@ -131,3 +133,4 @@ def test_failing_job_shows_its_traceback_and_continues_with_fixed_code(run_main,
         assert json.loads(run_main("read orders --sink all --with-metadata").splitlines()[1])["key"] == "b"
         dead_letter = json.loads(run_main("read orders --dead-letters"))
         assert (dead_letter["record"], dead_letter["partition"], dead_letter["offset"]) == ("malformed", "0.jsonl", 31)
+        wait_until(lambda: "Records rejected since the last start or rescale: 1." in run_main("status"))

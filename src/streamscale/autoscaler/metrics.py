@@ -17,6 +17,7 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     records_in: int = 0  # sources: records read
     records_out: int = 0
     records_arrived: int = 0  # sources: growth of the end offsets
+    dead_letter_count: int = 0
 
     # Gauges, summed over the covered subtasks.
     state_bytes: int = 0
@@ -50,6 +51,7 @@ def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics) -> Non
     total.records_in += part.records_in
     total.records_out += part.records_out
     total.records_arrived += part.records_arrived
+    total.dead_letter_count += part.dead_letter_count
     total.state_bytes += part.state_bytes
     total.backlog += part.backlog
     total.partition_count += part.partition_count

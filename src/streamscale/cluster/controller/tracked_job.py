@@ -1,6 +1,7 @@
 """One engine job as the leader sees it: its record, its coordinator's summary and the request in flight."""
 
 import math
+from collections.abc import Iterator
 from contextlib import suppress
 
 from streamscale.autoscaler.decision import Parallelism
@@ -173,6 +174,8 @@ class TrackedJob:
             reason = pending_reason
         elif state == "stalled" and self.summary and self.summary.lost_nodes:
             reason = f"{reason}. {pending_reason}"
+        elif state == "running" and not reason and self.summary and self.summary.metrics:
+            reason = "\n".join(self._describe_input_problems(self.summary.metrics))
         return JobStatus(
             name=self.name,
             state=state,
@@ -185,6 +188,16 @@ class TrackedJob:
             freshness_target_s=self.record.settings.freshness_target_s,
             autoscaling=get_autoscaling_mode(self.record.settings),
         )
+
+    def _describe_input_problems(self, metrics: JobMetrics) -> Iterator[str]:
+        """Yield the reasons why a running job has less output than its input suggests."""
+        for name in self.graph.sources:
+            source, subtask_count = metrics.operators.get(name), self.parallelism.get(self.graph.group_names[name])
+            if source and source.subtask_count == subtask_count and not source.partition_count:
+                yield f"Source {name!r} has found no input yet. For files, check its directory and name pattern."
+        if count := sum(operator.dead_letter_count for operator in metrics.operators.values()):
+            command = f"streamscale read {self.name} --dead-letters"
+            yield f"Records rejected since the last start or rescale: {count:,}. See `{command}`."
 
     def _get_state(self, now_s: float) -> tuple[str, str]:
         if self.record.desired_state == "cancelled":

@@ -83,6 +83,7 @@ class Executor:
         counters.batch_count += counters.subtask_count
         counters.records_in += len(records or ())
         counters.records_out += len(output or ())
+        counters.dead_letter_count += len(step.dead_letters)
         for letter in step.dead_letters:
             self._dead_letters.append((epoch.command.epoch, msgspec.structs.replace(letter, operator=plan.name)))
         self._send_output(output, plan.outputs, epoch)
