@@ -40,3 +40,18 @@ publishing time, which arrives once per checkpoint.
 - **Sizing a backlogged epoch by the current epoch length.** A new coordinator starts with 1 s epochs, so its first
   catch-up epochs could take 1 s in every stage. Freshness peaked at 8.6 s although no commit gap exceeded 4.6 s
   (measured, same run). The limit now follows the epoch length of a fully utilized job.
+- **Alternating 0.7 and 1.1 on a machine short of cores.** A 160-subtask job fell to 12% utilization (measured, load 70
+  on 8 cores). Extrapolating from two similar sizes multiplies the noise of the work times by 3.3, so the lower quartile
+  of the estimates was near zero. The cycle is now 0.3, 1.1, 1.1, 1.1, which multiplies it by 1.4. The median of the
+  estimates gives more throughput, but its overestimates add latency. Simulated as above, with log-normal noise:
+
+  | Design | 100 ms fixed, noise 0.2 | 400 ms, 0.2 | 400 ms, 0.5 |
+  | --- | --- | --- | --- |
+  | 0.7, 1.1; lower quartile | 0.37, 3.0 s | 0.27, 9.4 s | 0.00, 11.1 s |
+  | 0.3, 1.1, 1.1, 1.1; lower quartile (chosen) | 0.53, 2.6 s | 0.53, 11.2 s | 0.22, 18.8 s |
+  | The same; median | 0.67, 4.5 s | 0.67, 20.5 s | 0.50, 48.6 s |
+- **Small epochs from the first limited epoch on.** A small epoch is limited even when the job has caught up, so a job at
+  utilization 0.8 never left the backlog mode (simulated). They now start after 0.5 s of limited work.
+- **Rounding each partition's share of the limit up.** With 700 partitions for each source subtask and a limit of 60,
+  epochs held up to 500 records, so the limit no longer bounded the work in flight. Epoch latency reached 7.5 s
+  (measured, 8 shared cores). Partitions whose share is below one record now take turns.

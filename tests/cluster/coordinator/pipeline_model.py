@@ -2,16 +2,20 @@
 
 import heapq
 import math
+import random
 
 
 class PipelineModel:
-    def __init__(self, pacer, depth, arrival_rate, record_cost_s, fixed_cost_s=0.001, backlog=0):
+    def __init__(self, pacer, depth, arrival_rate, record_cost_s, fixed_cost_s=0.001, backlog=0, noise=0.0):
+        """noise is the standard deviation of the logarithm of each epoch's work."""
         self.pacer = pacer
         self.arrival_rate = arrival_rate
         self.record_cost_s = record_cost_s
         self.backlog = backlog
         self.now_s = 1000.0
         self._fixed_cost_s = fixed_cost_s
+        self._noise = noise
+        self._random = random.Random(1)
         self._stage_free_at_s = [0.0] * depth
         self._running = []  # a heap of (end time, start time, span, record count, work, is_limited)
         self._epoch = 0
@@ -41,6 +45,7 @@ class PipelineModel:
         record_count = min(int(self.backlog), self.pacer.get_record_limit(self._epoch))
         self.backlog -= record_count
         work_s, time_s = self._fixed_cost_s + record_count * self.record_cost_s, self.now_s
+        work_s *= self._random.lognormvariate(-(self._noise**2) / 2, self._noise)
         for index, free_at_s in enumerate(self._stage_free_at_s):
             time_s = self._stage_free_at_s[index] = max(time_s, free_at_s) + work_s
         heapq.heappush(self._running, (time_s, self.now_s, span_s, record_count, work_s, self.backlog >= 1))

@@ -26,6 +26,12 @@ def test_backlog_drains_near_capacity_whatever_the_fixed_cost(fixed_cost_s, min_
     assert sum(record_count for _, record_count, _ in model.run_for(100)) * 1e-4 >= min_efficiency * 100
 
 
+def test_backlog_drains_when_a_large_fixed_cost_is_noisy():
+    model = PipelineModel(EpochPacer(), 4, 0, record_cost_s=1e-4, fixed_cost_s=0.4, backlog=1e12, noise=0.2)
+    model.run_for(60)
+    assert sum(record_count for _, record_count, _ in model.run_for(300)) * 1e-4 >= 0.45 * 300
+
+
 def test_work_in_flight_returns_to_its_bound_after_a_slowdown():
     model = PipelineModel(EpochPacer(), depth=4, arrival_rate=7000, record_cost_s=1e-4)
     model.run_for(20)

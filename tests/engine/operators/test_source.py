@@ -20,6 +20,15 @@ def test_record_limit_is_shared_in_proportion_to_backlog():
     assert [round(reader.get_backlog(partition)) for partition in reader.partitions] == [810, 90, 0]
 
 
+def test_partitions_take_turns_when_they_outnumber_the_record_limit():
+    source, reader = build_reader(**{f"partition_{index}": 2 for index in range(100)})
+    for epoch in range(1, 11):
+        assert len(reader.cut(record_limit=10, epoch=epoch).records) <= 11
+        for records in source.partitions.values():
+            records.append((0, len(records), None))
+    assert min(partition.offset for partition in reader.partitions) == 1
+
+
 def test_partition_with_backlog_is_never_idle():
     source, reader = build_reader(unread=10, empty=0)
     source.idle_timeout_s = 0.0

@@ -16,13 +16,14 @@ _TARGET_PIPELINE_LATENCY_S = 0.5
 _STALL_ALLOWANCE_S = 1.0
 # Epochs are lengthened until their fixed cost is at most this fraction of their length.
 _MAX_FIXED_COST_FRACTION = 0.3
-# The work that an epoch may hold, relative to the epoch length of a fully utilized job. Under backlog two values
-# alternate, which reveals the fixed cost. Their mean is below 1, so completions and not the timer admit epochs.
+# The work that an epoch may hold, relative to the epoch length of a fully utilized job. Under backlog every
+# fourth epoch is small, which reveals the fixed cost. The mean is below 1, so completions admit epochs.
 _STEADY_WORK_FACTOR = 1.5
 _FIRST_EPOCH_WORK_FACTOR = 0.1
-_BACKLOG_WORK_FACTORS = (0.7, 1.1)
+_BACKLOG_WORK_FACTORS = (0.3, 1.1, 1.1, 1.1)
+_MIN_BACKLOG_WORK_S = 0.5
 _RATE_HORIZON_S = 3.0
-_MIN_FIXED_COST_SAMPLE_COUNT = 9
+_MIN_FIXED_COST_SAMPLE_COUNT = 5
 
 
 class EpochPacer:
@@ -39,6 +40,7 @@ class EpochPacer:
         self._next_checkpoint_s = 0.0
         self._utilization = 0.0  # of the busiest worker
         self._is_first_epoch = True
+        self._limited_work_s = 0.0  # of the latest consecutive epochs that left input unread
         # Decayed sums over the epochs that read records. The work is that of the busiest worker.
         self._epoch_sum = 0.0
         self._record_sum = 0.0
@@ -97,9 +99,14 @@ class EpochPacer:
         """Return the number of records that each source subtask may read in epoch."""
         if not self._record_sum:
             return INITIAL_RECORD_LIMIT
-        factor = _BACKLOG_WORK_FACTORS[epoch % 2] if self.is_backlogged else _STEADY_WORK_FACTOR
+        factor = _STEADY_WORK_FACTOR
         if self._is_first_epoch:
             factor = _FIRST_EPOCH_WORK_FACTOR
+        elif self._limited_work_s >= _MIN_BACKLOG_WORK_S:
+            factor = _BACKLOG_WORK_FACTORS[epoch % len(_BACKLOG_WORK_FACTORS)]
+        elif self.is_backlogged:
+            # A small epoch would renew a backlog that is about to end.
+            factor = max(_BACKLOG_WORK_FACTORS)
         length_s = max(self._get_min_length_s(), _TARGET_PIPELINE_LATENCY_S / self._depth)
         record_work_s = max(self._work_sum_s - self._fixed_cost_s * self._epoch_sum, 0.2 * self._work_sum_s)
         record_rate = self._record_sum / record_work_s / self._source_subtask_count
@@ -109,6 +116,7 @@ class EpochPacer:
     def record_epoch(self, records_read: int, work_s: float, span_s: float, is_limited: bool) -> None:
         """Learn from a completed epoch. span_s is the time from the previous epoch's start to its own."""
         self.is_backlogged = is_limited and records_read > 0
+        self._limited_work_s = self._limited_work_s + work_s if is_limited else 0.0
         weight = min(1.0, max(span_s, work_s) / 2.0)
         utilization = min(1.0, work_s / max(span_s, 1e-3))
         self._utilization += weight * (utilization - self._utilization)
@@ -123,7 +131,7 @@ class EpochPacer:
         previous, self._previous_limited_epoch = self._previous_limited_epoch, None
         if is_limited:
             self._previous_limited_epoch = (records_read, work_s)
-            if previous and abs(records_read - previous[0]) > 0.2 * max(records_read, previous[0]):
+            if previous and abs(records_read - previous[0]) > 0.5 * max(records_read, previous[0]):
                 record_cost_s = (work_s - previous[1]) / (records_read - previous[0])
                 self._fixed_cost_samples_s.append(work_s - record_cost_s * records_read)
                 if len(self._fixed_cost_samples_s) >= _MIN_FIXED_COST_SAMPLE_COUNT:

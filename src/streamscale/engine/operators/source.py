@@ -28,6 +28,7 @@ class Partition(msgspec.Struct, array_like=True):
     idle_s: float = 0.0
     arrived_offsets: int = 0  # growth of end_offset since take_arrivals
     is_deleted: bool = False  # end_offset is then the last one seen
+    skipped_epoch_count: int = 0  # consecutive epochs whose record limit left no record for it
 
 
 class Cut(NamedTuple):
@@ -108,7 +109,8 @@ class SourceReader:
         if fraction < 1:
             for partition in unread:
                 partition.idle_s = 0.0
-        if unread and fraction > 0:
+            unread = _skip_small_shares(unread, fraction)
+        if unread:
             ranges = [_get_range(partition, fraction) for partition in unread]
             result = self._source.read(ranges)
             offsets |= self._advance_partitions(unread, ranges, result)
@@ -199,6 +201,17 @@ def _select_partitions(partitions: list[Partition], mask: KeyGroupMask) -> list[
 def _get_unread_offsets(partition: Partition) -> int:
     """Negative if the partition shrank."""
     return 0 if partition.offset is None or partition.end_offset is None else partition.end_offset - partition.offset
+
+
+def _skip_small_shares(partitions: list[Partition], fraction: float) -> list[Partition]:
+    """Return the partitions to read. Those whose share is below one offset take turns, longest skipped first."""
+    small = [partition for partition in partitions if _get_unread_offsets(partition) * fraction < 1]
+    small.sort(key=lambda partition: -partition.skipped_epoch_count)
+    read_count = math.ceil(fraction * sum(map(_get_unread_offsets, small)))
+    skipped_indexes = {partition.index for partition in small[read_count:]}
+    for partition in partitions:
+        partition.skipped_epoch_count = partition.skipped_epoch_count + 1 if partition.index in skipped_indexes else 0
+    return [partition for partition in partitions if not partition.skipped_epoch_count]
 
 
 def _get_range(partition: Partition, fraction: float) -> OffsetRange:
