@@ -42,6 +42,7 @@ def build_scenario(arguments):
             groups[name].update(min_parallelism=parallelism, max_parallelism=parallelism)
 
     del source["curve"], source["curve_start_s"], scenario["events"]
+    job["key_groups"] = arguments.key_groups
     source["peak_rate"] = arguments.rate
     if arguments.autoscale:
         source.update(curve=str(SCENARIO_PATH.parent.resolve() / "curves" / "cosine.csv"), curve_start_s=72000)
@@ -78,6 +79,7 @@ def main():
     parser.add_argument("--rate", type=float, default=150_000, help="events/s at the peak")
     parser.add_argument("--cost-factor", type=float, default=1, help="multiplies every operator's cost")
     parser.add_argument("--key-fraction", type=float, default=0.04)
+    parser.add_argument("--key-groups", type=int, default=16384)
     parser.add_argument("--state-bytes-per-key", type=int, default=200)
     parser.add_argument("--node-slots", type=int, default=16)
     parser.add_argument("--duration-s", type=float, default=120)

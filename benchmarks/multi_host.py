@@ -1,0 +1,140 @@
+"""Run one host's part of a benchmark cluster with etcd, MinIO and TLS, until the process is terminated.
+
+Every host needs the same directory from `streamscale certificates --host CONTROL_HOST`. Arguments that this script
+does not know go to the controller, the agent or benchmarks.wide_job.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from streamscale.cluster.config import DEFAULT_API_PORT
+from streamscale.cluster.controller.subscriptions import follow_summaries
+from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.metadata.local_etcd import ETCD_ENVIRONMENT
+from streamscale.cluster.server_process import ServerProcess
+from streamscale.transport.credentials import load_credentials
+
+STREAMSCALE_COMMAND = [sys.executable, "-m", "streamscale"]
+COORDINATOR_COUNT = 2
+
+
+def build_environment(arguments, credentials):
+    return {
+        "STREAMSCALE_CONTROLLER": f"https://{arguments.control_host}:{arguments.base_port}",
+        "STREAMSCALE_METADATA": f"etcds://{arguments.control_host}:{arguments.base_port + 1}",
+        "STREAMSCALE_STORE": "s3://checkpoints/streamscale",
+        "STREAMSCALE_CREDENTIALS": str(arguments.credentials.resolve()),
+        "STREAMSCALE_BIND_HOST": arguments.bind_host or arguments.host,
+        "STREAMSCALE_ADVERTISE_HOST": arguments.host,
+        "AWS_ENDPOINT_URL": f"http://{arguments.store_host}:{arguments.base_port + 3}",
+        "AWS_ACCESS_KEY_ID": "streamscale",
+        "AWS_SECRET_ACCESS_KEY": hashlib.sha256(credentials.token.encode()).hexdigest()[:32],
+        "AWS_REGION": "us-east-1",
+    }
+
+
+def run_store(arguments, _credentials, _role_arguments):
+    (arguments.directory / "minio" / "checkpoints").mkdir(parents=True, exist_ok=True)
+    address = f"{os.environ['STREAMSCALE_BIND_HOST']}:{arguments.base_port + 3}"
+    os.environ.update(
+        MINIO_ROOT_USER=os.environ["AWS_ACCESS_KEY_ID"],
+        MINIO_ROOT_PASSWORD=os.environ["AWS_SECRET_ACCESS_KEY"],
+        MINIO_BROWSER="off",
+        MINIO_UPDATE="off",
+        MINIO_CALLHOME_ENABLE="off",
+    )
+    os.execlp("minio", "minio", "server", f"--address={address}", arguments.directory / "minio")
+
+
+def run_control_plane(arguments, credentials, role_arguments):
+    client_port, peer_url = arguments.base_port + 1, f"http://127.0.0.1:{arguments.base_port + 2}"
+    commands = {
+        "etcd": [
+            "etcd",
+            f"--listen-client-urls=https://{os.environ['STREAMSCALE_BIND_HOST']}:{client_port}",
+            f"--advertise-client-urls=https://{arguments.control_host}:{client_port}",
+            f"--listen-peer-urls={peer_url}",
+            f"--initial-advertise-peer-urls={peer_url}",
+            f"--initial-cluster=default={peer_url}",
+            f"--cert-file={credentials.tls.certificate_file}",
+            f"--key-file={credentials.tls.key_file}",
+            f"--trusted-ca-file={credentials.tls.ca_file}",
+            "--client-cert-auth",
+        ],
+        "controller": [*STREAMSCALE_COMMAND, "controller", f"--port={arguments.base_port}", *role_arguments],
+    }
+    coordinator_ids = [f"coordinator-{index}" for index in range(COORDINATOR_COUNT)]
+    commands |= {name: [*STREAMSCALE_COMMAND, "coordinator", f"--id={name}"] for name in coordinator_ids}
+    servers = {
+        name: ServerProcess(command, arguments.directory / f"{name}.log", ETCD_ENVIRONMENT)
+        for name, command in commands.items()
+    }
+    uvloop.run(print_summaries(credentials, [psutil.Process(servers[name].pid) for name in coordinator_ids]))
+
+
+async def print_summaries(credentials, coordinators):
+    """Print a JSON line for each summary that the controller gets."""
+
+    def print_summary(summary):
+        operators = summary.metrics.operators.values() if summary.metrics else ()
+        slots = [slot for group_slots in summary.placement.values() for slot in group_slots]
+        commit_age_s = summary.time_s - (summary.last_commit_time_s or 0)
+        sample = {
+            "time_s": time.time(),
+            "state": summary.state,
+            "attempt": summary.attempt,
+            "subtask_count": len(slots),
+            "worker_count": len(set(slots)),
+            "node_count": len({slot.node_id for slot in slots}),
+            "reported_operator_instance_count": sum(metrics.subtask_count for metrics in operators),
+            "metrics_age_s": max((each.age_s + time.time() - summary.metrics.time_s for each in operators), default=0),
+            "commit_latency_s": summary.freshness_s and summary.freshness_s - commit_age_s,
+            "coordinator_cpu_s": sum(sum(process.cpu_times()[:2]) for process in coordinators),
+        }
+        print(json.dumps(sample), flush=True)
+
+    metadata = open_metadata_store(os.environ["STREAMSCALE_METADATA"], credentials)
+    await follow_summaries(metadata, credentials, print_summary)
+
+
+def run_agent(arguments, _credentials, role_arguments):
+    os.execv(sys.executable, [*STREAMSCALE_COMMAND, "agent", "--data-directory", arguments.directory, *role_arguments])
+
+
+def run_wide_job(arguments, _credentials, role_arguments):
+    names = ("controller", "metadata", "store", "credentials")
+    options = [f"--{name}={os.environ[f'STREAMSCALE_{name.upper()}']}" for name in names]
+    command = [sys.executable, "-m", "benchmarks.wide_job", "--output", arguments.directory]
+    os.execv(sys.executable, [*command, *options, *role_arguments])
+
+
+ROLES = {"store": run_store, "control": run_control_plane, "agent": run_agent, "wide-job": run_wide_job}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("role", choices=ROLES)
+    parser.add_argument("--host", required=True, help="the name under which the other hosts reach this one")
+    parser.add_argument("--bind-host", help="the IP address to listen on; --host by default")
+    parser.add_argument("--control-host", required=True)
+    parser.add_argument("--store-host", required=True)
+    parser.add_argument("--base-port", type=int, default=DEFAULT_API_PORT, help="the first of four consecutive ports")
+    parser.add_argument("--credentials", type=Path, required=True)
+    parser.add_argument("--directory", type=Path, required=True, help="for this role's data and logs")
+    arguments, role_arguments = parser.parse_known_args()
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    credentials = load_credentials(arguments.credentials)
+    os.environ.update(build_environment(arguments, credentials))
+    ROLES[arguments.role](arguments, credentials, role_arguments)
+
+
+if __name__ == "__main__":
+    main()
