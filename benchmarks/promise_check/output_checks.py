@@ -38,12 +38,14 @@ def compute_user_records(events):
 
 
 def compute_count_records(events, payload_bytes):
-    get_digest = cache(lambda account: zlib.crc32(random.Random(account).randbytes(payload_bytes)))
+    get_payload = cache(lambda account: random.Random(account).randbytes(payload_bytes))
     counts, records = Counter(), []
     for event in events:
         account = event.account
         counts[account] += 1
-        records.append({"key": account, "id": event.id, "count": counts[account], "digest": get_digest(account)})
+        payload, shift = get_payload(account), counts[account] % payload_bytes
+        digest = zlib.crc32(payload[shift:] + payload[:shift])
+        records.append({"key": account, "id": event.id, "count": counts[account], "digest": digest})
     return records
 
 

@@ -1,4 +1,4 @@
-"""Counts events per account with the batch API. cost_ms adds busy time, and payload_bytes preloaded state per key."""
+"""Counts events per account with the batch API. Each event costs cost_ms, and rotates its key's preloaded payload."""
 
 import random
 import time
@@ -22,8 +22,12 @@ def count_events(batch, state):
     previous_counts = state["count"]
     state["count"] = previous_counts + state.record_counts
     counts = previous_counts[state.key_indexes] + state.occurrences + 1
-    digests = np.array([zlib.crc32(payload) for payload in state["payload"]])[state.key_indexes]
-    rows = zip(batch.keys.tolist(), batch["id"].tolist(), counts.tolist(), digests.tolist(), strict=True)
+    payloads, digests = list(state["payload"]), []
+    for key_index in state.key_indexes.tolist():
+        payloads[key_index] = payloads[key_index][1:] + payloads[key_index][:1]
+        digests.append(zlib.crc32(payloads[key_index]))
+    state["payload"] = payloads
+    rows = zip(batch.keys.tolist(), batch["id"].tolist(), counts.tolist(), digests, strict=True)
     return batch.with_records([dict(zip(("key", "id", "count", "digest"), row, strict=True)) for row in rows])
 
 
