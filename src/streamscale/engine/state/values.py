@@ -5,6 +5,7 @@ same operation: a background thread copies the live values, then the compute thr
 """
 
 import os
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
