@@ -43,6 +43,7 @@ class FluidJob:
     selectivities: dict = field(default_factory=lambda: {"sessions": 0.5})
     cost_exponents: dict = field(default_factory=dict)
     fixed_loads: dict = field(default_factory=dict)
+    core_shares: dict = field(default_factory=dict)  # by group: the busy fraction that a subtask can reach
     max_rates: dict = field(default_factory=dict)  # external limits; waiting for them is busy time
     waiting_share: float = 1.0  # the mean busy fraction of an operator that is at its max_rate
     fetch_rates: dict = field(default_factory=dict)  # per source subtask; waiting for them is idle time
@@ -146,7 +147,7 @@ class FluidJob:
         for name, group in self.graph.groups.items():
             work_s = sum(flows[member][2] - (bursts[member][2] if bursts else 0) for member in group.operators)
             fixed_load = sum(self.fixed_loads.get(member, 0) for member in group.operators)
-            durations_s.append(work_s * self._get_busiest_share(name) / (1 - fixed_load))
+            durations_s.append(work_s * self._get_busiest_share(name) / (self.core_shares.get(name, 1) - fixed_load))
         durations_s += [flows[name][0] / rate for name, rate in self.max_rates.items()]
         durations_s += [flows[name][0] / rate / self.parallelism[name] for name, rate in self.fetch_rates.items()]
         return self.step_s / max(durations_s)

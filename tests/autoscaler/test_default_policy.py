@@ -180,6 +180,14 @@ def test_stalled_job_is_not_scaled_up():
     assert job.rescales == []
 
 
+def test_group_that_waits_for_a_core_gets_another_subtask():
+    job = FluidJob(
+        rates={"events": 3500}, parallelism={"events": 1, "sessions": 4, "store": 2}, core_shares={"events": 0.6}
+    )
+    assert job.run_for(30).parallelism["events"] == 2
+    assert job.max_lag_s < 2
+
+
 def test_slower_sink_gets_more_subtasks_and_other_groups_keep_theirs():
     job = FluidJob(noise=0.03).run_for(20)
     job.costs_s["store"] = 1000e-6

@@ -13,7 +13,7 @@ REVERSAL_LOAD_RATIO = 1.25
 MAX_SCALE_DOWN_DELAY_WINDOWS = 4
 # Following a daily curve takes about this many rescales per Timing.rescale_history_s. More raise the cost of each.
 USUAL_RESCALE_COUNT = 5.0
-MAX_FREQUENCY_FACTOR = 6.0
+MAX_FREQUENCY_FACTOR = 3.0
 LARGE_SAVING_FRACTION = 0.25  # exempt from that increase
 
 

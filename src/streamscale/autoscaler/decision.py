@@ -86,7 +86,7 @@ class OperatorExplanation(msgspec.Struct):
     group: str
     demand_rate: float | None  # input records/s at the sources' arrival rates
     true_rate: float | None  # records per busy second of one subtask
-    utilization: float | None  # measured busy fraction of this operator per subtask
+    utilization: float | None  # the busy fraction per subtask that demand_rate causes; over 1 if overloaded
     current_parallelism: int
     recommended_parallelism: int
     constraint: Constraint

@@ -15,6 +15,8 @@ from streamscale.autoscaler.sizing import GroupSizer
 IGNORED_SAVING_SHARE = 0.6
 # A scale-up also shrinks the groups that need at most this share of their subtasks.
 OVERSIZED_SHARE = 0.7
+# While the job falls behind without a saturated subtask, groups above this share of the target grow.
+SHORTFALL_TARGET_SHARE = 0.85
 BURST_TOLERANCE = 1.3
 NO_CHANGE_REASON = "No forward group needs another size within its bounds."
 
@@ -147,6 +149,12 @@ class DefaultPolicy:
         utilization = sizer.predict_utilization(demand.sustained[name], count)
         if utilization > band.upper - hysteresis and not self._is_reversal(now_s, name, 1, sizer, demand):
             return f"The sustained utilization of {name} is forecast to reach {utilization:.2f}."
+        if (
+            utilization > SHORTFALL_TARGET_SHARE * band.target
+            and self._model.has_unexplained_shortfall()
+            and not self._is_early_reversal(now_s, name, 1, demand)
+        ):
+            return f"The job falls behind although the utilization of {name} is only {utilization:.2f}."
         scheduled = demand.scheduled[name]
         if scheduled and sizer.predict_utilization(scheduled, count) > band.target * (1 + band.width / 4):
             return f"A schedule requires more subtasks of {name}."

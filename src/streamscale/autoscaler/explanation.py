@@ -42,7 +42,7 @@ def explain_operators(model: JobModel, decision: Decision, current: Parallelism)
                 group.name,
                 demands[name] if is_measured else None,
                 operator.input_rate / operator.busy_slots if operator.busy_slots > 0 else None,
-                operator.busy_fraction if is_measured else None,
+                loads[name] / current[group.name] + operator.fixed_load if is_measured else None,
                 current[group.name],
                 size.recommended_parallelism,
                 constraint,

@@ -5,7 +5,7 @@ import statistics
 import msgspec
 
 from streamscale.autoscaler.decision import Environment
-from streamscale.autoscaler.external_limit import LimitDetector
+from streamscale.autoscaler.external_limit import MIN_BOTTLENECK_S, LimitDetector
 from streamscale.autoscaler.group_model import ScalingModel, SkewModel
 from streamscale.autoscaler.operator_model import OperatorModel
 from streamscale.autoscaler.samples import SampleTracker
@@ -17,6 +17,7 @@ from streamscale.autoscaler.window_cycles import WindowCycles
 from streamscale.graph.spec import JobGraph
 
 RESCALE_COST_COUNT = 5
+SHORTFALL_RATE_SHARES = (0.5, 0.95)  # of the arrival rate that a source reads; less is a stall
 # Up to one epoch of input is unread at any time.
 MIN_TOLERATED_LAG_S = 1.5
 
@@ -128,6 +129,20 @@ class JobModel:
         for operator in members:
             load += operator.fixed_load * parallelism
         return load
+
+    def has_unexplained_shortfall(self) -> bool:
+        """Return whether the job falls behind while no subtask is saturated, as when workers wait for a core."""
+        low, high = SHORTFALL_RATE_SHARES
+        if not any(
+            low * each.forecast.rate < each.read_rate < high * each.forecast.rate for each in self.sources.values()
+        ):
+            return False
+        return any(
+            detector.bottleneck_s >= MIN_BOTTLENECK_S
+            and detector.limit is None
+            and self.get_busiest_fraction(name) < self.band.upper
+            for name, detector in self.limits.items()
+        )
 
     def is_awaiting_window(self, group: str) -> bool:
         """Return whether a window affects the group and no whole window has been measured yet."""

@@ -1,0 +1,50 @@
+# External limits, skew and window bursts
+
+All of these passed in simulation first and then failed on real processes.
+
+## An external limit is found by throughput, not busy time
+
+The first detector compared the cost per record before and after a scale-up, and required the group to stay
+70% busy. In a model, every subtask waits equally for the external system, so that works.
+
+In a measured `slow-sink`, the sink's busiest subtask was 98% busy and the mean 21%: one subtask waited for
+its share of the limit, admission slowed the whole job to its pace, and the others never waited. The limit
+was not found, and the sink grew to 18 subtasks on all 20 nodes. A PostgreSQL table lock behaved alike.
+
+The detector now compares throughput, while the group has the busiest subtask of a backlogged job. Busy time
+is used only when there is no backlog, since throughput then equals demand.
+
+| `slow-sink` | Sink subtasks from 85 to 108 s | Saving |
+| --- | --- | --- |
+| By busy time, measured (an engine bug also aborted its scale-downs) | 16 to 18 | -1.07 |
+| By throughput, measured | 3 | -0.07 |
+| No detector, simulated | | -0.61 |
+| By throughput, simulated | 3 | -0.07 |
+
+## A job can fall behind with no saturated subtask
+
+Busy time leaves out the wait for a core. On an oversubscribed machine, `day` twice fell behind in the evening
+while its one CPU-bound subtask showed utilization 0.73 to 0.82 (p99 freshness 3.4 and 5.3 s). A job that reads
+less than arrives, with no saturated subtask, now gives another subtask to each group near the target.
+
+## Skew is accepted after three rebalances, not one
+
+When a rebalance does not help, the group is sized for its busiest subtask. Real key-group loads are 20 s
+averages, so the first rebalance after a new hot key sees only a part of it. In a measured `hot-key`, the
+policy went from 11 to 15 subtasks and stayed there (saving -0.22). With three attempts it stayed at 11
+(saving 0). That has a price: the later backlog drained more slowly, and freshness was within the target for
+66% of the run instead of 77%.
+
+Skew that was accepted at the peak was also applied at night, where each subtask has more partitions and the
+skew is gone. Scaling it with the parallelism raised the saving of a simulated job with 43 subtasks on 64
+uneven partitions from 0.261 to 0.309 (ideal 0.377, which ignores skew).
+
+## A window's burst sets a minimum parallelism
+
+Sizing from the mean over whole windows gives a sink one subtask when a firing is 5 s of work. Simulated,
+`windows` then has a maximum freshness of 5.0 s and saves 0.362; sized for the burst, 3.0 s and 0.326.
+
+The first measured run allowed a burst of 2 s per subtask and was fresh for only 69% of the time. A burst of
+over about 1 s stops the admission of epochs, so every stage lost capacity in each window. The catch-up
+afterwards looked like a burst of the window operators themselves, and one went from 5 to 16 subtasks.
+The allowance is now 1.35 s, and a window's own burst is counted only in intervals in which it fires.
