@@ -2,10 +2,12 @@
 
 import json
 import signal
+import socket
 import stat
 
 import psutil
 
+from streamscale.cli.up import _choose_default_port
 from streamscale.cluster.processes import ClusterDirectory, list_processes
 from tests.support.cluster import COUNTING_JOB_FILE, EventLog, is_alive, run_command, start_command, verify_counts
 from tests.support.waiting import wait_until
@@ -51,3 +53,11 @@ def test_second_up_resumes_the_job_and_no_process_outlives_either(tmp_path):
             process.pause()
         up.kill()
     wait_until(lambda: not any(map(is_alive, descendants)))
+
+
+def test_concurrent_clusters_do_not_both_choose_the_default_port(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+    monkeypatch.setattr("streamscale.cli.up.DEFAULT_API_PORT", port)
+    with socket.socket(socket.AF_UNIX) as first_lock, socket.socket(socket.AF_UNIX) as second_lock:
+        assert [_choose_default_port(first_lock), _choose_default_port(second_lock)] == [port, 0]

@@ -32,8 +32,9 @@ def run(arguments: argparse.Namespace) -> None:
     from streamscale.cluster.viewer_token import format_dashboard_url
 
     role_arguments.validate_node_counts(arguments)
+    port_lock = socket.socket(socket.AF_UNIX)
     options = LocalClusterOptions(
-        port=_choose_default_port() if arguments.port is None else arguments.port,
+        port=_choose_default_port(port_lock) if arguments.port is None else arguments.port,
         node_size=role_arguments.build_node_size(arguments),
         max_nodes=arguments.max_nodes,
         min_nodes=arguments.min_nodes,
@@ -41,7 +42,7 @@ def run(arguments: argparse.Namespace) -> None:
     # A shell starts a background process with SIGINT ignored, so that handler is set too.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
-    with suppress(KeyboardInterrupt), LocalCluster(arguments.directory, options) as cluster:
+    with suppress(KeyboardInterrupt), port_lock, LocalCluster(arguments.directory, options) as cluster:
         print(f"The cluster is running in {cluster.directory.root}, with up to {options.max_nodes} nodes.")
         print(f"Dashboard: {format_dashboard_url(cluster.controller_urls[0], cluster.credentials)}")
         print("Start a job with `streamscale submit FILE`. Ctrl-C stops the cluster.", flush=True)
@@ -54,7 +55,10 @@ def run(arguments: argparse.Namespace) -> None:
     print("Stopped. `streamscale up` resumes the cluster's jobs.")
 
 
-def _choose_default_port() -> int:
-    with suppress(OSError), socket.create_server((LOOPBACK_HOST, DEFAULT_API_PORT)):
+def _choose_default_port(port_lock: socket.socket) -> int:
+    """Binding port_lock to an abstract name keeps a concurrent `up` from choosing the port before it is in use."""
+    with suppress(OSError):
+        port_lock.bind(f"\0streamscale-port-{DEFAULT_API_PORT}")
+        socket.create_server((LOOPBACK_HOST, DEFAULT_API_PORT)).close()
         return DEFAULT_API_PORT
     return 0
