@@ -246,3 +246,10 @@ def test_job_that_every_node_refuses_asks_the_controller_for_nodes(cluster):
     assert cluster.summary.lost_nodes
     for agent in cluster.agents.values():
         agent.refusal = ""
+
+
+def test_reservations_cover_the_measured_state_when_the_request_underestimates_it(cluster):
+    cluster.list_coordinators()[0].core.jobs[JOB].context.measurements.state_bytes = {"count": 3000}
+    cluster.change_record(rescale=cluster.build_request(LARGER_PLACEMENT))
+    cluster.run_until(lambda: cluster.agents["c"].reservations)
+    assert cluster.agents["c"].reservations[1].disk_bytes == 1000

@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from streamscale.checkpoint.manifest import Deployment, RescalePhase, RescaleRecord
+from streamscale.checkpoint.manifest import Deployment, RescalePhase, RescaleRecord, SubtaskLoad
 from streamscale.cluster.coordinator.attempt import Attempt, Switch
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
@@ -79,7 +79,7 @@ class Rescale:
         self._has_requested_workers = False
         self._target = _choose_assignment(context, request)
         graph = apply_bounds(context.record.graph, request.new_bounds)
-        self.deployment = build_deployment(graph, self._target, request.loads)
+        self.deployment = build_deployment(graph, self._target, _estimate_loads(context, request))
         if self._target is not context.deployment.assignment:
             self._update_record(generation=self._target.generation, mode=request.mode if attempt else "restart")
             self._enter_phase("reserve", now_s)
@@ -224,6 +224,16 @@ class Rescale:
 
     def _update_record(self, **changes: Any) -> None:
         self.record = msgspec.structs.replace(self.record, **changes)
+
+
+def _estimate_loads(context: JobContext, request: RescaleRequest) -> dict[str, SubtaskLoad]:
+    """Return request.loads with at least the measured state: a manual rescale does not wait for complete metrics."""
+    loads = {}
+    for group, slots in request.placement.items():
+        load = request.loads.get(group, SubtaskLoad())
+        measured_bytes = context.measurements.state_bytes.get(group, 0) // len(slots)
+        loads[group] = SubtaskLoad(load.cpu, max(load.state_bytes, measured_bytes))
+    return loads
 
 
 def _choose_assignment(context: JobContext, request: RescaleRequest) -> Assignment:
