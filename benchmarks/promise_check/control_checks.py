@@ -98,9 +98,7 @@ def check_state_fit(recording):
         if not (commit.deployment and rescale and rescale.old_parallelism.get("counts")):
             continue
         assignment = commit.deployment.assignment
-        slots = assignment.placement.get("counts", ())
-        if len(slots) in (0, rescale.old_parallelism["counts"]):
-            continue
+        slots = assignment.placement["counts"]
         key_group_counts = Counter(slots[owner].node_id for owner in assignment.get_owners("counts"))
         state_bytes = ACCOUNT_COUNT * job.payload_bytes * max(key_group_counts.values()) // key_group_counts.total()
         if state_bytes > NODE_DISK_MB * 2**20:
