@@ -45,7 +45,7 @@ def build_scenario(arguments):
     job["key_groups"] = arguments.key_groups
     source["peak_rate"] = arguments.rate
     if arguments.autoscale:
-        source.update(curve=str(SCENARIO_PATH.parent.resolve() / "curves" / "cosine.csv"), curve_start_s=72000)
+        source.update(curve=str(SCENARIO_PATH.parent.resolve() / "curves" / "cosine.csv"), curve_start_s=32400)
         scenario["time_scale"] = 86400 / arguments.duration_s
     slot_count = arguments.rate * sum(group_costs_s.values()) / scenario["target_utilization"]
     scenario.update(name="wide-job", duration_s=arguments.duration_s, warmup_s=30)
@@ -75,7 +75,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--subtasks", type=int, default=3000, help="their fixed number, without --autoscale")
-    parser.add_argument("--autoscale", action="store_true", help="follow one day of traffic from its peak")
+    parser.add_argument("--autoscale", action="store_true", help="follow one day of traffic from its minimum")
     parser.add_argument("--rate", type=float, default=150_000, help="events/s at the peak")
     parser.add_argument("--cost-factor", type=float, default=1, help="multiplies every operator's cost")
     parser.add_argument("--key-fraction", type=float, default=0.04)
