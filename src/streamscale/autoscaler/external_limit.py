@@ -10,6 +10,8 @@ from streamscale.autoscaler.timing import Timing
 MAX_LIMITED_GAIN = 0.25
 MIN_UNLIMITED_GAIN = 0.5
 MIN_SIZE_RATIO = 1.15
+CONCLUSIVE_SIZE_RATIO = 1.8
+CONCLUSIVE_BUSY_FRACTION = 0.9
 LIFTED_RATE_RATIO = 1.35
 PROBE_SIZE_RATIO = 1.3
 THROUGHPUT_SMOOTHING_S = 4.0
@@ -47,8 +49,10 @@ class LimitDetector(msgspec.Struct):
     previous: Capacity | None = None  # at the previous parallelism, until it has been compared
 
     def add_throughput(
-        self, time_s: float, duration_s: float, current: Capacity, is_bottleneck: bool, timing: Timing
+        self, time_s: float, duration_s: float, current: Capacity, busiest_fraction: float, timing: Timing
     ) -> None:
+        """Add an interval. busiest_fraction is 0 unless the group is the bottleneck."""
+        is_bottleneck = busiest_fraction > 0
         if current.parallelism != self.parallelism:
             self.previous = Capacity(self.parallelism, self.throughput) if self.bottleneck_s else None
             self.parallelism, self.measured_s, self.bottleneck_s = current.parallelism, 0.0, 0.0
@@ -57,10 +61,14 @@ class LimitDetector(msgspec.Struct):
         self.throughput += (current.rate - self.throughput) * duration_s / (history_s + duration_s)
         self.measured_s += duration_s
         self.bottleneck_s = self.bottleneck_s + duration_s if is_bottleneck else 0.0
-        if self.previous and self.bottleneck_s >= MIN_BOTTLENECK_S:
+        if (
+            self.previous
+            and self.bottleneck_s >= MIN_BOTTLENECK_S
+            and self._is_conclusive(self.previous, busiest_fraction)
+        ):
             self.compare_capacities(time_s, self.previous, Capacity(self.parallelism, self.throughput), timing)
             self.previous = None
-        elif not is_bottleneck and self.measured_s > COMPARISON_TIMEOUT_S:
+        elif self.measured_s > COMPARISON_TIMEOUT_S:
             self.previous = None
         if history_s >= MIN_BOTTLENECK_S:
             self.check_limit(self.throughput)
@@ -84,3 +92,8 @@ class LimitDetector(msgspec.Struct):
         """Forget the limit if capacity_rate clearly exceeds it."""
         if self.limit and capacity_rate > LIFTED_RATE_RATIO * self.limit.rate:
             self.limit = None
+
+    def _is_conclusive(self, previous: Capacity, busiest_fraction: float) -> bool:
+        """A small scale-up of an unsaturated group can also lose its gain to an overloaded machine."""
+        is_large = self.parallelism >= CONCLUSIVE_SIZE_RATIO * previous.parallelism
+        return self.limit is not None or is_large or busiest_fraction >= CONCLUSIVE_BUSY_FRACTION

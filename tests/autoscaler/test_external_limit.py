@@ -1,0 +1,20 @@
+import pytest
+
+from streamscale.autoscaler.external_limit import Capacity, LimitDetector
+from streamscale.autoscaler.timing import build_timing
+
+
+@pytest.mark.parametrize(
+    ("after", "busiest_fraction", "expected_limit"),
+    [
+        (Capacity(13, 1000), 0.98, True),
+        (Capacity(30, 1000), 0.5, True),
+        (Capacity(13, 1000), 0.7, False),
+        (Capacity(13, 1250), 0.98, False),
+    ],
+)
+def test_limit_needs_no_gain_and_either_saturation_or_a_large_scale_up(after, busiest_fraction, expected_limit):
+    detector = LimitDetector()
+    for time_s, capacity in enumerate([Capacity(10, 1000)] * 10 + [after] * 10):
+        detector.add_throughput(time_s, 1.0, capacity, busiest_fraction, build_timing(1))
+    assert (detector.limit is not None, detector.previous) == (expected_limit, None)
