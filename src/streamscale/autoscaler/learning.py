@@ -33,7 +33,8 @@ def add_sample(model: JobModel, metrics: JobMetrics, parallelism: Parallelism) -
     for name, count in parallelism.items():
         if interval := intervals.get(name):
             throughput = Capacity(count, interval.records_in / interval.duration_s)
-            model.limits[name].add_throughput(time_s, interval.duration_s, throughput, name == bottleneck, model.timing)
+            busiest = model.get_busiest_fraction(name) if name == bottleneck else 0.0
+            model.limits[name].add_throughput(time_s, interval.duration_s, throughput, busiest, model.timing)
             busy_fraction = sum([operator.busy_fraction for operator in model.members[name]])
             _update_scaling(model, time_s, name, count, busy_fraction)
             if count > 1 or busy_fraction > SATURATED_BUSY_FRACTION:
