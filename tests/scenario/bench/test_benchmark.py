@@ -7,7 +7,9 @@ import pytest
 
 from streamscale.cli.main import main
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
-from tests.support.scenarios import build_event, build_operator, write_scenario
+from streamscale.errors import InvalidInputError
+from streamscale.scenario.bench.benchmark import BenchOptions, bench_running_cluster
+from tests.support.scenarios import build_event, build_operator, create_scenario, write_scenario
 from tests.support.waiting import wait_until
 
 
@@ -77,3 +79,21 @@ def test_running_cluster_is_reused_and_left_without_jobs(tmp_path):
         for _ in range(2):
             assert run_bench(scenario_path, *options)["events_appended"] == pytest.approx(1000, abs=8)
         wait_until(lambda: [job.state for job in cluster.create_client().list_jobs()] == ["cancelled"] * 2)
+
+
+def test_events_that_wait_for_a_rescale_reach_workers_without_a_coordinator(tmp_path):
+    events = [
+        build_event(0, "kill", "coordinator", during_rescale=True),
+        build_event(0, "add_backlog", "events", 500, during_rescale=True),
+        build_event(0, "set_selectivity", "counter", 2, during_rescale=True),
+    ]
+    counter = {"cost_us": 1200, "cost_mode": "wait", "initial_parallelism": 1}
+    report = run_bench(write_scenario(tmp_path, duration_s=20, time_scale=600, counter=counter, events=events))
+    assert report["faults"][0]["fired_at_s"] is not None
+    assert report["events_appended"] == pytest.approx(20_500, abs=8)
+
+
+def test_faults_are_refused_on_a_running_cluster(tmp_path):
+    scenario = create_scenario(tmp_path, events=[build_event(1, "kill", "node")])
+    with pytest.raises(InvalidInputError, match=r"events\[0\]: action kill needs a cluster that bench starts"):
+        bench_running_cluster(scenario, None, BenchOptions())
