@@ -20,6 +20,9 @@ _MAX_FIXED_COST_FRACTION = 0.3
 # fourth epoch is small, which reveals the fixed cost. The mean is below 1, so completions admit epochs.
 _STEADY_WORK_FACTOR = 1.5
 _FIRST_EPOCH_WORK_FACTOR = 0.1
+# After a rollback, fewer workers replay a backlog. The first epochs are all checkpoints and grow by these
+# factors, so that the queues fill gradually instead of within one gap between commits.
+_RECOVERY_RAMP_FACTORS = (1.0, 0.25, 0.5, 1.0, 1.0)
 _BACKLOG_WORK_FACTORS = (0.3, 1.1, 1.1, 1.1)
 _MIN_BACKLOG_WORK_S = 0.5
 _RATE_HORIZON_S = 3.0
@@ -40,6 +43,7 @@ class EpochPacer:
         self._next_checkpoint_s = 0.0
         self._utilization = 0.0  # of the busiest worker
         self._is_first_epoch = True
+        self._ramp_factors: tuple[float, ...] = ()
         self._limited_work_s = 0.0  # of the latest consecutive epochs that left input unread
         # Decayed sums over the epochs that read records. The work is that of the busiest worker.
         self._epoch_sum = 0.0
@@ -63,6 +67,7 @@ class EpochPacer:
     def start_attempt(self) -> None:
         """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon."""
         self._is_first_epoch = True
+        self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._record_sum else ()
 
     @property
     def epoch_length_s(self) -> float:
@@ -88,8 +93,9 @@ class EpochPacer:
     def start_epoch(self, now_s: float) -> bool:
         """Record the start of an epoch, and return whether a checkpoint is due."""
         self._last_start_s = now_s
+        is_ramping, self._ramp_factors = bool(self._ramp_factors), self._ramp_factors[1:]
         if now_s < self._next_checkpoint_s - 1e-4 and not self._is_first_epoch:
-            return False
+            return is_ramping
         self._next_checkpoint_s = _get_next_multiple(now_s, self._interval_s / (2 if self._is_first_epoch else 1))
         self._is_first_epoch = False
         self._adapt_epoch_length()
@@ -107,6 +113,8 @@ class EpochPacer:
         elif self.is_backlogged:
             # A small epoch would renew a backlog that is about to end.
             factor = max(_BACKLOG_WORK_FACTORS)
+        if self._ramp_factors:
+            factor *= self._ramp_factors[0]
         length_s = max(self._get_min_length_s(), _TARGET_PIPELINE_LATENCY_S / self._depth)
         record_work_s = max(self._work_sum_s - self._fixed_cost_s * self._epoch_sum, 0.2 * self._work_sum_s)
         record_rate = self._record_sum / record_work_s / self._source_subtask_count
