@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from streamscale.buffers import Buffer
 from streamscale.storage.base import CorruptObjectError
 
-_MAX_GAP_BYTES = 8192
+MAX_GAP_BYTES = 8192
 
 
 class ByteSource(NamedTuple):
@@ -22,10 +22,10 @@ class ByteSource(NamedTuple):
         """Read ascending, disjoint ranges, with one request for each run of nearly adjacent ones."""
         if not len(offsets):
             return []
-        if offsets[-1] - offsets[0] - int(lengths.sum()) > _MAX_GAP_BYTES * len(offsets):
+        if offsets[-1] - offsets[0] - int(lengths.sum()) > MAX_GAP_BYTES * len(offsets):
             return self.read_ranges(list(zip(offsets.tolist(), lengths.tolist(), strict=True)))
         ends = offsets + lengths
-        has_gap = offsets[1:] - ends[:-1] > _MAX_GAP_BYTES
+        has_gap = offsets[1:] - ends[:-1] > MAX_GAP_BYTES
         is_first = np.append(True, has_gap)
         run_offsets, run_indexes = offsets[is_first], np.cumsum(is_first) - 1
         run_lengths = ends[np.append(has_gap, True)] - run_offsets

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from streamscale.buffers import Buffer
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.layout import VALUE_REFERENCE, Records, Rows
-from streamscale.engine.state.sources import ByteSource, compute_checksums
+from streamscale.engine.state.sources import MAX_GAP_BYTES, ByteSource, compute_checksums
 from streamscale.storage.base import CorruptObjectError
 
 MAX_VALUE_BYTES = 1 << 30
@@ -108,7 +108,13 @@ class ValueLog:
     def read_values(self, references: Records) -> list[bytes]:
         values = np.full(len(references), b"", object)
         offsets, lengths = references["location"] & _OFFSET_MASK, references["length"]
-        for file, indexes in self._group_by_file(references["location"]):
+        groups = list(self._group_by_file(references["location"]))
+        for file, indexes in groups:
+            # Announced reads run in parallel, which is several times faster when the state exceeds the page cache.
+            if file.descriptor >= 0 and len(indexes) * MAX_GAP_BYTES < file.size_bytes:
+                for offset, length in zip(offsets[indexes].tolist(), lengths[indexes].tolist(), strict=True):
+                    os.posix_fadvise(file.descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+        for file, indexes in groups:
             blocked_s = time.monotonic() - time.thread_time()
             file_values = file.source.read_coalesced(offsets[indexes], lengths[indexes])
             if file.descriptor >= 0:
@@ -268,9 +274,6 @@ def _split_at_changes(labels: NDArray[Any]) -> list[slice]:
 
 
 def _read_file_ranges(descriptor: int, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
-    # Announced reads run in parallel, which is several times faster when the state exceeds the page cache.
-    for offset, length in ranges[1:]:
-        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
     return [os.pread(descriptor, length, offset) for offset, length in ranges]
 
 
