@@ -39,6 +39,10 @@ exponent matters only for large steps; along a curve each rescale corrects the l
 - **Leading the trend and then rounding up.** Groups of one to three subtasks got both margins, and
   `day-cpu` had utilization 0.611 against a target of 0.62. The lead now subtracts half a subtask: 0.625,
   together with the other changes of that run.
+- **Growing every group that was above the target at all**, whenever another one scaled up. A measured `day-cpu`
+  had utilization 0.619. A group now joins only from halfway to the band's upper limit, which raised the
+  simulated mean of six seeds from 0.631 to 0.638, for one more rescale. Earlier scale-downs gained as much
+  (0.637), but took two more rescales on `day`.
 - **An uncapped frequency cost.** After a series of scale-ups, `steps` kept three times its need for over
   20 minutes (saving 0.458 instead of 0.535). With the factor capped at 6 it saved 0.515. The table
   used that cap; the final one is 3, which gains 0.8 points on `ingress-trace` for about 10 more rescales.

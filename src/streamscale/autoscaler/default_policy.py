@@ -64,7 +64,14 @@ class DefaultPolicy:
                     proposal.parallelism[name] = required[name] = max(required[name], count + 1)
                 elif reduced[name] <= OVERSIZED_SHARE * count:
                     proposal.parallelism[name] = max(required[name], reduced[name])
-                elif required[name] < count or self._is_early_reversal(now_s, name, 1, demand):
+                elif (
+                    required[name] < count
+                    or self._is_early_reversal(now_s, name, 1, demand)
+                    or (
+                        proposal.constraints[name] == "demand"
+                        and self._can_wait(sizers[name], demand.scale_up[name], count)
+                    )
+                ):
                     proposal.parallelism[name] = count
             proposal.reason = next(iter(up_reasons.values()))
             proposal.is_urgent = any(demand.current[name] > count for name, count in parallelism.items())
@@ -81,6 +88,12 @@ class DefaultPolicy:
         self._plan_reservations(proposal, required, demand)
         self._request_rebalances(now_s, proposal, parallelism)
         return proposal
+
+    def _can_wait(self, sizer: GroupSizer, load: float, parallelism: int) -> bool:
+        """Return whether a group is so little above the target that it need not join another group's scale-up."""
+        band = self._model.band
+        is_near_target = sizer.predict_utilization(load, parallelism) <= (band.target + band.upper) / 2
+        return is_near_target and self._model.settings.policy != "whole-job"
 
     def _describe_hold(
         self, parallelism: Parallelism, required: Parallelism, reduced: Parallelism, demand: Demand
