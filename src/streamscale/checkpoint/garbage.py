@@ -19,7 +19,7 @@ from streamscale.storage.base import CorruptObjectError, ObjectNotFoundError, Ob
 
 # Only every n-th pass includes output/, which can be large and has garbage only after a rollback or retention.
 FULL_PASS_INTERVAL = 30
-_READ_THREAD_COUNT = 8
+_READ_THREAD_COUNT = 64
 
 _logger = structlog.get_logger()
 
