@@ -98,6 +98,7 @@ def test_output_equals_that_of_one_worker(start_workers, monkeypatch, seed):
     assert set(expected) == {"copies-sink", "folded-sink", "counted-sink", "windows-sink"}
     if seed % 2:
         monkeypatch.setattr(routing, "MIN_RELAYED_WORKER_COUNT", 2)
+        monkeypatch.setattr(routing, "MAX_RELAYED_CHUNK_BYTES", 150)
 
     harness = start_workers(build_job, range(1, 7), seed)
     while harness.epoch < EPOCH_COUNT:

@@ -41,7 +41,13 @@ class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 class Records(_Message):
     """Input of an operator. Each sender or relay sends exactly one per edge and epoch, so it is also the marker."""
 
-    chunks: list[Chunk]
+    chunks: list[Chunk | None]  # None announces a LargeChunk
+
+
+class LargeChunk(_Message):
+    """A chunk that bypasses the relay, because copying it there would cost more than another message."""
+
+    chunk: Chunk
 
 
 class Relayed(_Message):
@@ -50,7 +56,7 @@ class Relayed(_Message):
     input_index: int
     sender_count: int  # the senders that use this relay
     addresses: msgspec.Raw  # list[str]
-    chunks: list[list[Chunk]]  # for each address
+    chunks: list[list[Chunk | None]]  # for each address
 
 
 class Handover(_Message):
@@ -59,7 +65,8 @@ class Handover(_Message):
     chunks: list[bytes]
 
 
-PeerMessage = Records | Relayed | Handover
+OperatorInput = Records | LargeChunk | Handover
+PeerMessage = OperatorInput | Relayed
 
 encode_message = msgspec.msgpack.Encoder().encode
 

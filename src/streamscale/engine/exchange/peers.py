@@ -9,7 +9,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, Relayed, encode_message
+from streamscale.engine.exchange.messages import (
+    OperatorInput,
+    PeerMessage,
+    Relayed,
+    encode_message,
+)
 from streamscale.engine.exchange.relay import Relay
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
@@ -43,7 +48,7 @@ class _Link:
 class PeerNetwork:
     """A worker's address is HOST:PORT/ID. A connection starts with the ID, since another worker may reuse a port."""
 
-    def __init__(self, credentials: Credentials, deliver: Callable[[Records | Handover | MessagesLost], None]) -> None:
+    def __init__(self, credentials: Credentials, deliver: Callable[[OperatorInput | MessagesLost], None]) -> None:
         self.address = ""
         self._id = secrets.token_hex(8)
         self._credentials = credentials

@@ -9,7 +9,15 @@ import numpy as np
 
 from streamscale.engine.api import Job
 from streamscale.engine.batch import Array
-from streamscale.engine.exchange.messages import Chunk, Records, Relayed, encode_chunks, encode_message
+from streamscale.engine.exchange.messages import (
+    Chunk,
+    LargeChunk,
+    PeerMessage,
+    Records,
+    Relayed,
+    encode_chunks,
+    encode_message,
+)
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 
@@ -17,6 +25,7 @@ Routing = Literal["local", "key", "even"]
 
 # An edge between at least this many workers on each side takes two hops (journal/exchange.md).
 MIN_RELAYED_WORKER_COUNT = 24
+MAX_RELAYED_CHUNK_BYTES = 32 << 10
 
 
 def plan_routing(job: Job) -> dict[str, list[Routing]]:
@@ -94,17 +103,21 @@ class Shuffle:
 
     def build_messages(
         self, attempt: int, epoch: int, records: OrderedBatch | None
-    ) -> Iterator[tuple[str, Records | Relayed]]:
+    ) -> Iterator[tuple[str, PeerMessage]]:
         """Yield the epoch's (address, message) pairs."""
-        chunks: list[list[Chunk]] = [[] for _ in self._addresses]
+        header = attempt, epoch, self._operator_index
+        chunks: list[list[Chunk | None]] = [[] for _ in self._addresses]
         if records:
             records, counts = self._group_by_receiver(records, epoch)
             receivers = np.flatnonzero(counts)
             ends = np.cumsum(counts[receivers]).tolist()
             encoded = encode_chunks(records, self._input_index, list(zip([0, *ends], ends, strict=False)))
             for receiver, chunk in zip(receivers.tolist(), encoded, strict=True):
-                chunks[receiver].append(chunk)
-        header = attempt, epoch, self._operator_index
+                if self._relays and sum(map(len, chunk.buffers)) > MAX_RELAYED_CHUNK_BYTES:
+                    chunks[receiver].append(None)
+                    yield self._addresses[receiver], LargeChunk(*header, chunk)
+                else:
+                    chunks[receiver].append(chunk)
         for address, sender_count, bucket_addresses, bucket in self._relays:
             yield address, Relayed(*header, self._input_index, sender_count, bucket_addresses, chunks[bucket])
         if not self._relays:

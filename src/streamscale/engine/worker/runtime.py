@@ -4,7 +4,7 @@ import math
 import time
 
 from streamscale.engine.context import get_context
-from streamscale.engine.exchange.messages import Handover, Records
+from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.program import format_job_traceback
 from streamscale.engine.protocol import (
@@ -24,7 +24,7 @@ from streamscale.engine.worker.attempt import Attempt
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
 
-Incoming = WorkerCommand | Records | Handover | MessagesLost
+Incoming = WorkerCommand | OperatorInput | MessagesLost
 
 _METRICS_INTERVAL_S = 1.0
 _LOAD_INTERVAL_S = 4.0
@@ -68,7 +68,7 @@ class WorkerRuntime:
 
     def _dispatch(self, attempt: Attempt, message: Incoming) -> None:
         match message:
-            case Records() | Handover():
+            case Records() | LargeChunk() | Handover():
                 attempt.tasks.receive(message)
             case StartEpoch():
                 attempt.start_epoch(message)

@@ -3,7 +3,7 @@
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
-from streamscale.engine.exchange.messages import Chunk, Handover, Records
+from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochDone, StartEpoch
 from streamscale.engine.worker.meter import Meter
@@ -27,6 +27,7 @@ class Inbox:
     """An operator's input for one epoch. It can arrive before the epoch starts."""
 
     message_count: int = 0
+    awaited_chunk_count: int = 0  # large chunks announced minus those received
     chunks: list[Chunk] = field(default_factory=list)
     local_batches: list[OrderedBatch] = field(default_factory=list)
     handover_count: int = 0
@@ -64,11 +65,16 @@ class TaskQueue:
     def add(self, task: Task) -> None:
         self._queues[task.operator_index].append(task)
 
-    def receive(self, message: Records | Handover) -> None:
+    def receive(self, message: OperatorInput) -> None:
         inbox = self.inboxes[message.epoch, message.operator_index]
         if isinstance(message, Records):
             inbox.message_count += 1
-            inbox.chunks += message.chunks
+            chunks = [chunk for chunk in message.chunks if chunk is not None]
+            inbox.awaited_chunk_count += len(message.chunks) - len(chunks)
+            inbox.chunks += chunks
+        elif isinstance(message, LargeChunk):
+            inbox.awaited_chunk_count -= 1
+            inbox.chunks.append(message.chunk)
         else:
             inbox.handover_count += 1
             inbox.handover_chunks += message.chunks
@@ -86,7 +92,8 @@ class TaskQueue:
         if isinstance(task, HandoverTask):
             return True
         inbox = self.inboxes[task.epoch.command.epoch, task.operator_index]
-        if inbox.message_count < task.epoch.plan.operators[task.operator_index].expected_message_count:
+        expected_count = task.epoch.plan.operators[task.operator_index].expected_message_count
+        if inbox.message_count < expected_count or inbox.awaited_chunk_count:
             return False
         if inbox.handover_count < task.old_owner_count:
             task.handover_wait_start_s = task.handover_wait_start_s or now_s
