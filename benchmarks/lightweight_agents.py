@@ -20,11 +20,12 @@ from streamscale.cluster.agent.registration import keep_registered
 from streamscale.cluster.agent.release import serve_release_requests
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
-from streamscale.cluster.records import NodeCapacity, NodeRecord
+from streamscale.cluster.records import NodeRecord
 from streamscale.engine import protocol
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.logs import configure_logging
+from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.factory import open_store
 
 GRAPH = JobGraph(

@@ -8,8 +8,9 @@ attempt of the jobs on it, so nothing is ever resent on a later connection. Work
 import msgspec
 
 from streamscale.checkpoint.references import SegmentRef
-from streamscale.cluster.records import JobSummary, NodeCapacity, ProgramRef
+from streamscale.cluster.records import JobSummary, ProgramRef
 from streamscale.engine.protocol import WorkerCommand, WorkerEvent
+from streamscale.scheduler.demand import NodeCapacity
 
 PROTOCOL_VERSION = 1
 # An agent sends a NodeReport, empty if need be, at least this often.

@@ -11,10 +11,11 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
+from streamscale.cluster.config import NodeSize
 from streamscale.engine.protocol import JobProgram
 from streamscale.graph.assignment import Placement
 from streamscale.graph.spec import JobGraph
-from streamscale.scheduler.demand import JobDemand
+from streamscale.scheduler.demand import JobDemand, NodeCapacity
 
 DEFAULT_RESCALE_MODE: RescaleMode = "live"
 
@@ -95,12 +96,6 @@ class JobRecord(msgspec.Struct, frozen=True):
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it
 
 
-class NodeCapacity(msgspec.Struct, frozen=True):
-    slot_count: int
-    memory_bytes: int
-    disk_bytes: int
-
-
 class NodeRecord(msgspec.Struct, frozen=True):
     node_id: str
     address: str  # the agent's own port, on which a controller asks for the node's release
@@ -143,6 +138,10 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     lost_nodes: tuple[str, ...] = ()
     rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]
     last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
+
+
+def build_node_capacity(size: NodeSize) -> NodeCapacity:
+    return NodeCapacity(size.slot_count, size.memory_mb << 20, size.disk_mb << 20)
 
 
 def get_bounds(graph: JobGraph) -> Bounds:

@@ -9,7 +9,7 @@ from streamscale.autoscaler.decision import Decision, Environment, Parallelism, 
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.views import ClusterSettings, JobView
-from streamscale.graph.assignment import Placement
+from streamscale.graph.assignment import Placement, get_parallelism
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -146,7 +146,7 @@ class ManagedJob:
         if view.initial_demand:
             return resize_demand(view.initial_demand, view.placement) if view.placement else view.initial_demand
         if view.placement:
-            parallelism = {name: len(slots) for name, slots in view.placement.items()}
+            parallelism = get_parallelism(view.placement)
         else:
             parallelism = {
                 name: min(max(view.graph.groups[name].initial_parallelism or minimum, minimum), maximum)

@@ -18,6 +18,14 @@ class Slot(msgspec.Struct, frozen=True, order=True, array_like=True):
 Placement = dict[str, tuple[Slot, ...]]
 
 
+def get_node_ids(placement: Placement) -> set[str]:
+    return {slot.node_id for slots in placement.values() for slot in slots}
+
+
+def get_parallelism(placement: Placement) -> dict[str, int]:
+    return {group: len(slots) for group, slots in placement.items()}
+
+
 class Assignment(msgspec.Struct, frozen=True):
     generation: int
     placement: Placement
@@ -28,7 +36,7 @@ class Assignment(msgspec.Struct, frozen=True):
         return np.frombuffer(self.owners[group], "<u2")
 
     def get_parallelism(self) -> dict[str, int]:
-        return {group: len(slots) for group, slots in self.placement.items()}
+        return get_parallelism(self.placement)
 
     def get_slots(self) -> set[Slot]:
         return {slot for slots in self.placement.values() for slot in slots}

@@ -2,8 +2,8 @@ from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.agent.metrics import MetricsMerger
 from streamscale.cluster.agent.reservations import WorkerAccount, find_refusal
 from streamscale.cluster.node_protocol import Reservation
-from streamscale.cluster.records import NodeCapacity
 from streamscale.engine.protocol import MetricsReport
+from streamscale.scheduler.demand import NodeCapacity
 
 
 def build_report(generation, **fields):

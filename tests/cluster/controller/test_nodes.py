@@ -13,8 +13,9 @@ from streamscale.cluster.controller.election import Election, LeadershipLostErro
 from streamscale.cluster.metadata.base import ABSENT_REVISION, MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
-from streamscale.cluster.records import NODE_PREFIX, NodeCapacity, NodeRecord, encode_record
+from streamscale.cluster.records import NODE_PREFIX, NodeRecord, encode_record
 from streamscale.control.loop import ControlLoop
+from streamscale.scheduler.demand import NodeCapacity
 from tests.support.waiting import wait_until_async
 
 

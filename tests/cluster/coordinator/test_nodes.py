@@ -1,6 +1,6 @@
 from streamscale.cluster.coordinator.nodes import ISOLATION_TIMEOUT_S, SILENCE_TIMEOUT_S, NodeTable
 from streamscale.cluster.node_protocol import HostedJob, NodeStatus, Reservation
-from streamscale.cluster.records import NodeCapacity
+from streamscale.scheduler.demand import NodeCapacity
 
 
 def create_table(node_ids):

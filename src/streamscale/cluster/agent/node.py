@@ -21,8 +21,9 @@ from streamscale.cluster.node_protocol import (
     SetWorkers,
     WorkersSet,
 )
-from streamscale.cluster.records import NodeCapacity, ProgramRef
+from streamscale.cluster.records import ProgramRef
 from streamscale.engine.protocol import Deploy, EpochDone, Failed, LoadReport, MetricsReport, StartEpoch, WorkerEvent
+from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
 
 logger = structlog.get_logger()

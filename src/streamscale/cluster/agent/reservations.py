@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 
 from streamscale.cluster.node_protocol import Reservation
-from streamscale.cluster.records import NodeCapacity
 from streamscale.engine.protocol import MetricsReport
+from streamscale.scheduler.demand import NodeCapacity
 
 _ROUNDING_TOLERANCE = 1e-6
 

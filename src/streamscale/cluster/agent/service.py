@@ -18,7 +18,7 @@ from streamscale.cluster.agent.watchdog import watch_workers
 from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
-from streamscale.cluster.records import NodeCapacity, NodeRecord
+from streamscale.cluster.records import NodeRecord, build_node_capacity
 from streamscale.errors import InvalidInputError
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import load_credentials
@@ -29,8 +29,7 @@ WORKER_MODULE = "streamscale.engine.worker.main"
 
 async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> None:
     """Run until cancelled. worker_module provides run_worker(WorkerConfig, socket)."""
-    access, size = config.access, config.size
-    capacity = NodeCapacity(size.slot_count, size.memory_mb << 20, size.disk_mb << 20)
+    access, capacity = config.access, build_node_capacity(config.size)
     credentials = load_credentials(Path(access.credentials_directory))
     credentials.validate_host(access.advertise_host)
     store = open_store(access.store_url)

@@ -15,11 +15,12 @@ from streamscale.cluster.controller.history import describe_decision, describe_o
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
-from streamscale.cluster.controller.tracked_job import TrackedJob, get_parallelism
+from streamscale.cluster.controller.tracked_job import TrackedJob
 from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
 from streamscale.control.actions import PlacementAction
 from streamscale.control.cycle import isolate_errors
 from streamscale.control.loop import ControlLoop
+from streamscale.graph.assignment import get_parallelism
 from streamscale.scheduler.demand import JobDemand, get_total_slots
 
 logger = structlog.get_logger()

@@ -18,7 +18,7 @@ from streamscale.cluster.controller.election import Term
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataUnavailableError
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
-from streamscale.cluster.records import NODE_PREFIX, NodeRecord, decode_record
+from streamscale.cluster.records import NODE_PREFIX, NodeRecord, build_node_capacity, decode_record
 from streamscale.control.views import ClusterSettings, NodeView
 from streamscale.errors import NotFoundError
 from streamscale.scheduler.demand import NodeCapacity
@@ -105,9 +105,8 @@ class NodeManager:
     def get_capacity(self, node_id: str | None) -> NodeCapacity:
         """Return the capacity that the node's agent registered, or else the configured one."""
         if node_id in self._agents:
-            return NodeCapacity(*msgspec.structs.astuple(self._agents[node_id].capacity))
-        size = self._config.node_size
-        return NodeCapacity(size.slot_count, size.memory_mb * 2**20, size.disk_mb * 2**20)
+            return self._agents[node_id].capacity
+        return build_node_capacity(self._config.node_size)
 
     def get_cluster_settings(self) -> ClusterSettings:
         config, next_node_id, max_nodes = self._config, None, self._config.max_nodes

@@ -9,11 +9,10 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.api import JobStatus, get_autoscaling_mode
 from streamscale.cluster.controller.job_changes import get_changed_bounds
-from streamscale.cluster.coordinator.requests import get_node_ids
 from streamscale.cluster.records import JobRecord, JobSummary, RescaleRequest, apply_bounds
 from streamscale.control.views import JobView
 from streamscale.errors import InvalidInputError
-from streamscale.graph.assignment import Placement
+from streamscale.graph.assignment import Placement, get_node_ids, get_parallelism
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand
 
@@ -23,10 +22,6 @@ SUMMARY_TIMEOUT_S = 6.0
 OUTCOME_TIMEOUT_S = 1.5
 # Workers report once a second, so the first metrics of an attempt or a generation are normally incomplete.
 FIRST_METRICS_TIMEOUT_S = 3.0
-
-
-def get_parallelism(placement: Placement) -> Parallelism:
-    return {group: len(slots) for group, slots in placement.items()}
 
 
 class TrackedJob:

@@ -15,18 +15,13 @@ from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.recovery import LAUNCH_TIMEOUT_S, STABLE_ATTEMPT_S, Backoff, Launch, plan_recovery
-from streamscale.cluster.coordinator.requests import (
-    clear_request,
-    find_bounds_violation,
-    find_request_error,
-    get_node_ids,
-)
+from streamscale.cluster.coordinator.requests import clear_request, find_bounds_violation, find_request_error
 from streamscale.cluster.coordinator.rescale import Rescale, end_orphaned_rescale, refuse_request
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
 from streamscale.cluster.node_protocol import WorkersSet
 from streamscale.cluster.records import JobRecord, JobState, JobSummary
 from streamscale.engine import protocol
-from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.assignment import Assignment, Slot, get_node_ids
 from streamscale.graph.spec import JobGraph
 
 POLL_INTERVAL_S = 0.25

@@ -6,10 +6,9 @@ import numpy as np
 
 from streamscale.checkpoint.manifest import Deployment, RescaleRecord, SubtaskLoad
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.cluster.coordinator.requests import get_node_ids
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.cluster.node_protocol import HostedJob
-from streamscale.graph.assignment import Assignment, Placement, Slot
+from streamscale.graph.assignment import Assignment, Placement, Slot, get_node_ids
 from streamscale.graph.balancing import build_assignment
 from streamscale.scheduler.demand import GroupDemand
 from streamscale.scheduler.recovery import NodeHeadroom, place_lost_subtasks

@@ -6,13 +6,9 @@ from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.records import JobRecord, RescaleRequest, apply_bounds, get_bounds
 from streamscale.errors import InvalidInputError
-from streamscale.graph.assignment import Placement
+from streamscale.graph.assignment import Placement, get_node_ids
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.recovery import find_state_overflow
-
-
-def get_node_ids(placement: Placement) -> set[str]:
-    return {slot.node_id for slots in placement.values() for slot in slots}
 
 
 def find_bounds_violation(placement: Placement, graph: JobGraph) -> str | None:

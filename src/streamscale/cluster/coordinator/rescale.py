@@ -15,12 +15,12 @@ from streamscale.cluster.coordinator.attempt import Attempt, Switch
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.prefetch import PrefetchRounds
-from streamscale.cluster.coordinator.requests import find_capacity_error, get_node_ids
+from streamscale.cluster.coordinator.requests import find_capacity_error
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
 from streamscale.cluster.node_protocol import Reservation
 from streamscale.cluster.records import RescaleRequest, apply_bounds
 from streamscale.engine.protocol import CancelPrefetch
-from streamscale.graph.assignment import Assignment
+from streamscale.graph.assignment import Assignment, get_node_ids, get_parallelism
 from streamscale.graph.balancing import build_assignment
 
 # A controller can see a new node a moment before its agent has connected to this coordinator.
@@ -43,7 +43,7 @@ def create_rescale_record(context: JobContext, request: RescaleRequest, now_s: f
         reason=request.reason,
         generation=0,
         old_parallelism=context.deployment.assignment.get_parallelism(),
-        new_parallelism={group: len(slots) for group, slots in request.placement.items()},
+        new_parallelism=get_parallelism(request.placement),
         requested_at_s=request.requested_at_s or now_s,
         started_at_s=now_s,
     )

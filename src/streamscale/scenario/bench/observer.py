@@ -12,6 +12,7 @@ from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.metadata.base import MetadataStore
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.records import JOB_PREFIX, SHARD_PREFIX, JobRecord, JobSummary, ShardLease, decode_record
+from streamscale.graph.assignment import get_node_ids
 from streamscale.scenario.model import Scenario
 from streamscale.transport.credentials import Credentials
 
@@ -55,15 +56,14 @@ class ClusterObserver:
     def get_node_ids(self, job: str) -> set[str]:
         """Return the nodes that the job runs on or is moving to."""
         record = self.get_job_record(job)
-        placements = [self.summaries[job].placement, record.rescale.placement if record and record.rescale else {}]
-        return {slot.node_id for placement in placements for slots in placement.values() for slot in slots}
+        requested = record.rescale.placement if record and record.rescale else {}
+        return get_node_ids(self.summaries[job].placement) | get_node_ids(requested)
 
     def is_running(self, job: str) -> bool:
         return job in self.summaries and self.summaries[job].state == "running"
 
     def count_used_nodes(self) -> int:
-        placements = [summary.placement for summary in self.summaries.values()]
-        return len({slot.node_id for placement in placements for slots in placement.values() for slot in slots})
+        return len({node_id for summary in self.summaries.values() for node_id in get_node_ids(summary.placement)})
 
     def get_backlog(self) -> int:
         """Return the events that sources last reported as unread."""

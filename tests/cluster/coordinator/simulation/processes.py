@@ -17,9 +17,9 @@ from streamscale.cluster.node_protocol import (
     RelayedEvent,
     WorkersSet,
 )
-from streamscale.cluster.records import NodeCapacity
 from streamscale.engine.protocol import EpochDone, Failed
 from streamscale.graph.assignment import Slot
+from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.coordinator.simulation.runtime import Channel, Process
 from tests.cluster.coordinator.simulation.worker import ModelWorker
