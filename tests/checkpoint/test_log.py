@@ -6,9 +6,9 @@ import pytest
 import xxhash
 
 from streamscale.checkpoint import log as log_module
-from streamscale.checkpoint.layout import FORMAT_VERSION, ShardObjects, list_shards
+from streamscale.checkpoint.layout import ShardObjects, list_shards
 from streamscale.checkpoint.log import FencedError, ManifestLog
-from streamscale.checkpoint.manifest import Checkpoint, EpochCut, JobCommit
+from streamscale.checkpoint.manifest import FORMAT_VERSION, Checkpoint, EpochCut, JobCommit
 from streamscale.checkpoint.reader import CommitReader, read_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.checkpoint.retention import Expiry, OutputRetention

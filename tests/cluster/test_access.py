@@ -10,9 +10,10 @@ import psutil
 import pytest
 
 from streamscale.cluster.api import API_PREFIX
+from streamscale.transport.addresses import LOOPBACK_HOST
 from streamscale.transport.certificates import create_certificates
 from streamscale.transport.credentials import Credentials
-from streamscale.transport.endpoints import LOOPBACK_HOST, AuthenticationError, connect
+from streamscale.transport.endpoints import AuthenticationError, connect
 from tests.support.cluster import CountingJob, rescale_and_wait, start_cluster
 from tests.support.services import MinioServer, TlsEtcdServer
 

@@ -8,10 +8,11 @@ import numpy as np
 import pytest
 
 from streamscale.errors import InvalidInputError
+from streamscale.transport.addresses import parse_address
 from streamscale.transport.certificates import create_certificates
 from streamscale.transport.connection import MAX_FRAME_BYTES, Connection, FrameTooLargeError
 from streamscale.transport.credentials import Credentials, create_credentials, load_credentials
-from streamscale.transport.endpoints import AuthenticationError, adopt_socket, connect, listen, parse_address
+from streamscale.transport.endpoints import AuthenticationError, adopt_socket, connect, listen
 from tests.support.waiting import wait_until_async
 
 CREDENTIALS = Credentials("0123456789abcdef")

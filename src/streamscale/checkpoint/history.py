@@ -8,8 +8,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from streamscale.checkpoint.layout import FORMAT_VERSION
-from streamscale.checkpoint.manifest import JobCommit, Manifest
+from streamscale.checkpoint.manifest import FORMAT_VERSION, JobCommit, Manifest
 from streamscale.checkpoint.references import ObjectRange
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.storage.base import ObjectStore

@@ -9,11 +9,10 @@ entry means nothing: whoever creates or reads an entry must afterwards find the 
 from concurrent.futures import Executor
 from typing import Literal
 
-from streamscale.checkpoint.manifest import Manifest
+from streamscale.checkpoint.manifest import FORMAT_VERSION, Manifest
 from streamscale.checkpoint.versioning import decode_versioned
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 
-FORMAT_VERSION = 1
 SHARD_MARKER_PREFIX = "shards/"
 _MAX_READ_AHEAD_COUNT = 32
 

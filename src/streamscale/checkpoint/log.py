@@ -4,8 +4,8 @@ from collections import deque
 from typing import NamedTuple, Self
 
 from streamscale.checkpoint.history import encode_history, fold_entries
-from streamscale.checkpoint.layout import FORMAT_VERSION, SHARD_MARKER_PREFIX, ShardObjects
-from streamscale.checkpoint.manifest import JobCommit, Manifest
+from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, ShardObjects
+from streamscale.checkpoint.manifest import FORMAT_VERSION, JobCommit, Manifest
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.checkpoint.versioning import encode_versioned
 from streamscale.storage.base import ObjectNotFoundError

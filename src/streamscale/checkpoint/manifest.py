@@ -7,6 +7,8 @@ import msgspec
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
 
+FORMAT_VERSION = 1  # of log entries, snapshots and history objects
+
 RescaleMode = Literal["live", "restart"]
 # A live rescale passes through reserve, prefetch, switch and commit; a restart through reserve, stop and restore.
 RescalePhase = Literal["reserve", "prefetch", "switch", "commit", "stop", "restore"]

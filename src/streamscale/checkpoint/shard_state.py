@@ -3,8 +3,7 @@
 import msgspec
 
 from streamscale.checkpoint.catalog import SegmentCatalog
-from streamscale.checkpoint.layout import FORMAT_VERSION
-from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, Manifest, RescaleRecord
+from streamscale.checkpoint.manifest import FORMAT_VERSION, Checkpoint, Deployment, JobCommit, Manifest, RescaleRecord
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.graph.assignment import Assignment, Slot

@@ -5,9 +5,10 @@ import os
 import socket
 
 from streamscale.cli.arguments import parse_count, parse_positive_count
-from streamscale.cluster.config import LOOPBACK_HOST, ClusterAccess, NodeSize
+from streamscale.cluster.config import ClusterAccess, NodeSize
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import validate_name
+from streamscale.transport.addresses import LOOPBACK_HOST
 
 # Option -> metavar, help and default. An option without a default is required.
 ACCESS_OPTIONS = {

@@ -11,7 +11,8 @@ from contextlib import suppress
 from streamscale.cli import role_arguments
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_directory_argument
-from streamscale.cluster.config import DEFAULT_API_PORT, LOOPBACK_HOST, NodeSize
+from streamscale.cluster.config import DEFAULT_API_PORT, NodeSize
+from streamscale.transport.addresses import LOOPBACK_HOST
 
 SUPERVISION_INTERVAL_S = 1.0
 

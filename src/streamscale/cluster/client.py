@@ -14,8 +14,8 @@ from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster import api
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from streamscale.graph.spec import validate_name
+from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials
-from streamscale.transport.endpoints import format_address
 
 if TYPE_CHECKING:
     from streamscale.cluster.submission import SubmitRequest

@@ -2,9 +2,10 @@
 
 import msgspec
 
+from streamscale.transport.addresses import LOOPBACK_HOST
+
 DEFAULT_API_PORT = 7340
 DEFAULT_HANG_TIMEOUT_S = 60.0
-LOOPBACK_HOST = "127.0.0.1"
 
 
 class ClusterAccess(msgspec.Struct, frozen=True, kw_only=True):

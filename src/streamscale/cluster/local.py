@@ -13,7 +13,6 @@ from typing import Self
 
 from streamscale.cluster.client import ClusterClient, format_api_url
 from streamscale.cluster.config import (
-    LOOPBACK_HOST,
     AgentConfig,
     ClusterAccess,
     ControllerConfig,
@@ -30,9 +29,10 @@ from streamscale.cluster.processes import (
     acquire_exclusive_lock,
     create_agent_process,
     list_processes,
-    write_atomically,
 )
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.storage.atomic_files import write_atomically
+from streamscale.transport.addresses import LOOPBACK_HOST
 from streamscale.transport.credentials import create_credentials, load_credentials
 
 STARTUP_TIMEOUT_S = 60.0

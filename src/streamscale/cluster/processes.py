@@ -18,6 +18,7 @@ import msgspec
 
 from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize, RoleConfig
 from streamscale.partition_gate import PARTITION_FILE_VARIABLE
+from streamscale.storage.atomic_files import write_atomically
 
 KILL_POLL_INTERVAL_S = 0.005
 
@@ -196,12 +197,6 @@ def is_locked(path: Path) -> bool:
     with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError), path.open() as file:
         return not _try_lock(file, fcntl.LOCK_SH)
     return False
-
-
-def write_atomically(path: Path, content: bytes) -> None:
-    temporary_path = path.with_suffix(f".{os.getpid()}.tmp")
-    temporary_path.write_bytes(content)
-    temporary_path.replace(path)
 
 
 def load_process(

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from streamscale.errors import InvalidInputError
-from streamscale.transport.endpoints import LOOPBACK_HOST
+from streamscale.transport.addresses import LOOPBACK_HOST
 
 # The subshell reads end-of-file when the parent exits, even by SIGKILL, and then kills the process group.
 _WATCHDOG_SCRIPT = 'exec 3<&0; (read -r _ <&3; kill -KILL 0) & exec "$@" </dev/null 3<&-'

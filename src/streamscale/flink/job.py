@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Decision, OperatorExplanation, Parallelism
 from streamscale.cluster.api import ExternalJobControls
-from streamscale.cluster.controller.history import create_entry, describe_decision
+from streamscale.cluster.decision_history import create_entry, describe_decision
 from streamscale.flink.advisor import JobAdvisor
 from streamscale.flink.options import FlinkOptions
 from streamscale.flink.report import JobReport, build_job_detail

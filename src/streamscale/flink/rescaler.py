@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.cluster.api import HistoryEntry
-from streamscale.cluster.controller.history import create_entry
+from streamscale.cluster.decision_history import create_entry
 from streamscale.flink.responses import Requirements
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
 from streamscale.flink.snapshot import JobSnapshot, fetch_requirements

@@ -3,13 +3,12 @@
 import asyncio
 import socket
 
-from streamscale.errors import InvalidInputError
 from streamscale.partition_gate import wait_while_partitioned
+from streamscale.transport.addresses import LOOPBACK_HOST, format_address, parse_address
 from streamscale.transport.connection import MAX_FRAME_BYTES, Connection, ConnectionHandler, FrameHandler
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.handshake import CREDENTIAL_MISMATCH, MAX_HANDSHAKE_FRAME_BYTES, Handshake
 
-LOOPBACK_HOST = "127.0.0.1"
 # A connection closes when sent data or keepalive probes stay unacknowledged for this long.
 _ACKNOWLEDGEMENT_TIMEOUT_S = 120.0
 
@@ -30,17 +29,6 @@ class Listener:
         self._server.close()
         for connection in list(self._connections):
             connection.close()
-
-
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
-def parse_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise InvalidInputError(f"address {address!r} must be HOST:PORT")
-    return host.strip("[]"), int(port)
 
 
 async def listen(

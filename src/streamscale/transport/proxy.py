@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from streamscale.partition_gate import POLL_INTERVAL_S
-from streamscale.transport.endpoints import LOOPBACK_HOST
+from streamscale.transport.addresses import LOOPBACK_HOST
 
 # Gets each chunk of one connection, in both directions, and returns True for as long as it must be held.
 HoldPredicate = Callable[[bytes], bool]

@@ -2,9 +2,9 @@ import pytest
 
 from streamscale.cluster.api import NodeLedgerEntry, TimelinePoint
 from streamscale.cluster.controller.archive import MAX_HISTORY_LENGTH, Archive
-from streamscale.cluster.controller.history import create_entry
 from streamscale.cluster.controller.saving import compute_saving
 from streamscale.cluster.controller.timeline import MAX_POINT_COUNT, Timeline
+from streamscale.cluster.decision_history import create_entry
 
 
 async def load_archive(store, term_revision):

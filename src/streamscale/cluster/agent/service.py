@@ -21,8 +21,8 @@ from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
 from streamscale.cluster.records import NodeRecord, build_node_capacity
 from streamscale.errors import InvalidInputError
 from streamscale.storage.factory import open_store
+from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import load_credentials
-from streamscale.transport.endpoints import format_address
 
 WORKER_MODULE = "streamscale.engine.worker.main"
 

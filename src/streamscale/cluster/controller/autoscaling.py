@@ -11,11 +11,11 @@ from streamscale.autoscaler.decision import Decision, OperatorExplanation
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.api import JobStatus, TimelinePoint
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
-from streamscale.cluster.controller.history import describe_decision, describe_outcome, describe_request
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
 from streamscale.cluster.controller.tracked_job import TrackedJob
+from streamscale.cluster.decision_history import describe_decision, describe_outcome, describe_request
 from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
 from streamscale.control.actions import PlacementAction
 from streamscale.control.cycle import isolate_errors

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
-from streamscale.cluster.controller.history import create_entry
 from streamscale.cluster.controller.job_changes import (
     apply_submission,
     get_submitted_graph,
@@ -22,6 +21,7 @@ from streamscale.cluster.controller.job_changes import (
 )
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
 from streamscale.cluster.controller.saving import compute_saving
+from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord, choose_shard, encode_program
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError

@@ -14,11 +14,11 @@ from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
 from streamscale.cluster.controller.election import LeadershipLostError, Term
 from streamscale.cluster.controller.external_jobs import ExternalJobs
-from streamscale.cluster.controller.history import create_entry
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
 from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S
+from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
 from streamscale.storage.base import ObjectStore
 from streamscale.transport.credentials import Credentials

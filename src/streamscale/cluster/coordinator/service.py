@@ -23,8 +23,9 @@ from streamscale.cluster.node_protocol import KEEPALIVE_INTERVAL_S, PeerStatus, 
 from streamscale.cluster.records import JobRecord
 from streamscale.storage.base import ObjectStore, StoreUnavailableError
 from streamscale.storage.factory import open_store
+from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials, load_credentials
-from streamscale.transport.endpoints import format_address, listen
+from streamscale.transport.endpoints import listen
 
 _TICKS_PER_S = 10
 _STORE_PROBE_TIMEOUT_S = 2.0

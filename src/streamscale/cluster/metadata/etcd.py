@@ -13,8 +13,8 @@ from aetcd import rpc
 from streamscale.cluster.metadata.base import Changes, Entry, LeaseExpiredError, MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.etcd_client import Endpoint, EtcdClient
 from streamscale.partition_gate import wait_while_partitioned
+from streamscale.transport.addresses import format_address, parse_address
 from streamscale.transport.credentials import TlsFiles
-from streamscale.transport.endpoints import format_address, parse_address
 
 PAGE_SIZE = 250
 _DEFAULT_NAMESPACE = "streamscale"

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from streamscale.cluster.server_process import ServerProcess, allocate_port
-from streamscale.transport.endpoints import LOOPBACK_HOST
+from streamscale.transport.addresses import LOOPBACK_HOST
 from streamscale.transport.proxy import HoldPredicate, TcpProxy
 
 Result = TypeVar("Result")

@@ -16,9 +16,10 @@ from streamscale.engine.exchange.messages import (
     encode_message,
 )
 from streamscale.engine.exchange.relay import Relay
+from streamscale.transport.addresses import format_address
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
-from streamscale.transport.endpoints import connect, format_address, listen
+from streamscale.transport.endpoints import connect, listen
 
 # A message is a sequence of frames of exactly this size, ended by a shorter one.
 _FRAGMENT_BYTES = 64 << 20
