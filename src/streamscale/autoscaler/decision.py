@@ -78,6 +78,9 @@ class Decision(msgspec.Struct):
     def get_parallelism(self) -> Parallelism:
         return {name: group.parallelism for name, group in self.groups.items()}
 
+    def get_recommended_parallelism(self) -> Parallelism:
+        return {name: group.recommended_parallelism for name, group in self.groups.items()}
+
 
 class OperatorExplanation(msgspec.Struct):
     """One row of `streamscale explain`. None means not measured."""

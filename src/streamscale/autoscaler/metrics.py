@@ -41,8 +41,8 @@ class JobMetrics(msgspec.Struct):
     operators: dict[str, OperatorMetrics]
 
 
-def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics) -> None:
-    """Add the subtasks that part covers to total."""
+def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_age_s: float = 0.0) -> None:
+    """Add the subtasks that part covers to total. extra_age_s is the time since part was received."""
     total.subtask_count += part.subtask_count
     total.elapsed_s += part.elapsed_s
     total.busy_s += part.busy_s
@@ -56,7 +56,7 @@ def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics) -> Non
     total.backlog += part.backlog
     total.partition_count += part.partition_count
     total.max_busy_fraction = max(total.max_busy_fraction, part.max_busy_fraction)
-    total.age_s = max(total.age_s, part.age_s)
+    total.age_s = max(total.age_s, part.age_s + extra_age_s)
     if part.max_key_group_busy_fraction > total.max_key_group_busy_fraction:
         total.max_key_group_busy_fraction, total.hot_key = part.max_key_group_busy_fraction, part.hot_key
     if part.max_partition_backlog > total.max_partition_backlog:

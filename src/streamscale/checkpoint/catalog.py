@@ -32,7 +32,7 @@ class SegmentCatalog:
         for (_, operator), checkpoint_segments in groupby(sorted(segments, key=_get_sort_key), _get_sort_key):
             added: dict[int, list[_Entry]] = {}
             for segment in checkpoint_segments:
-                mask = np.bincount(np.frombuffer(segment.info.key_groups, "<u2")) > 0
+                mask = np.bincount(segment.info.get_key_groups()) > 0
                 added.setdefault(segment.info.since_epoch, []).append(_Entry(segment, _pack_mask(mask)))
             buckets = self._entries.setdefault(operator, {})
             _remove_superseded(buckets, added)

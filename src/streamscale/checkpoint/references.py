@@ -1,6 +1,8 @@
 """References from manifests to the state and output that workers uploaded."""
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 DEAD_LETTER_OUTPUT = "dead-letters"
 
@@ -24,6 +26,9 @@ class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
     key_groups: bytes  # sorted little-endian uint16
     row_count: int = 0
     checksum: int = 0  # of the segment's header, which holds the checksums of its content
+
+    def get_key_groups(self) -> NDArray[np.uint16]:
+        return np.frombuffer(self.key_groups, "<u2")
 
 
 class SegmentRef(msgspec.Struct, frozen=True, array_like=True):

@@ -3,8 +3,10 @@
 import argparse
 from pathlib import Path
 
+from streamscale.cli.arguments import Subparsers
 
-def add_parser(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:
+
+def add_parser(subparsers: Subparsers) -> None:
     parser = subparsers.add_parser("certificates", help="create a cluster's token and TLS certificates")
     parser.add_argument("directory", type=Path, help="the credentials directory to create")
     parser.add_argument(

@@ -2,12 +2,12 @@
 
 import argparse
 from pathlib import Path
-from typing import Any
 
+from streamscale.cli.arguments import Subparsers
 from streamscale.cli.scenario_arguments import add_scenario_arguments, create_output_directory, publish_report
 
 
-def add_parser(subparsers: Any) -> None:
+def add_parser(subparsers: Subparsers) -> None:
     parser = subparsers.add_parser(
         "simulate",
         help="run a scenario in virtual time, with the real control loop",

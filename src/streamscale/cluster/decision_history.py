@@ -19,7 +19,7 @@ def describe_decision(
 ) -> HistoryEntry:
     """Return the entry for a decision about a job that runs at parallelism."""
     entry = create_entry(decision.time_s, decision.action, decision.reason)
-    recommended = {name: group.recommended_parallelism for name, group in decision.groups.items()}
+    recommended = decision.get_recommended_parallelism()
     _set_changes(entry, parallelism, recommended, explanation)
     entry.outcome_reason = (decision.refusal or decision.deferral or "").replace("_", " ")
     return entry

@@ -25,7 +25,7 @@ def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mand
     if decision.action not in ("rescale", "recommend"):
         return decision
     current = topology.get_parallelism()
-    target = {name: group.recommended_parallelism for name, group in decision.groups.items()}
+    target = decision.get_recommended_parallelism()
     constraints = {name: group.constraint for name, group in decision.groups.items()}
     reasons, refusal, deferral = [decision.reason], decision.refusal, decision.deferral
 

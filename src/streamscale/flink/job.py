@@ -90,7 +90,7 @@ class JobController:
             self._store.write_state()
 
         state_name = "rescaling" if is_rescaling else "running" if snapshot.is_running else "recovering"
-        recommended = {name: group.recommended_parallelism for name, group in decision.groups.items()}
+        recommended = decision.get_recommended_parallelism()
         return replace(
             report,
             detail=build_job_detail(self._name, state_name, advisor, decision, explanation),

@@ -13,8 +13,11 @@ Count = Annotated[int, msgspec.Meta(ge=1, le=100_000)]
 KeyCount = Annotated[int, msgspec.Meta(ge=1, le=10**12)]
 ByteCount = Annotated[int, msgspec.Meta(ge=0, le=2**30)]
 
+MAX_DURATION_S = 1e8
+
 TRAFFIC_ACTIONS = ("scale_traffic", "add_backlog", "set_hot_key")
-OPERATOR_ACTIONS = ("set_cost", "set_selectivity", "set_max_rate", "drop_metrics", "delay_metrics")
+METRICS_ACTIONS = ("drop_metrics", "delay_metrics")
+OPERATOR_ACTIONS = ("set_cost", "set_selectivity", "set_max_rate", *METRICS_ACTIONS)
 FAULT_ACTIONS = ("kill", "wipe", "pause", "partition")
 ROLES = ("node", "coordinator", "controller", "metadata")
 Action = Literal[
@@ -130,7 +133,7 @@ class EventTable(Table, frozen=True, kw_only=True):
 
 class ScenarioTable(Table, frozen=True, kw_only=True):
     name: Annotated[str, msgspec.Meta(min_length=1)]
-    duration_s: Annotated[float, msgspec.Meta(gt=0, le=1e8)]
+    duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
     warmup_s: NonNegative = 0
     time_scale: Positive = 1
     seed: int = 0

@@ -8,6 +8,9 @@ from numpy.typing import NDArray
 
 from streamscale.scenario.curve import Floats
 
+# RunMeasurements.over_capacity_count counts a node at most once in each interval of this length.
+CAPACITY_INTERVAL_S = 10
+
 
 @dataclass
 class NodeInterval:

@@ -28,7 +28,5 @@ class MetricsMerger:
         for report, received_s in self._latest.values():
             totals = merged.setdefault((report.attempt, report.generation), {})
             for name, metrics in report.operators.items():
-                total = totals.setdefault(name, OperatorMetrics())
-                merge_operator_metrics(total, metrics)
-                total.age_s = max(total.age_s, metrics.age_s + now_s - received_s)
+                merge_operator_metrics(totals.setdefault(name, OperatorMetrics()), metrics, now_s - received_s)
         return [MetricsReport(*deployment, merged[deployment]) for deployment in sorted(merged)]

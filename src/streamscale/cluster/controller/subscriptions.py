@@ -10,6 +10,7 @@ import structlog
 from streamscale.cluster.metadata.base import MetadataStore
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.node_protocol import COORDINATOR_SILENCE_TIMEOUT_S, SubscriberHello, SummaryBatch
+from streamscale.cluster.reconnection import keep_connected
 from streamscale.cluster.records import COORDINATOR_PREFIX, CoordinatorRecord, JobSummary, decode_record
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
@@ -25,17 +26,15 @@ async def follow_summaries(
     metadata: MetadataStore, credentials: Credentials, on_summary: Callable[[JobSummary], None]
 ) -> None:
     """Call on_summary for each summary, until cancelled."""
-    subscriptions: dict[str, asyncio.Task[None]] = {}
+
+    def list_addresses() -> list[str]:
+        return [decode_record(entry.value, CoordinatorRecord).address for entry in coordinators.entries.values()]
+
     with closing(PrefixMirror(metadata, COORDINATOR_PREFIX)) as coordinators:
         await coordinators.start()
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                subscriptions = {address: task for address, task in subscriptions.items() if not task.done()}
-                for entry in coordinators.entries.values():
-                    address = decode_record(entry.value, CoordinatorRecord).address
-                    if address not in subscriptions:
-                        subscriptions[address] = tasks.create_task(_receive_summaries(address, credentials, on_summary))
-                await asyncio.sleep(DIAL_INTERVAL_S)
+        await keep_connected(
+            list_addresses, lambda address: _receive_summaries(address, credentials, on_summary), DIAL_INTERVAL_S
+        )
 
 
 async def _receive_summaries(address: str, credentials: Credentials, on_summary: Callable[[JobSummary], None]) -> None:

@@ -100,7 +100,7 @@ class JobContext:
             for slot_id in np.unique(loaders).tolist():
                 segments.setdefault(slot_id, [])
             for segment in catalog.select_segments(operator, loaders != _NO_LOADER, after_epoch):
-                for slot_id in set(loaders[np.frombuffer(segment.info.key_groups, "<u2")].tolist()):
+                for slot_id in set(loaders[segment.info.get_key_groups()].tolist()):
                     segments[slot_id].append(segment)
         return {slots[slot_id]: selected for slot_id, selected in segments.items() if slot_id != _NO_LOADER}
 

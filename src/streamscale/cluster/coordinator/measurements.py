@@ -69,9 +69,7 @@ class JobMeasurements:
                 del self._reports[slot]
             elif report.generation == generation:
                 for name, part in report.operators.items():
-                    total = operators.setdefault(name, OperatorMetrics())
-                    merge_operator_metrics(total, part)
-                    total.age_s = max(total.age_s, part.age_s + now_s - received_at_s)
+                    merge_operator_metrics(operators.setdefault(name, OperatorMetrics()), part, now_s - received_at_s)
         return JobMetrics(now_s, attempt, generation, operators) if operators else None
 
     def sample_loads(self, metrics: JobMetrics, graph: JobGraph, parallelism: dict[str, int]) -> dict[str, SubtaskLoad]:

@@ -8,6 +8,7 @@ import msgspec
 
 from streamscale.cluster.coordinator.nodes import SILENCE_TIMEOUT_S
 from streamscale.cluster.node_protocol import PeerHello, PeerStatus
+from streamscale.cluster.reconnection import keep_connected
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import connect
@@ -25,13 +26,7 @@ class PeerMonitor:
         self._statuses: dict[str, PeerStatus] = {}  # by address
 
     async def run(self, list_addresses: Callable[[], Iterable[str]]) -> None:
-        watches: dict[str, asyncio.Task[None]] = {}
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                watches = {address: task for address, task in watches.items() if not task.done()}
-                for address in set(list_addresses()) - watches.keys():
-                    watches[address] = tasks.create_task(self._watch_peer(address))
-                await asyncio.sleep(_DIAL_INTERVAL_S)
+        await keep_connected(list_addresses, self._watch_peer, _DIAL_INTERVAL_S)
 
     async def _watch_peer(self, address: str) -> None:
         silence_s = 0.0

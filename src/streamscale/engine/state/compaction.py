@@ -52,7 +52,7 @@ class CompactionPlanner:
     def record_written(self, segments: Sequence[SegmentRef]) -> None:
         self._catalog.add_segments(segments)
         for segment in segments:
-            key_groups = np.frombuffer(segment.info.key_groups, "<u2")
+            key_groups = segment.info.get_key_groups()
             self._update_epochs(segment, key_groups)
             if segment.info.since_epoch == 0:
                 self._unpurged_bases.append((segment.info.epoch, key_groups))

@@ -229,7 +229,7 @@ class StateStore:
         for chunk in chunks:
             source = create_memory_source("a handover chunk", chunk)
             info = decode_info(self._operator, chunk, self._layout, source.description)
-            key_groups = added & (np.bincount(np.frombuffer(info.key_groups, "<u2"), minlength=len(added)) > 0)
+            key_groups = added & (np.bincount(info.get_key_groups(), minlength=len(added)) > 0)
             segments.append((_create_local_reference(info, chunk), key_groups))
             contents.append(read_rows(source, info, key_groups, self._layout))
         self._run_task(self._prepare_load(added, segments))

@@ -11,10 +11,10 @@ import psutil
 
 from streamscale.cluster.local import LocalCluster
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from streamscale.scenario.measurements import CAPACITY_INTERVAL_S
 from streamscale.scenario.synthetic.metrics import BUSY_LOG_ENTRY, BUSY_LOG_NAME
 from streamscale.scheduler.demand import NodeCapacity
 
-CAPACITY_INTERVAL_S = 10
 MAX_SLOT_TIME_FRACTION = 1.05
 UNRECLAIMABLE_MEMORY_PATTERN = re.compile(r"^Pss_(?:Anon|Shmem):\s+(\d+) kB", re.MULTILINE)
 

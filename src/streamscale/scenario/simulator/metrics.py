@@ -8,6 +8,7 @@ import numpy as np
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.scenario.events import select_events
+from streamscale.scenario.format import METRICS_ACTIONS
 from streamscale.scenario.keys import HOT_KEY
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.simulator.dataflow import Dataflow
@@ -31,7 +32,7 @@ class MetricsCollector:
         self._histories: dict[tuple[str, str], deque[tuple[float, tuple[int, int], OperatorMetrics]]] = {
             (job.name, spec.name): deque()
             for job, spec in topology.operators
-            if any(select_events(job.events, action, spec.name) for action in ("drop_metrics", "delay_metrics"))
+            if any(select_events(job.events, action, spec.name) for action in METRICS_ACTIONS)
         }
 
     def take_snapshot(self) -> None:

@@ -6,9 +6,8 @@ from msgspec.structs import replace
 
 from streamscale.errors import InvalidInputError
 from streamscale.scenario.curve import read_curve
+from streamscale.scenario.format import MAX_DURATION_S
 from streamscale.scenario.model import Scenario, expand_scenario
-
-MAX_DURATION_S = 1e8
 
 
 def apply_recorded_traffic(scenario: Scenario, path: Path) -> Scenario:

@@ -7,7 +7,7 @@ import numpy as np
 
 from streamscale.autoscaler.settings import PolicyName
 from streamscale.control.views import ClusterSettings, JobView
-from streamscale.scenario.measurements import RunMeasurements
+from streamscale.scenario.measurements import CAPACITY_INTERVAL_S, RunMeasurements
 from streamscale.scenario.model import Scenario
 from streamscale.scenario.settings import build_job_settings
 from streamscale.scenario.simulator.clock import VirtualClock
@@ -27,7 +27,6 @@ MAX_OPERATOR_STEP_COUNT = 200_000_000
 # A real controller plans about once a second. Long runs plan less often, but at least every 10 s or every step.
 PREFERRED_CYCLE_COUNT = 6_000
 CYCLE_INTERVAL_RANGE_S = (1.0, 10.0)
-CAPACITY_INTERVAL_S = 10.0
 
 
 def choose_step_s(duration_s: float, operator_count: int) -> float:

@@ -11,6 +11,7 @@ import numpy as np
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.engine.context import get_context
+from streamscale.scenario.format import METRICS_ACTIONS
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.clock import RunClock
 
@@ -25,9 +26,7 @@ class MetricsFilter:
     def __init__(self, job: ScenarioJob, clock: RunClock) -> None:
         self._job = job
         self._clock = clock
-        self._affected_operators = {
-            event.table.target for event in job.events if event.table.action in ("drop_metrics", "delay_metrics")
-        }
+        self._affected_operators = {event.table.target for event in job.events if event.table.action in METRICS_ACTIONS}
         self._counter_origin = (-1, -1)
         self._logged_busy_s = 0.0
         self._logged_time_s = time.time()
