@@ -41,7 +41,7 @@ class JobLog:
         self.commit(rescale=RescaleRecord("rescale", "live", "test", 2, {}, {}, 0, 0, outcome))
 
 
-def upload(store, epoch, attempt=1, jobs=("job",), kind="state"):
+def upload_bundle(store, epoch, attempt=1, jobs=("job",), kind="state"):
     return write_bundle(store, kind, [BundlePart(job, attempt, epoch, b"content") for job in jobs])[0]
 
 
@@ -52,53 +52,53 @@ def collect_and_list(store, kind="state"):
 
 def test_superseded_state_is_deleted_and_live_or_uncommitted_state_is_kept(store):
     job = JobLog(store)
-    superseded, live, uncommitted = upload(store, 1), upload(store, 2), upload(store, 3)
-    of_unknown_job = upload(store, 1, jobs=["unknown"])
+    superseded, live, uncommitted = upload_bundle(store, 1), upload_bundle(store, 2), upload_bundle(store, 3)
+    of_unknown_job = upload_bundle(store, 1, jobs=["unknown"])
     job.commit_base(1, superseded)
     job.commit_base(2, live)
     assert collect_and_list(store) == {live.path, uncommitted.path, of_unknown_job.path}
 
 
 def test_rollback_makes_only_the_previous_attempts_uploads_garbage(store):
-    upload(store, 9, attempt=1)
-    current = upload(store, 1, attempt=2)
+    upload_bundle(store, 9, attempt=1)
+    current = upload_bundle(store, 1, attempt=2)
     JobLog(store).commit(attempt=2)
     assert collect_and_list(store) == {current.path}
 
 
 def test_shared_bundle_is_kept_until_the_jobs_of_every_shard_are_past_it(store):
     first, second = JobLog(store, "first"), JobLog(store, "second")
-    shared = upload(store, 1, jobs=["first", "second"])
-    first.commit_base(2, upload(store, 2, jobs=["first"]))
+    shared = upload_bundle(store, 1, jobs=["first", "second"])
+    first.commit_base(2, upload_bundle(store, 2, jobs=["first"]))
     assert shared.path in collect_and_list(store)
     second.commit_base(1, shared)
     assert shared.path in collect_and_list(store)
-    second.commit_base(2, upload(store, 2, jobs=["second"]))
+    second.commit_base(2, upload_bundle(store, 2, jobs=["second"]))
     assert shared.path not in collect_and_list(store)
 
 
 def test_segment_superseded_during_a_rescale_is_kept_for_the_prefetch(store):
-    job, prefetched = JobLog(store), upload(store, 1)
+    job, prefetched = JobLog(store), upload_bundle(store, 1)
     job.commit_base(1, prefetched)
     job.commit_rescale("in_flight")
-    job.commit_base(2, upload(store, 2))
+    job.commit_base(2, upload_bundle(store, 2))
     assert prefetched.path in collect_and_list(store)
     job.commit_rescale("completed")
     assert prefetched.path not in collect_and_list(store)
 
 
 def test_committed_output_outlives_its_log_entry(store):
-    job, outputs = JobLog(store), [upload(store, epoch, kind="output") for epoch in range(1, 13)]
+    job, outputs = JobLog(store), [upload_bundle(store, epoch, kind="output") for epoch in range(1, 13)]
     for epoch, location in enumerate(outputs, start=1):
         job.commit_output(epoch, location)
-    upload(store, 3, kind="output")  # a retried upload that no manifest names
+    upload_bundle(store, 3, kind="output")  # a retried upload that no manifest names
     assert collect_and_list(store, "output") == {location.path for location in outputs}
 
 
 def test_output_is_kept_if_a_listing_misses_its_history_object(store, monkeypatch):
     job = JobLog(store)
     for epoch in range(1, 13):
-        job.commit_output(epoch, upload(store, epoch, kind="output"))
+        job.commit_output(epoch, upload_bundle(store, epoch, kind="output"))
     history = job.log.objects.list_history()
     del history[min(history)]
     monkeypatch.setattr(ShardObjects, "list_history", lambda *_: history)

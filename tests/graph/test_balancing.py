@@ -5,7 +5,7 @@ from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats, build_assignment, find_moved_key_groups
 
 
-def assign(node_indexes, stats, previous=None):
+def assign_key_groups(node_indexes, stats, previous=None):
     placement = {"group": tuple(Slot(f"node-{index}", 0) for index in node_indexes)}
     return build_assignment(1, placement, len(stats.loads), previous, {"group": stats})
 
@@ -26,7 +26,7 @@ def get_moved_fraction(previous, current, stats):
 
 
 def test_first_assignment_is_round_robin():
-    assert assign(range(3), create_zipf_stats(8)).get_owners("group").tolist() == [0, 1, 2, 0, 1, 2, 0, 1]
+    assert assign_key_groups(range(3), create_zipf_stats(8)).get_owners("group").tolist() == [0, 1, 2, 0, 1, 2, 0, 1]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -36,8 +36,8 @@ def test_first_assignment_is_round_robin():
 )
 def test_rescale_balances_and_moves_near_the_minimum(key_group_count, before, after, seed):
     stats = create_zipf_stats(key_group_count, seed)
-    previous = assign(range(before), stats, assign(range(before), stats))
-    current = assign(range(after), stats, previous)
+    previous = assign_key_groups(range(before), stats, assign_key_groups(range(before), stats))
+    current = assign_key_groups(range(after), stats, previous)
     assert get_moved_fraction(previous, current, stats) <= 1.3 * abs(after - before) / max(before, after)
     assert get_imbalance(current, stats.loads) <= 1.04
     # Key groups with over a quarter of a subtask's load hold few bytes, so the other subtasks must hold more.
@@ -47,37 +47,37 @@ def test_rescale_balances_and_moves_near_the_minimum(key_group_count, before, af
 
 def test_subtasks_are_matched_by_slot():
     stats = KeyGroupStats(np.ones(120), np.ones(120))
-    previous = assign([0, 1, 2], stats)
-    moved = find_moved_key_groups(previous, assign([2, 7, 0], stats, previous), "group")
+    previous = assign_key_groups([0, 1, 2], stats)
+    moved = find_moved_key_groups(previous, assign_key_groups([2, 7, 0], stats, previous), "group")
     assert np.array_equal(moved, previous.get_owners("group") == 1)
 
 
 def test_measurement_noise_does_not_move_an_unchanged_group():
     stats = create_zipf_stats(512)
-    previous = assign(range(8), stats, assign(range(8), stats))
+    previous = assign_key_groups(range(8), stats, assign_key_groups(range(8), stats))
     noisy = stats._replace(loads=stats.loads * np.random.default_rng(1).normal(1, 0.05, 512))
-    assert assign(range(8), noisy, previous).owners == previous.owners
+    assert assign_key_groups(range(8), noisy, previous).owners == previous.owners
 
 
 @pytest.mark.parametrize("after", [4, 5])
 def test_hot_key_group_is_isolated(after):
     stats = create_zipf_stats(256)
     stats.loads[17] = stats.loads.sum()
-    owners = assign(range(after), stats, assign(range(4), stats)).get_owners("group")
+    owners = assign_key_groups(range(after), stats, assign_key_groups(range(4), stats)).get_owners("group")
     assert np.count_nonzero(owners == owners[17]) == 1
 
 
 def test_byte_limit_takes_priority_over_isolation():
     stats = KeyGroupStats(np.array([1000.0] + [1.0] * 99), np.full(100, 10), max_subtask_bytes=600)
-    current = assign(range(2), stats, assign(range(4), stats))
+    current = assign_key_groups(range(2), stats, assign_key_groups(range(4), stats))
     assert np.bincount(current.get_owners("group"), stats.state_bytes).max() <= 600
 
 
 def test_source_partitions_are_spread_evenly():
     stats = KeyGroupStats((np.arange(1024) < 16) * 100.0, np.zeros(1024))
-    current = assign(range(1), stats)
+    current = assign_key_groups(range(1), stats)
     for parallelism in (4, 3, 8, 5, 16, 20, 2):
-        current = assign(range(parallelism), stats, current)
+        current = assign_key_groups(range(parallelism), stats, current)
         assert np.bincount(current.get_owners("group")[:16]).max() == -(-16 // parallelism)
 
 
@@ -91,5 +91,5 @@ def test_group_without_measurements_is_balanced_by_count():
 
 def test_subtasks_on_one_slot_share_its_key_groups():
     stats = KeyGroupStats(np.ones(120), np.ones(120))
-    current = assign([0, 1, 0], stats, assign([0, 1, 2], stats))
+    current = assign_key_groups([0, 1, 0], stats, assign_key_groups([0, 1, 2], stats))
     assert np.bincount(current.get_owners("group")).tolist() == [30, 60, 30]

@@ -39,7 +39,7 @@ class DailyPattern(msgspec.Struct):
         for start in range(len(peaks) - BINS_PER_DAY, COMPARED_BIN_COUNT - 1, -BINS_PER_DAY):
             past = peaks[start - COMPARED_BIN_COUNT : start]
             if min(past) > 0:
-                ratios = [today / then for today, then in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
+                ratios = [peak / past_peak for peak, past_peak in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
                 if max(ratios) <= MAX_RATIO_SPREAD * min(ratios):
                     predictions.append(
                         min(ratios[-1], sum(ratios) / len(ratios), MAX_GROWTH) * max(peaks[start : start + bin_count])

@@ -14,7 +14,7 @@ from streamscale.flink.report import JobReport
 MAX_UNSENT_ENTRY_COUNT = 1000
 MAX_ENTRIES_PER_REPORT = 20
 
-log = structlog.get_logger()
+logger = structlog.get_logger()
 
 
 class ControllerLink:
@@ -37,7 +37,7 @@ class ControllerLink:
         try:
             controls = await asyncio.to_thread(self._client.report_external_job, report)
         except (ClusterUnavailableError, InvalidInputError) as error:
-            log.warning("report not delivered", job=report.detail.status.name, error=str(error))
+            logger.warning("report not delivered", job=report.detail.status.name, error=str(error))
             return None
         while self._unsent_entries and self._unsent_entries[0] in report.history:
             self._unsent_entries.popleft()

@@ -18,7 +18,7 @@ from streamscale.flink.responses import TERMINAL_JOB_STATES, JobList, JobSummary
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
 from streamscale.flink.slots import SlotLedger
 
-log = structlog.get_logger()
+logger = structlog.get_logger()
 
 
 class Listener(Protocol):
@@ -107,7 +107,7 @@ class ClusterMonitor:
             except (FlinkRequestError, InvalidInputError, OSError) as error:
                 self._listener.handle_error(self._client.url, summary.job_id, str(error))
             except Exception as error:
-                log.exception("cycle failed", url=self._client.url, job_id=summary.job_id)
+                logger.exception("cycle failed", url=self._client.url, job_id=summary.job_id)
                 self._listener.handle_error(self._client.url, summary.job_id, repr(error))
             else:
                 self._listener.handle_report(report)

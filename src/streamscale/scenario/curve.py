@@ -119,7 +119,7 @@ def _parse_number(row: dict[str, str], column: str) -> float:
 
 def _parse_timestamp(text: str) -> float:
     try:
-        moment = datetime.fromisoformat(text.replace("/", "-"))
+        timestamp = datetime.fromisoformat(text.replace("/", "-"))
     except ValueError:
         raise ValueError(f"timestamp is {text!r}; expected ISO 8601, such as 2024-02-01T18:30:00Z") from None
-    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+    return timestamp.replace(tzinfo=timestamp.tzinfo or UTC).timestamp()

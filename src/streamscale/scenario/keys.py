@@ -36,10 +36,6 @@ class KeyDistribution:
         self._head_bounds = (partitions[:, None] + head_shares).ravel()
         self.partition_shares: Floats = self._weights / self._weights.sum()
 
-    def get_key_shares(self, keys: Integers) -> Floats:
-        """Return each key's share of all events."""
-        return np.asarray((keys + 1.0) ** -self._exponent / self._weights.sum())
-
     def sample_keys(self, partitions: Integers, uniforms: Floats) -> Integers:
         """Return, for each partition, its key at the given quantile."""
         is_head = uniforms < self._head_shares[partitions]

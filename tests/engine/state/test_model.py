@@ -31,7 +31,7 @@ def fail_attempt(cluster):
     cluster.restore(draw_owners(cluster) if random.random() < 0.5 else cluster.committed[2], random.random() < 0.8)
 
 
-def rescale(cluster, workload):
+def rescale_cluster(cluster, workload):
     random, owners, since_epoch = cluster.random, draw_owners(cluster), 0
     for round_index in range(random.integers(1, 3)):
         since_epoch = cluster.prefetch(owners, since_epoch)
@@ -66,7 +66,7 @@ def test_random_history_matches_a_dictionary(cluster):
         if random.random() < 0.3:
             fail_attempt(cluster)
         else:
-            rescale(cluster, workload)
+            rescale_cluster(cluster, workload)
         cluster.collect_garbage()
         cluster.verify_state(random.choice([100, 1000]))
     for worker in range(WORKER_COUNT):

@@ -98,7 +98,7 @@ class CoordinatorCore:
                 try:
                     job.handle_worker_event(Slot(node_id, event.slot_index), event.event, now_s)
                 except Exception:
-                    _contain_error(job, now_s)
+                    _isolate_error(job, now_s)
                 if isinstance(event.event, MetricsReport | LoadReport):
                     continue
             self._due_jobs[event.job] = None
@@ -116,7 +116,7 @@ class CoordinatorCore:
                 try:
                     time_s = job.advance(now_s)
                 except Exception:
-                    time_s = _contain_error(job, now_s)
+                    time_s = _isolate_error(job, now_s)
                 if time_s < self._timer_times_s.get(name, math.inf):
                     self._timer_times_s[name] = time_s
                     heapq.heappush(self._timers, (time_s, name))
@@ -139,6 +139,6 @@ class CoordinatorCore:
                 job.handle_hosted_workers(node_id)
 
 
-def _contain_error(job: JobMachine, now_s: float) -> float:
+def _isolate_error(job: JobMachine, now_s: float) -> float:
     """Fail only the job. A crash would stop every other job, and then each coordinator that took over."""
     return job.handle_internal_error(f"{INTERNAL_ERROR}\n{traceback.format_exc()}", now_s)

@@ -354,11 +354,11 @@ class JobMachine:
         if metrics is None or not attempt.is_ready_for_rescale():
             return
         loads = context.measurements.sample_loads(metrics, context.record.graph, assignment.get_parallelism())
-        if any(_differs_much(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
+        if any(_exceeds_load_tolerance(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
             context.loads = context.loads | loads
             context.workers.retain_workers(context.attempt, compute_reservations(assignment.placement, context.loads))
 
 
-def _differs_much(first: SubtaskLoad, second: SubtaskLoad) -> bool:
+def _exceeds_load_tolerance(first: SubtaskLoad, second: SubtaskLoad) -> bool:
     is_cpu_close = math.isclose(first.cpu, second.cpu, rel_tol=0.1, abs_tol=0.005)
     return not is_cpu_close or not math.isclose(first.state_bytes, second.state_bytes, rel_tol=0.02, abs_tol=1 << 20)

@@ -69,7 +69,9 @@ class WorkerSet:
         self.reservations = self.reservations | reservations
         for node_id, node in reservations.items():
             specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
-            self._send(node_id, SetWorkers(self._job, attempt, specs, program, self._request_id, allow_cpu_overcommit))
+            self._send_command(
+                node_id, SetWorkers(self._job, attempt, specs, program, self._request_id, allow_cpu_overcommit)
+            )
 
     def retain_workers(self, attempt: int, reservations: Reservations) -> None:
         """Stop every worker outside reservations, and update the reservations of the others."""
@@ -77,12 +79,12 @@ class WorkerSet:
             node = reservations.get(node_id, {})
             if node != self.reservations.get(node_id):
                 specs = {index: WorkerSpec(reservation) for index, reservation in node.items()}
-                self._send(node_id, SetWorkers(self._job, attempt, specs))
+                self._send_command(node_id, SetWorkers(self._job, attempt, specs))
         self.reservations = reservations
         self.addresses = {slot: address for slot, address in self.addresses.items() if slot in self}
 
     def stop_stray_workers(self, attempt: int, node_id: str) -> None:
-        self._send(node_id, SetWorkers(self._job, attempt, {}))
+        self._send_command(node_id, SetWorkers(self._job, attempt, {}))
 
     def handle_reply(self, node_id: str, reply: WorkersSet) -> None:
         if reply.request_id != self._request_id or node_id not in self.unanswered_nodes:
@@ -100,14 +102,14 @@ class WorkerSet:
 
     def broadcast_command(self, recipients: Recipients, command: WorkerCommand) -> None:
         for node_id, slot_indexes in recipients.items():
-            self._send(node_id, Relay(self._job, command.attempt, slot_indexes, command))
+            self._send_command(node_id, Relay(self._job, command.attempt, slot_indexes, command))
 
     def send_segments(self, command: Deploy | Prefetch, segments: Mapping[Slot, list[SegmentRef]]) -> None:
         """Send command to each slot of segments, with that slot's segments."""
         for node_id, slot_indexes in group_by_node(segments).items():
             node_segments = {index: segments[Slot(node_id, index)] for index in slot_indexes}
-            self._send(node_id, Relay(self._job, command.attempt, slot_indexes, command, node_segments))
+            self._send_command(node_id, Relay(self._job, command.attempt, slot_indexes, command, node_segments))
 
-    def _send(self, node_id: str, command: SetWorkers | Relay) -> None:
+    def _send_command(self, node_id: str, command: SetWorkers | Relay) -> None:
         if node_id in self._nodes:
             self._instructions.commands[node_id].append(command)

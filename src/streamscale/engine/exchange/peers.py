@@ -69,7 +69,7 @@ class PeerNetwork:
     def send(self, messages: Sequence[tuple[str, PeerMessage]]) -> None:
         for address, message in messages:
             if address == self.address:
-                self._receive(message)
+                self._receive_message(message)
                 continue
             link = self._get_link(address)
             link.latest_sent = max(link.latest_sent, (message.attempt, message.epoch))
@@ -81,10 +81,10 @@ class PeerNetwork:
     def _get_link(self, address: str) -> _Link:
         if (link := self._links.get(address)) is None:
             link = self._links[address] = _Link()
-            link.connect_task = asyncio.create_task(self._connect(address, link))
+            link.connect_task = asyncio.create_task(self._connect_link(address, link))
         return link
 
-    async def _connect(self, address: str, link: _Link) -> None:
+    async def _connect_link(self, address: str, link: _Link) -> None:
         endpoint, _, worker_id = address.rpartition("/")
         try:
             link.connection = await connect(
@@ -120,9 +120,9 @@ class PeerNetwork:
         if fragments:
             frame = bytearray().join([*fragments, frame])
             fragments.clear()
-        self._receive(_decode_message(frame))
+        self._receive_message(_decode_message(frame))
 
-    def _receive(self, message: PeerMessage) -> None:
+    def _receive_message(self, message: PeerMessage) -> None:
         if isinstance(message, Relayed):
             self.send(self._relay.add(message))
         else:

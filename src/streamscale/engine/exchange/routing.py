@@ -31,8 +31,8 @@ MAX_RELAYED_CHUNK_BYTES = 32 << 10
 def plan_routing(job: Job) -> dict[str, list[Routing]]:
     """Return the routing of each operator's inputs.
 
-    State and output order need all records of a key in one place, so only stateless operators get
-    records as their edges declare. For the others an edge is local only if the keys are already in place.
+    State and output order need all records of a key in one worker, so only stateless operators get
+    records as their edges declare. For the others an edge is local only if its input is partitioned by that key.
     """
     routing: dict[str, list[Routing]] = {}
     is_partitioned_by_key: dict[str, bool] = {}
@@ -41,10 +41,10 @@ def plan_routing(job: Job) -> dict[str, list[Routing]]:
         routing[name] = []
         is_partitioned_by_key[name] = bool(vertex.inputs)
         for edge, input_ in zip(vertex.spec.inputs, vertex.inputs, strict=True):
-            is_in_place = is_partitioned_by_key[edge.upstream] and input_.get_keys is None
-            if edge.partitioning == "forward" and (is_stateless or is_in_place):
+            is_copartitioned = is_partitioned_by_key[edge.upstream] and input_.get_keys is None
+            if edge.partitioning == "forward" and (is_stateless or is_copartitioned):
                 routing[name].append("local")
-                is_partitioned_by_key[name] &= is_in_place
+                is_partitioned_by_key[name] &= is_copartitioned
             elif edge.partitioning == "rebalance" and is_stateless:
                 routing[name].append("even")
                 is_partitioned_by_key[name] = False

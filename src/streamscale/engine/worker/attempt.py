@@ -144,7 +144,7 @@ class Attempt:
             self._executor.send_handover(task)
         else:
             self._executor.accept_handover(task)
-            self._process(task, time.monotonic())
+            self._process_task(task, time.monotonic())
         return 0.0
 
     def get_stall_reason(self) -> str:
@@ -196,7 +196,7 @@ class Attempt:
             self._environment.emit(Prefetched(self.number, self._next_plan.assignment.generation, epoch, loaded_bytes))
         return has_background_work
 
-    def _process(self, task: ProcessTask, start_s: float) -> None:
+    def _process_task(self, task: ProcessTask, start_s: float) -> None:
         epoch, busy_start_s = task.epoch, self._clock.get_time_s()
         self.current_operator = epoch.plan.operators[task.operator_index].name
         # Epochs of the previous generation can still be queued after a switch.

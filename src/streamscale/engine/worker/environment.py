@@ -1,4 +1,4 @@
-"""What outlives an attempt in a worker: the job's code, its local state and the ways to the outside."""
+"""What outlives an attempt in a worker: the job's code, its local state and its I/O callbacks."""
 
 import tempfile
 from collections.abc import Callable, Sequence

@@ -97,7 +97,9 @@ class Executor:
     def finish_epoch(self, epoch: Epoch) -> None:
         """Report an epoch that every operator has processed."""
         number = epoch.command.epoch
-        if epoch.command.is_checkpoint and (letters := [each for at, each in self._dead_letters if at <= number]):
+        if epoch.command.is_checkpoint and (
+            letters := [entry[1] for entry in self._dead_letters if entry[0] <= number]
+        ):
             self._dead_letters = [entry for entry in self._dead_letters if entry[0] > number]
             batch = Batch.from_records([letter.operator for letter in letters], time.time_ns() // 10**6, letters)
             self._write_output(DEAD_LETTER_OUTPUT, batch, epoch)

@@ -49,13 +49,13 @@ class WorkerRuntime:
         try:
             if message.attempt > self._attempt_number:
                 if isinstance(message, Deploy):
-                    self._deploy(message)
+                    self._deploy_attempt(message)
                 else:
                     self._early_messages.append(message)
             elif message.attempt == self._attempt_number and self._attempt is not None:
-                self._dispatch(self._attempt, message)
+                self._dispatch_message(self._attempt, message)
         except (Exception, SystemExit) as error:
-            self._fail(error)
+            self._fail_attempt(error)
 
     def run_next_task(self) -> float:
         """Do one step of work, and return the monotonic time of the next unless a message arrives first."""
@@ -63,10 +63,10 @@ class WorkerRuntime:
             self._report_progress()
             return min(self._metrics_due_s, math.inf if self._attempt is None else self._attempt.run_next_task())
         except (Exception, SystemExit) as error:
-            self._fail(error)
+            self._fail_attempt(error)
             return 0.0
 
-    def _dispatch(self, attempt: Attempt, message: Incoming) -> None:
+    def _dispatch_message(self, attempt: Attempt, message: Incoming) -> None:
         match message:
             case Records() | LargeChunk() | Handover():
                 attempt.tasks.receive(message)
@@ -83,7 +83,7 @@ class WorkerRuntime:
             case MessagesLost() if message.epoch > attempt.committed_epoch:
                 self._environment.emit(Failed(attempt.number, message.reason))
 
-    def _deploy(self, deploy: Deploy) -> None:
+    def _deploy_attempt(self, deploy: Deploy) -> None:
         self._close_attempt()
         self._attempt_number, self._stall_reason = deploy.attempt, ""
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
@@ -98,7 +98,7 @@ class WorkerRuntime:
             self._attempt.close()
             self._attempt = None
 
-    def _fail(self, error: BaseException) -> None:
+    def _fail_attempt(self, error: BaseException) -> None:
         operator = self._attempt.current_operator if self._attempt else ""
         summary = f"{f'operator {operator!r}' if operator else 'the worker'} raised {type(error).__name__}: {error}"
         reason = f"{summary[:1000]}\n{format_job_traceback(error)[:8000]}"
