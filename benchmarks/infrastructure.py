@@ -64,7 +64,7 @@ def measure_uploads(name, store):
 
 
 async def measure_store(directory):
-    measure_uploads("directory", open_store(str(directory / "store")))
+    measure_uploads("directory", open_store(str(directory / "store")).initialize())
     minio = MinioServer(directory / "minio")
     minio.start()
     stalled_requests = set()

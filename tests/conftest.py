@@ -81,7 +81,7 @@ def s3_url(minio_server, monkeypatch):
 
 @pytest.fixture
 def object_store(tmp_path):
-    return open_store(str(tmp_path / "store"))
+    return open_store(str(tmp_path / "store")).initialize()
 
 
 @pytest.fixture(scope="session")

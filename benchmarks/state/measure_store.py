@@ -25,7 +25,7 @@ class CountingJob:
     def __init__(self, directory, key_count, zipf_exponent, payload_bytes=0):
         self.directory, self.payload_bytes = directory, payload_bytes
         self.schema = {"count": "int64"} | ({"payload": "bytes"} if payload_bytes else {})
-        self.object_store, self.catalog = open_store(str(directory / "objects")), SegmentCatalog()
+        self.object_store, self.catalog = open_store(str(directory / "objects")).initialize(), SegmentCatalog()
         self.random = np.random.default_rng(0)
         self.cumulative_weights = np.cumsum(np.arange(1, key_count + 1) ** -zipf_exponent)
         self.keys_by_rank = self.random.permutation(key_count)

@@ -12,7 +12,7 @@ from streamscale.storage.directory import DirectoryStore
 @pytest.fixture
 def store(tmp_path, monkeypatch):
     monkeypatch.setattr(log, "SNAPSHOT_INTERVAL", 3)
-    return DirectoryStore(tmp_path)
+    return DirectoryStore(tmp_path).initialize()
 
 
 class JobLog:

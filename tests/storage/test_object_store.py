@@ -19,7 +19,9 @@ from streamscale.transport.proxy import TcpProxy
 
 @pytest.fixture(params=["directory", "s3"])
 def store(request, tmp_path):
-    return open_store(request.getfixturevalue("s3_url") if request.param == "s3" else f"file://{tmp_path}/store")
+    return open_store(
+        request.getfixturevalue("s3_url") if request.param == "s3" else f"file://{tmp_path}/store"
+    ).initialize()
 
 
 def test_reads_return_the_concatenated_buffers(store):
@@ -86,7 +88,7 @@ def test_probe_refuses_a_store_that_ignores_preconditions(tmp_path):
             return True
 
     with pytest.raises(InvalidInputError, match="ignores conditional writes"):
-        UnconditionalStore(tmp_path).verify_preconditions()
+        UnconditionalStore(tmp_path).initialize().verify_preconditions()
 
 
 def test_missing_bucket_is_not_a_missing_object(s3_url):
@@ -200,7 +202,7 @@ def test_full_disk_leaves_no_partial_object(object_store, monkeypatch):
 
 def test_writes_are_counted_across_stores(tmp_path, monkeypatch):
     monkeypatch.setenv(WRITE_LOG_VARIABLE, str(tmp_path / "writes"))
-    first, second = open_store(str(tmp_path / "store")), open_store(str(tmp_path / "store"))
+    first, second = open_store(str(tmp_path / "store")).initialize(), open_store(str(tmp_path / "store"))
     first.put("a", [b"ab", b"c"])
     second.create("b", b"de")
     assert (first.put_count, first.bytes_written) == (1, 3)

@@ -8,6 +8,7 @@ import numpy as np
 
 from streamscale import Batch, Source, SourceBatch
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
+from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.engine import protocol
 from streamscale.engine.encoding import decode_batch
@@ -60,6 +61,7 @@ class WorkerHarness:
             vertex.spec.name: vertex.implementation.list_partitions() for vertex in job.vertices if not vertex.inputs
         }
         self.store = open_store(str(directory / "store"))
+        create_cluster_id(self.store)
         self.workers, self.relays, self.links = {}, defaultdict(Relay), defaultdict(deque)
         self.attempt = self.generation = self.epoch = self.committed_epoch = self.message_count = 0
         self.watermarks = {0: protocol.NO_WATERMARK_MS}

@@ -2,15 +2,16 @@
 
 import secrets
 
-from streamscale.storage.base import ObjectNotFoundError, ObjectStore
+from streamscale.storage.base import ObjectStore
 
 _CLUSTER_ID_PATH = "cluster-id"
 
 
+def create_cluster_id(store: ObjectStore) -> str:
+    """Initialize store unless it has an ID already, and return its ID."""
+    store.initialize().create(_CLUSTER_ID_PATH, secrets.token_hex(6).encode())
+    return load_cluster_id(store)
+
+
 def load_cluster_id(store: ObjectStore) -> str:
-    """Return the store's ID. The first caller creates it."""
-    try:
-        return store.get(_CLUSTER_ID_PATH).decode()
-    except ObjectNotFoundError:
-        store.create(_CLUSTER_ID_PATH, secrets.token_hex(6).encode())
-        return store.get(_CLUSTER_ID_PATH).decode()
+    return store.get(_CLUSTER_ID_PATH).decode()

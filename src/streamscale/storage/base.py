@@ -5,6 +5,7 @@ import uuid
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from typing import Self
 
 import msgspec
 
@@ -48,6 +49,10 @@ class ObjectStore(ABC):
         self.put_count = 0
         self.bytes_written = 0
         self._counter_lock = threading.Lock()
+
+    def initialize(self) -> Self:
+        """Prepare a new store for use. Opening does not, because a store that is absent is not an empty one."""
+        return self
 
     def put(self, path: str, data: Buffer | Sequence[Buffer]) -> None:
         """Write the concatenation of data. Every write to one path must have the same content."""

@@ -6,8 +6,10 @@ import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
+from typing import Self
 
 from streamscale.buffers import Buffer
+from streamscale.errors import InvalidInputError
 from streamscale.storage.base import ObjectInfo, ObjectStore
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
 
@@ -21,7 +23,13 @@ class DirectoryStore(ObjectStore):
         super().__init__(str(root.absolute()))
         self._root = root.absolute()
         self._synced_directories: set[Path] = set()
-        create_directory(self._root / _STAGING_DIRECTORY)
+
+    def initialize(self) -> Self:
+        try:
+            create_directory(self._root / _STAGING_DIRECTORY)
+        except OSError as error:
+            raise InvalidInputError(f"cannot create checkpoint store {self.url}: {error}") from error
+        return self
 
     def _translate_errors(self) -> AbstractContextManager[None]:
         return nullcontext()

@@ -28,7 +28,7 @@ from tests.support.waiting import wait_until_async
 
 class ScriptedCoordinator:
     def __init__(self, directory):
-        self.store = open_object_store(str(directory / "store"))
+        self.store = open_object_store(str(directory / "store")).initialize()
         self.credentials = create_credentials(directory / "credentials")
         self.connection = None
         self.events = []

@@ -19,7 +19,7 @@ class StoreCluster:
     def __init__(self, directory, seed=0):
         self.directory = directory
         self.random = np.random.default_rng(seed)
-        self.object_store = DirectoryStore(directory / "objects")
+        self.object_store = DirectoryStore(directory / "objects").initialize()
         self.catalog = SegmentCatalog()
         self.owners = np.arange(KEY_GROUP_COUNT) % WORKER_COUNT
         self.epoch = self.object_count = 0

@@ -1,7 +1,7 @@
 """The controller process. It serves HTTP throughout, and alternates between standby and leader."""
 
 import asyncio
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
 import structlog
@@ -14,7 +14,9 @@ from streamscale.cluster.controller.http_server import ApiServer
 from streamscale.cluster.controller.leader import Leader, start_leader
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.store_binding import bind_store
 from streamscale.errors import InvalidInputError
+from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import Credentials, load_credentials
 
@@ -40,6 +42,9 @@ async def run_controller(config: ControllerConfig) -> None:
         while True:
             term = await election.acquire_leadership(url)
             try:
+                # The API also runs while the checkpoint store is down; a coordinator then binds it later.
+                with suppress(StoreUnavailableError):
+                    await bind_store(metadata, store)
                 async with start_leader(config, term, store, credentials) as leader:
                     logger.info("became the leader", job_count=len(leader.table.jobs))
                     await term.lease.lost.wait()

@@ -17,10 +17,11 @@ from streamscale.cluster.coordinator.job_records import JobRecords
 from streamscale.cluster.coordinator.leases import ShardLeases
 from streamscale.cluster.coordinator.peers import PeerMonitor
 from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
-from streamscale.cluster.metadata.base import MetadataStore
+from streamscale.cluster.metadata.base import MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.node_protocol import KEEPALIVE_INTERVAL_S, PeerStatus, SummaryBatch
 from streamscale.cluster.records import JobRecord
+from streamscale.cluster.store_binding import verify_store_binding
 from streamscale.storage.base import ObjectStore, StoreUnavailableError
 from streamscale.storage.factory import open_store
 from streamscale.transport.addresses import format_address
@@ -37,20 +38,21 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
     """Run until cancelled."""
     credentials = load_credentials(Path(config.access.credentials_directory))
     store = open_store(config.access.store_url)
-    await _verify_store(store)
     metadata = open_metadata_store(config.access.metadata_url, credentials)
     try:
+        await _verify_store(metadata, store)
         await _Service(config, store, metadata).run(credentials)
     finally:
         await metadata.close()
 
 
-async def _verify_store(store: ObjectStore) -> None:
+async def _verify_store(metadata: MetadataStore, store: ObjectStore) -> None:
     while True:
         try:
+            await verify_store_binding(metadata, store)
             return await asyncio.to_thread(store.verify_preconditions)
-        except StoreUnavailableError as error:
-            logger.warning("waiting for the checkpoint store", error=str(error))
+        except (StoreUnavailableError, MetadataUnavailableError) as error:
+            logger.warning("waiting for a store", error=str(error))
             await asyncio.sleep(1.0)
 
 
