@@ -9,6 +9,7 @@ then the loss of the leading controller, then the loss of a coordinator.
 """
 
 import argparse
+import asyncio
 import contextlib
 import multiprocessing
 import os
@@ -17,7 +18,6 @@ import shutil
 import sys
 import time
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -28,9 +28,11 @@ from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.layout import list_shards
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.config import PoolProviderConfig
+from streamscale.cluster.coordinator import garbage_process
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
+from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
-from streamscale.cluster.submission import SubmitRequest
+from streamscale.cluster.records import JOB_PREFIX, JobRecord, choose_shard, encode_program, encode_record
 from streamscale.engine.protocol import JobProgram
 from streamscale.scheduler.demand import GroupDemand
 from streamscale.storage.factory import open_store
@@ -41,6 +43,7 @@ JOBS_PER_NODE = 4
 AGENTS_PER_PROCESS = 125
 TARGET_UTILIZATION = 0.7
 STARTUP_TIMEOUT_S = 600
+WRITE_BATCH_SIZE = 100
 
 
 def run_agent_process(log_path, *arguments):
@@ -58,28 +61,33 @@ def start_agents(stack, cluster, node_count):
         stack.callback(process.kill)
 
 
-def start_jobs(client, job_count):
+async def write_job_records(metadata_url, job_count):
+    """Bypass the API, through which a busy controller accepts only about 25 jobs a second."""
     graph, fractions = lightweight_agents.GRAPH, lightweight_agents.BUSY_FRACTIONS
     demand = {
         name: GroupDemand(1, sum(fractions[operator] for operator in group.operators) / TARGET_UTILIZATION)
         for name, group in graph.groups.items()
     }
-    request = SubmitRequest(
-        graph=graph,
-        program=JobProgram("job.py", ""),
-        settings=JobSettings(target_utilization=TARGET_UTILIZATION),
-        rescale_mode="live",
-        initial_demand=demand,
-    )
+    program, _ = encode_program(JobProgram("job.py", ""))
+    fields = {"settings": JobSettings(target_utilization=TARGET_UTILIZATION), "initial_demand": demand}
+    metadata, job_counts, writes = open_metadata_store(metadata_url), Counter(), []
+    for name in (f"job-{index}" for index in range(job_count)):
+        record = JobRecord(name, graph, program, choose_shard(name, graph, job_counts), **fields)
+        job_counts[record.shard] += 1
+        writes.append(metadata.put(JOB_PREFIX + name, encode_record(record)))
+    for first in range(0, job_count, WRITE_BATCH_SIZE):
+        await asyncio.gather(*writes[first : first + WRITE_BATCH_SIZE])
+    await metadata.close()
+
+
+def wait_until_running(client, job_count):
     started_s = time.time()
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(lambda index: client.submit_job(f"job-{index}", request), range(job_count)))
     while (states := Counter(job.state for job in client.list_jobs())).keys() - {"running", "rescaling"}:
         print(f"{time.time() - started_s:.0f} s: {dict(states)}", flush=True)
         if time.time() - started_s > STARTUP_TIMEOUT_S:
             sys.exit("the jobs did not start")
         time.sleep(5)
-    print(f"{job_count} jobs submitted and running after {time.time() - started_s:.0f} s", flush=True)
+    print(f"{job_count} jobs running after {time.time() - started_s:.0f} s", flush=True)
 
 
 def measure_steady_period(cluster, client, etcd, duration_s):
@@ -88,7 +96,8 @@ def measure_steady_period(cluster, client, etcd, duration_s):
     processes = {name: psutil.Process(pid) for name, pid in pids.items()}
     for coordinator in cluster.coordinators:
         for child in processes[coordinator.name].children():
-            processes["garbage collector"] = child
+            if garbage_process.__name__ in child.cmdline():
+                processes["garbage collector"] = child
     psutil.cpu_percent()
     for process in processes.values():
         process.cpu_percent()
@@ -158,7 +167,8 @@ def main():
         cluster = stack.enter_context(LocalCluster(directory / "cluster", options))
         client = cluster.create_client(timeout_s=120)
         start_agents(stack, cluster, node_count)
-        start_jobs(client, arguments.jobs)
+        asyncio.run(write_job_records(etcd.direct_url, arguments.jobs))
+        wait_until_running(client, arguments.jobs)
         time.sleep(20)
         leader_id = client.get_cluster_status().controller_id
         leader = next(process for process in cluster.controllers if process.name == leader_id)

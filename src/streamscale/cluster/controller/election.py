@@ -12,6 +12,8 @@ from streamscale.cluster.records import decode_record, encode_record
 LEADER_KEY = "controller/leader"
 LEASE_TTL_S = 4.0
 POLL_INTERVAL_S = 0.25
+# One cycle can plan thousands of writes. Sent at once, they time out together with the lease's renewal.
+MAX_CONCURRENT_WRITES = 32
 
 
 class LeaderRecord(msgspec.Struct, frozen=True):
@@ -31,6 +33,7 @@ class Term:
         self.metadata = metadata
         self.lease = lease
         self.revision = revision
+        self._write_permits = asyncio.Semaphore(MAX_CONCURRENT_WRITES)
 
     async def read_entry(self, key: str) -> Entry | None:
         while True:
@@ -47,7 +50,8 @@ class Term:
         while True:
             try:
                 guards = {LEADER_KEY: self.revision}
-                revision = await self.metadata.compare_and_swap(key, expected_revision, value, guards=guards)
+                async with self._write_permits:
+                    revision = await self.metadata.compare_and_swap(key, expected_revision, value, guards=guards)
             except MetadataUnavailableError:
                 await asyncio.sleep(POLL_INTERVAL_S)
                 continue
