@@ -48,7 +48,8 @@ class JobMachine:
         self._lost_nodes: tuple[str, ...] = ()
         self._cancel_deadline_s = math.inf
         # Spread over the interval, so that thousands of jobs do not all update their reservations at once.
-        self._update_reservations_at_s = now_s + zlib.crc32(context.name.encode()) % RESERVATION_UPDATE_INTERVAL_S
+        phase = zlib.crc32(context.name.encode()) / 2**32
+        self._update_reservations_at_s = now_s + phase * RESERVATION_UPDATE_INTERVAL_S
         self._last_rescale: RescaleRecord | None = None
         self._is_lag_window_open = False
         end_orphaned_rescale(context, "another coordinator took over the job", now_s)
