@@ -206,8 +206,9 @@ class Attempt:
         self.current_operator = ""
         # Loading the initial state is not a cost of processing records.
         if epoch.command.epoch != FIRST_EPOCH:
-            epoch.meter.counters[task.operator_index].busy_s += self._charge_busy_time(busy_start_s)
-            epoch.done.work_s += self._resume_at_s - start_s
+            busy_s, work_s = self._charge_busy_time(start_s, busy_start_s)
+            epoch.meter.counters[task.operator_index].busy_s += busy_s
+            epoch.done.work_s += work_s
         epoch.unprocessed_count -= 1
         if epoch.unprocessed_count == 0:
             epoch.done.work_s += self._publishing_s
@@ -219,16 +220,18 @@ class Attempt:
         if (completed_epoch := self._publisher.publish_next()) is not None:
             self._environment.emit(Published(self.number, completed_epoch))
         if not self._publisher.stall_reason:
-            busy_s = self._charge_busy_time(busy_start_s)
-            self._publishing_s += self._resume_at_s - start_s
+            busy_s, work_s = self._charge_busy_time(start_s, busy_start_s)
+            self._publishing_s += work_s
             for index, plan in self.plan.operators.items():
                 if plan.name == sink:
                     self.meter.counters[index].busy_s += busy_s
 
-    def _charge_busy_time(self, busy_start_s: float) -> float:
+    def _charge_busy_time(self, start_s: float, busy_start_s: float) -> tuple[float, float]:
+        """Return the busy time, and the work time from which the coordinator sizes epochs."""
         busy_s, now_s = max(0.0, self._clock.get_time_s() - busy_start_s), time.monotonic()
         self._resume_at_s = now_s + self._budget.charge(busy_s, now_s)
-        return busy_s
+        # Most of the wait for a contended core does not shrink with the epoch, so it must not shrink the epoch.
+        return busy_s, min(now_s - start_s, 2 * busy_s) + self._resume_at_s - now_s
 
 
 def _select_segments(segments: list[SegmentRef], operator: str) -> list[SegmentRef]:
