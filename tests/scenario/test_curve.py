@@ -52,3 +52,10 @@ def test_error_names_line_and_value(tmp_path, text, expected_text):
 def test_other_encoding_is_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="save the file as UTF-8"):
         create_curve(tmp_path, "time_s,value\n0,1\n", "utf-16")
+
+
+def test_semicolon_file_whose_dots_may_group_digits_is_refused(tmp_path):
+    path = tmp_path / "curve.csv"
+    path.write_text("time_s;value\n0;950\n600;1.234\n")
+    with pytest.raises(InvalidInputError, match=r"'1\.234' may have a decimal point or digit grouping"):
+        read_curve(path)

@@ -94,6 +94,9 @@ def _parse_rows(
     reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
     # A spreadsheet that separates cells by ';' writes decimal commas. "1,234" alone could also be digit grouping.
     has_decimal_commas = delimiter == ";" and any(map(DECIMAL_COMMA_PATTERN.search, lines[header_index + 1 :]))
+    dotted = re.findall(r"(?<![\d:])\d*\.\d+", "\n".join(lines[header_index + 1 :])) if delimiter == ";" else []
+    if dotted and not has_decimal_commas and all(re.fullmatch(r"[1-9]\d{0,2}\.\d{3}", text) for text in dotted):
+        raise ValueError(f"{dotted[0]!r} may have a decimal point or digit grouping; save the file without grouping")
     for cells in reader:
         line_number = header_index + 1 + reader.line_num
         if not "".join(cells).strip():

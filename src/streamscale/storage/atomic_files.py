@@ -3,8 +3,11 @@
 import os
 from pathlib import Path
 
+from streamscale.storage.durable_files import write_new_file
+
 
 def write_atomically(path: Path, content: bytes) -> None:
     temporary_path = path.with_suffix(f".{os.getpid()}.tmp")
-    temporary_path.write_bytes(content)
+    temporary_path.unlink(missing_ok=True)
+    write_new_file(temporary_path, [content])
     temporary_path.replace(path)
