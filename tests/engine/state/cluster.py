@@ -111,6 +111,10 @@ class StoreCluster:
             store.prefetch(added, epoch, self.catalog.select_segments("count", added, after_epoch))
         return epoch
 
+    def skip_prefetch(self, owners):
+        for worker, store in enumerate(self.stores):
+            store.prefetch((owners == worker) & (self.owners != worker), 0, [])
+
     def wait_for_prefetch(self, epoch):
         self.poll_until(lambda: all(store.prefetched_epoch == epoch for store in self.stores))
 

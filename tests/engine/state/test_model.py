@@ -31,10 +31,13 @@ def fail_attempt(cluster):
     cluster.restore(draw_owners(cluster) if random.random() < 0.5 else cluster.committed[2], random.random() < 0.8)
 
 
-def rescale_cluster(cluster, workload):
+def rescale_cluster(cluster, workload, skips_prefetch):
     random, owners, since_epoch = cluster.random, draw_owners(cluster), 0
     for round_index in range(random.integers(1, 3)):
-        since_epoch = cluster.prefetch(owners, since_epoch)
+        if skips_prefetch:
+            cluster.skip_prefetch(owners)
+        else:
+            since_epoch = cluster.prefetch(owners, since_epoch)
         # Epochs that started before the rescale still compact.
         run_checkpoints(cluster, workload, random.integers(4), allow_compaction=round_index == 0)
         if random.random() < 0.1:
@@ -44,7 +47,7 @@ def rescale_cluster(cluster, workload):
                 store.cancel_prefetch()
             return
         cluster.wait_for_prefetch(since_epoch)
-    if random.random() < 0.3:
+    if random.random() < 0.3 and not skips_prefetch:
         cluster.prefetch(owners, since_epoch)
     cluster.switch_owners(owners, since_epoch)
     run_checkpoints(cluster, workload, 1, allow_compaction=False, may_commit=False)
@@ -55,8 +58,10 @@ def rescale_cluster(cluster, workload):
         store.drop_unowned()
 
 
-@pytest.mark.parametrize("cluster", range(12), indirect=True)
-def test_random_history_matches_a_dictionary(cluster):
+@pytest.mark.parametrize(
+    ("cluster", "may_skip_prefetch"), [(seed, seed >= 12) for seed in range(17)], indirect=["cluster"]
+)
+def test_random_history_matches_a_dictionary(cluster, may_skip_prefetch):
     random = cluster.random
     options = {"rewrite_fraction": random.choice([0, 0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
     workload = random.choice([6, 30, 200]), options
@@ -66,7 +71,7 @@ def test_random_history_matches_a_dictionary(cluster):
         if random.random() < 0.3:
             fail_attempt(cluster)
         else:
-            rescale_cluster(cluster, workload)
+            rescale_cluster(cluster, workload, may_skip_prefetch and random.random() < 0.7)
         cluster.collect_garbage()
         cluster.verify_state(random.choice([100, 1000]))
     for worker in range(WORKER_COUNT):

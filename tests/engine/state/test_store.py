@@ -207,3 +207,15 @@ def test_undo_bytes_count_overwritten_values_but_not_created_ones(cluster):
     for _ in range(20):
         cluster.run_checkpoint(range(10), payload_bytes=500, rewrite_fraction=1)
     assert sum(store.undo_bytes for store in cluster.stores) == pytest.approx(2 * 10_000, rel=0.01)
+
+
+def test_handover_without_prefetched_segments_carries_whole_key_groups(cluster):
+    for _ in range(6):
+        cluster.run_checkpoint(range(200), rewrite_fraction=0.3, delete_fraction=0.2)
+    cluster.switch_owners(ALL_ON_FIRST_WORKER, 0)
+    for _ in range(12):
+        cluster.run_checkpoint(range(50))
+    cluster.verify_state()
+    cluster.replace_store(0)
+    cluster.restore(ALL_ON_FIRST_WORKER)
+    cluster.verify_state()
