@@ -1,10 +1,13 @@
 """The job state machine's behaviour in specific situations, in virtual time."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from streamscale.cluster.coordinator import rescale as rescale_module
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR
+from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.records import ProgramRef, apply_bounds, get_bounds
 from streamscale.engine.protocol import Prefetch
 from streamscale.graph.assignment import Slot
@@ -49,6 +52,15 @@ def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):
     assert [phase for phase, _ in record.phases] == ["reserve", "prefetch", "switch", "commit"]
     assert (cluster.summary.attempt, cluster.summary.placement) == (attempt, LARGER_PLACEMENT)
     assert cluster.get_workers()[Slot("b", 0)] is survivor
+
+
+@pytest.mark.parametrize(("max_handover_bytes", "expects_segments"), [(1 << 30, False), (-1, True)])
+def test_switch_replaces_a_round_of_many_small_reads(cluster, monkeypatch, max_handover_bytes, expects_segments):
+    monkeypatch.setattr("streamscale.cluster.coordinator.prefetch.MAX_SMALL_READ_COUNT", 0)
+    monkeypatch.setattr("streamscale.cluster.coordinator.prefetch.MAX_HANDOVER_BYTES", max_handover_bytes)
+    with mock.patch.object(WorkerSet, "send_segments", autospec=True, side_effect=WorkerSet.send_segments) as send:
+        assert cluster.run_rescale(LARGER_PLACEMENT).outcome == "completed"
+    assert any(any(call.args[2].values()) for call in send.call_args_list) == expects_segments
 
 
 def test_restart_rescale_replaces_every_worker(cluster):
