@@ -46,3 +46,15 @@ def test_checkpoints_are_due_once_early_and_then_at_multiples_of_the_interval():
     pacer.start_epoch(101.3)
     checkpoint_times_s = [time_s for _ in range(12) if pacer.start_epoch(time_s := pacer.get_next_start_s(0))]
     assert checkpoint_times_s == [103, 105, 110]
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "subtasks_per_worker", "expected_s"), [(4, 6, 0.1), (400, 1, 0.25), (400, 6, 0.5)]
+)
+def test_busy_job_has_longer_epochs_if_it_is_wide_and_its_stages_share_workers(
+    worker_count, subtasks_per_worker, expected_s
+):
+    pacer = EpochPacer()
+    pacer.record_epoch(records_read=1000, work_s=2.0, span_s=2.0, is_limited=False)
+    pacer.configure(1.0, 8, 1, worker_count, subtasks_per_worker)
+    assert pacer.epoch_length_s == expected_s

@@ -163,7 +163,8 @@ class Attempt:
         self._addresses = context.workers.list_addresses(self.slots)
         source_subtask_count = sum(len(assignment.placement[graph.group_names[source]]) for source in graph.sources)
         interval_s = context.record.checkpoint_interval_s
-        context.pacer.configure(interval_s, graph.depth, source_subtask_count, len(self.slots))
+        subtasks_per_worker = sum(map(len, assignment.placement.values())) / len(self.slots)
+        context.pacer.configure(interval_s, graph.depth, source_subtask_count, len(self.slots), subtasks_per_worker)
 
     def _get_pending_switch(self) -> Switch | None:
         return self.switch if self.switch and self.switch.assignment is not self.assignment else None

@@ -10,6 +10,7 @@ from collections import deque
 INITIAL_RECORD_LIMIT = 64
 MAX_RECORD_LIMIT = 120_000
 _MAX_EPOCH_LENGTH_S = 1.0
+_WIDE_EPOCH_LENGTH_S = 0.25
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
 # How long a stage can stall before the stages above it run out of epochs.
@@ -53,11 +54,21 @@ class EpochPacer:
         self._fixed_cost_samples_s: deque[float] = deque(maxlen=21)
         self._previous_limited_epoch: tuple[int, float] | None = None
 
-    def configure(self, interval_s: float, depth: int, source_subtask_count: int, worker_count: int) -> None:
+    def configure(
+        self,
+        interval_s: float,
+        depth: int,
+        source_subtask_count: int,
+        worker_count: int,
+        subtasks_per_worker: float = 1.0,
+    ) -> None:
         """Adopt a new attempt or generation. Earlier measurements keep their ratio but lose most of their weight."""
-        self._interval_s, self._depth, self._source_subtask_count = interval_s, depth, source_subtask_count
-        # Every pair of workers exchanges a message per epoch.
-        self._min_length_s = min(0.25, max(0.1, 0.005 * worker_count))
+        self._interval_s, self._source_subtask_count = interval_s, source_subtask_count
+        # The messages of an epoch grow with the workers. Stages that share a worker each take only a part of an
+        # epoch's length, so longer epochs, with fewer in flight, have the same latency.
+        max_length_s = _WIDE_EPOCH_LENGTH_S * min(2.0, max(1.0, subtasks_per_worker / 2))
+        self._min_length_s = min(max_length_s, max(0.1, 0.005 * worker_count))
+        self._depth = math.ceil(depth * min(1.0, _WIDE_EPOCH_LENGTH_S / self._min_length_s))
         self._epoch_sum *= 0.2
         self._record_sum *= 0.2
         self._work_sum_s *= 0.2
