@@ -28,12 +28,19 @@ answer at once, so they show the worst case.
 
 Coordinator CPU per job was the same as with 1,000 jobs, about 0.47 ms per second.
 
+## 3,000 jobs on a saturated 8-core machine
+
+With the machine 93% busy, the targets were missed: 1,622 PUT/s for 750 nodes, `status` up to 1.6 s, and steady commit
+gaps up to 4.3 s. Two coordinator leases expired, and running coordinators lost three shards. A free shard is now left
+alone while a responsive peer reports that it runs it.
+
 ## 10,000 jobs and 2,500 nodes: not reached
 
 - Through the API, submissions slowed to about 25 a second because the controller used a full core. The run was
   stopped for lack of time with 6,448 jobs running, and no rollback or failover.
 - With all 10,000 records written at once, the leading controller lost its lease about every 15 s, and only 772 jobs
   started. The likely cause is that each cycle sent thousands of metadata writes at once, behind which the lease's
-  renewal timed out. A term now has at most 32 writes in flight. That has not been run again at this size.
+  renewal timed out. A term now has at most 32 writes in flight. With that, 3,000 jobs written at once were running
+  after 28 s under one leader. It has not been run again with 10,000.
 
 The next limits are the controller's single core and the single garbage collector, which reads every bundle's header.

@@ -19,10 +19,12 @@ def shorten_timeouts(monkeypatch):
 
 
 @asynccontextmanager
-async def run_member(tmp_path, name):
+async def run_member(tmp_path, name, peer_shards=()):
     """Yield the member's metadata store and the successive sets of shards that it runs."""
     metadata, history = open_metadata_store(f"sqlite://{tmp_path / 'metadata.db'}"), [set()]
-    member = leases.ShardLeases(metadata, name, SHARDS, lambda shards: history.append(set(shards)))
+    member = leases.ShardLeases(
+        metadata, name, SHARDS, lambda shards: history.append(set(shards)), peer_shards.__contains__
+    )
     task = asyncio.create_task(member.run("127.0.0.1:1"))
     try:
         yield metadata, history
@@ -50,5 +52,5 @@ async def test_coordinator_keeps_its_shards_after_its_lease_expires(tmp_path):
         while await metadata.list_entries(SHARD_PREFIX):
             await asyncio.sleep(0.05)
         assert first[-1] == SHARDS
-        async with run_member(tmp_path, "second") as (_, second):
-            await wait_until_async(lambda: (first[-1], second[-1]) == (set(), SHARDS))
+        async with run_member(tmp_path, "second", peer_shards={"s0"}) as (_, second):
+            await wait_until_async(lambda: (first[-1], second[-1]) == ({"s0"}, SHARDS - {"s0"}))

@@ -43,12 +43,14 @@ class ShardLeases:
         coordinator_id: str,
         shards: Collection[str],
         on_change: Callable[[set[str]], None],
+        is_run_by_peer: Callable[[str], bool],
     ) -> None:
         self._metadata = metadata
         self._coordinator_id = coordinator_id
         self._lease_value = encode_record(ShardLease(coordinator_id))
         self._shards = shards
         self._on_change = on_change
+        self._is_run_by_peer = is_run_by_peer
         self._changed = asyncio.Event()
         self._coordinators = PrefixMirror(metadata, COORDINATOR_PREFIX, self._handle_membership_change)
         self._leases = PrefixMirror(metadata, SHARD_PREFIX, lambda _key, _entry: self._changed.set())
@@ -144,6 +146,10 @@ class ShardLeases:
             if entry is not None:
                 self._free_since_s.pop(shard, None)
                 should_claim = self._is_replaceable(shard, entry)
+            elif self._is_run_by_peer(shard):
+                # A slow metadata store can let a healthy coordinator's lease expire.
+                self._free_since_s.pop(shard, None)
+                should_claim = shard in self._running
             else:
                 free_s = time.monotonic() - self._free_since_s.setdefault(shard, time.monotonic())
                 has_room = len(self._running) < self._get_fair_share() or free_s > CLAIM_DELAY_S

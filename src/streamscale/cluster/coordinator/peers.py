@@ -25,6 +25,9 @@ class PeerMonitor:
         self._on_failure = on_failure
         self._statuses: dict[str, PeerStatus] = {}  # by address
 
+    def is_run_by_peer(self, shard: str) -> bool:
+        return any(shard in status.shards for status in self._statuses.values())
+
     async def run(self, list_addresses: Callable[[], Iterable[str]]) -> None:
         await keep_connected(list_addresses, self._watch_peer, _DIAL_INTERVAL_S)
 

@@ -41,7 +41,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
     metadata = open_metadata_store(config.access.metadata_url, credentials)
     try:
         await _verify_store(metadata, store)
-        await _Service(config, store, metadata).run(credentials)
+        await _Service(config, store, metadata, credentials).run()
     finally:
         await metadata.close()
 
@@ -57,7 +57,10 @@ async def _verify_store(metadata: MetadataStore, store: ObjectStore) -> None:
 
 
 class _Service:
-    def __init__(self, config: CoordinatorConfig, store: ObjectStore, metadata: MetadataStore) -> None:
+    def __init__(
+        self, config: CoordinatorConfig, store: ObjectStore, metadata: MetadataStore, credentials: Credentials
+    ) -> None:
+        self._credentials = credentials
         self._config = config
         self._get_time_s = SteadyClock().get_time_s
         self._core = CoordinatorCore(self._get_time_s())
@@ -67,14 +70,17 @@ class _Service:
         self._environment = ShardEnvironment(
             config.coordinator_id, self._core, store, self._records, self._get_time_s, self._has_events.set
         )
-        self._leases = ShardLeases(metadata, config.coordinator_id, self._core.job_names, self._set_shards)
+        self._peers = PeerMonitor(credentials, self._adopt_shards)
+        self._leases = ShardLeases(
+            metadata, config.coordinator_id, self._core.job_names, self._set_shards, self._peers.is_run_by_peer
+        )
         self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
         self._tasks = asyncio.TaskGroup()
 
-    async def run(self, credentials: Credentials) -> None:
+    async def run(self) -> None:
         access, connections = self._config.access, self._connections
         listener = await listen(
-            credentials,
+            self._credentials,
             connections.handle_hello,
             connections.handle_close,
             host=access.bind_host,
@@ -85,7 +91,7 @@ class _Service:
             async with self._tasks as tasks:
                 tasks.create_task(self._leases.run(format_address(access.advertise_host, listener.port)))
                 tasks.create_task(self._run_ticks())
-                tasks.create_task(PeerMonitor(credentials, self._adopt_shards).run(self._leases.list_peer_addresses))
+                tasks.create_task(self._peers.run(self._leases.list_peer_addresses))
                 tasks.create_task(supervise_collector(access.store_url, self._owns_first_shard))
                 await self._drive_core()
         finally:
