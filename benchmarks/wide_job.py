@@ -43,10 +43,11 @@ def build_scenario(arguments):
 
     del source["curve"], source["curve_start_s"], scenario["events"]
     job["key_groups"] = arguments.key_groups
-    source["peak_rate"] = arguments.rate
+    source.update(peak_rate=arguments.rate, zipf_exponent=arguments.zipf_exponent)
     if arguments.autoscale:
         source.update(curve=str(SCENARIO_PATH.parent.resolve() / "curves" / "cosine.csv"), curve_start_s=32400)
         scenario["time_scale"] = 86400 / arguments.duration_s
+    scenario["target_utilization"] = arguments.target_utilization
     slot_count = arguments.rate * sum(group_costs_s.values()) / scenario["target_utilization"]
     scenario.update(name="wide-job", duration_s=arguments.duration_s, warmup_s=30)
     scenario["cluster"].update(
@@ -79,8 +80,12 @@ def main():
     parser.add_argument("--rate", type=float, default=150_000, help="events/s at the peak")
     parser.add_argument("--cost-factor", type=float, default=1, help="multiplies every operator's cost")
     parser.add_argument("--key-fraction", type=float, default=0.04)
+    parser.add_argument(
+        "--zipf-exponent", type=float, default=0.6, help="with fewer keys, the hottest has a larger share"
+    )
     parser.add_argument("--key-groups", type=int, default=16384)
     parser.add_argument("--state-bytes-per-key", type=int, default=200)
+    parser.add_argument("--target-utilization", type=float, default=0.75)
     parser.add_argument("--node-slots", type=int, default=16)
     parser.add_argument("--duration-s", type=float, default=120)
     arguments, bench_arguments = parser.parse_known_args()
