@@ -208,6 +208,16 @@ def test_manual_rescale_is_applied_within_bounds(requested, expected):
     assert (cluster.rescales[0].cause, len(cluster.get_slots("job"))) == ("manual", expected)
 
 
+def test_manual_rescale_whose_state_does_not_fit_is_refused_once():
+    cluster = start_cluster({"job": (2, 1.0, 1400)})
+    cluster.set_view(cluster.views["job"], manual_parallelism={"events": 1})
+    cluster.run_cycles(30)
+    assert not cluster.rescales
+    assert [(decision.refusal, "manual" in decision.reason) for _, decision in cluster.recorded] == [
+        ("state_fit", True)
+    ]
+
+
 def test_no_second_rescale_while_one_is_in_flight():
     cluster = start_cluster({"job": (4, 3.6)})
     cluster.set_decision("job", 1, 0.9)

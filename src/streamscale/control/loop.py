@@ -80,7 +80,7 @@ class ControlLoop:
                 self._changed_jobs.add(name)
             if needs_resizing(job):
                 self._resizing_jobs.add(name)
-            if job.decision and job.decision.action != "rescale":
+            if job.decision and job.decision.action != "rescale" and not job.view.manual_parallelism:
                 job.waiting_since_s = None
                 self._record_outcome(name, job.decision)
 
@@ -180,7 +180,8 @@ class ControlLoop:
             job = self.jobs[name]
             if job.decision:
                 outcome = "rescale" if name in cycle.accepted else "refuse"
-                job.decision = msgspec.structs.replace(job.decision, action=outcome, refusal=refusal)
+                reason = "The manual rescale does not fit." if job.view.manual_parallelism else job.decision.reason
+                job.decision = msgspec.structs.replace(job.decision, action=outcome, reason=reason, refusal=refusal)
                 if name not in cycle.accepted:
                     self._record_outcome(name, job.decision)
         for action in cycle.build_actions():

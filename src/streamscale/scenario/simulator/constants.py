@@ -3,6 +3,7 @@
 # Busy time of one operator in one subtask for each epoch, whatever the epoch's size.
 STATELESS_EPOCH_COST_S = 0.0003
 STATEFUL_EPOCH_COST_S = 0.002
+REWRITTEN_BYTE_COST_US = 0.011  # for each byte of state_update_bytes
 # The coordinator shortens epochs until one passes through all stages in this time, within EPOCH_RATE_RANGE.
 PIPELINE_LATENCY_S = 0.5
 EPOCH_RATE_RANGE = (1.0, 5.0)  # epochs per second

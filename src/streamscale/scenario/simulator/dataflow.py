@@ -38,6 +38,8 @@ class Dataflow:
         self._retained = np.zeros(operator_count)  # input records whose keys are in state
         self._arrived = np.zeros((len(topology.sources), step_count + 1))  # cumulative, by source and step
         self._engine_costs_us = np.array([ENGINE_COSTS_US[spec.kind] for _, spec in topology.operators])
+        rewritten_bytes = topology.map_operators(lambda job, name: job.operators[name].state_update_bytes)
+        self._engine_costs_us += rewritten_bytes * constants.REWRITTEN_BYTE_COST_US
         is_stateful = [spec.is_stateful for _, spec in topology.operators]
         self._epoch_costs_s = np.where(is_stateful, constants.STATEFUL_EPOCH_COST_S, constants.STATELESS_EPOCH_COST_S)
 
