@@ -1,6 +1,6 @@
 import pytest
 
-from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.pacing import BottleneckTracker, EpochPacer
 from tests.cluster.coordinator.pipeline_model import PipelineModel
 
 
@@ -58,3 +58,11 @@ def test_busy_job_has_longer_epochs_if_it_is_wide_and_its_stages_share_workers(
     pacer.record_epoch(records_read=1000, work_s=2.0, span_s=2.0, is_limited=False)
     pacer.configure(1.0, 8, 1, worker_count, subtasks_per_worker)
     assert pacer.epoch_length_s == expected_s
+
+
+def test_bottleneck_is_the_worker_with_the_most_sustained_work():
+    tracker = BottleneckTracker(worker_count=3)
+    for _ in range(10):
+        tracker.select_work_s([0.1, 0.2, 0.1])
+    assert tracker.select_work_s([0.4, 0.2, 0.1]) == 0.2
+    assert tracker.select_work_s([0.1, 0.2, 2.0]) == 2.0

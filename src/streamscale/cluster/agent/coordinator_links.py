@@ -29,7 +29,7 @@ from streamscale.transport.endpoints import connect
 
 CommandHandler = Callable[["CoordinatorLink", SetWorkers | Relay], None]
 
-_MIN_REPORT_INTERVAL_S = 0.01
+_MIN_REPORT_INTERVAL_S = 0.025
 _CONNECT_TIMEOUT_S = 3.0
 _RECONNECT_DELAY_S = 0.2
 _commands_decoder = msgspec.msgpack.Decoder(NodeCommands)

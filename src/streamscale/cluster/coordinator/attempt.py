@@ -9,6 +9,7 @@ from streamscale.checkpoint.manifest import Checkpoint, Deployment, RescaleRecor
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs import CheckpointDraft, EpochTracker
+from streamscale.cluster.coordinator.pacing import BottleneckTracker
 from streamscale.cluster.coordinator.publication import (
     MAX_UNPUBLISHED_CHECKPOINT_COUNT,
     PublicationQueue,
@@ -116,7 +117,8 @@ class Attempt:
             # Its work includes loading state, so it says nothing about the cost of records.
             self._context.pacer.is_backlogged = is_limited
         elif epoch.start.generation == self.assignment.generation:
-            records_read, work_s = max(each.records_read for each in reports), max(each.work_s for each in reports)
+            records_read = max(each.records_read for each in reports)
+            work_s = self._bottleneck.select_work_s([epoch.reports[slot].work_s for slot in self.slots])
             self._context.pacer.record_epoch(records_read, work_s, epoch.span_s, is_limited)
         while draft := self.epochs.take_checkpoint():
             self._unconfirmed.append((self._submit_checkpoint(draft, now_s), draft))
@@ -160,6 +162,7 @@ class Attempt:
         self.assignment = assignment
         self.slots = frozenset(assignment.get_slots())
         self._recipients = group_by_node(self.slots)
+        self._bottleneck = BottleneckTracker(len(self.slots))
         self._addresses = context.workers.list_addresses(self.slots)
         source_subtask_count = sum(len(assignment.placement[graph.group_names[source]]) for source in graph.sources)
         interval_s = context.record.checkpoint_interval_s

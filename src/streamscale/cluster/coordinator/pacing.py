@@ -6,6 +6,9 @@ This is the job's only backpressure. See journal/epoch-admission.md.
 import math
 import statistics
 from collections import deque
+from collections.abc import Sequence
+
+import numpy as np
 
 INITIAL_RECORD_LIMIT = 64
 MAX_RECORD_LIMIT = 120_000
@@ -28,6 +31,22 @@ _BACKLOG_WORK_FACTORS = (0.3, 1.1, 1.1, 1.1)
 _MIN_BACKLOG_WORK_S = 0.5
 _RATE_HORIZON_S = 3.0
 _MIN_FIXED_COST_SAMPLE_COUNT = 5
+_WORKER_LOAD_DECAY = 0.9  # per epoch
+
+
+class BottleneckTracker:
+    """Finds the worker with the most work in recent epochs.
+
+    In a wide job a different worker is the slowest in each epoch. That adds latency, but does not limit throughput.
+    """
+
+    def __init__(self, worker_count: int) -> None:
+        self._recent_work_s = np.zeros(worker_count)
+
+    def select_work_s(self, work_s: Sequence[float]) -> float:
+        """Add each worker's work in an epoch, always in the same order, and return that of the busiest worker."""
+        self._recent_work_s = self._recent_work_s * _WORKER_LOAD_DECAY + work_s
+        return work_s[int(self._recent_work_s.argmax())]
 
 
 class EpochPacer:
