@@ -111,7 +111,7 @@ class Attempt:
             self._next_plan = WorkerPlan(
                 environment.job, environment.graph, environment.slot, command.assignment, addresses
             )
-            environment.open_links(list(self._next_plan.get_first_hops()))
+            environment.open_links(self._next_plan.list_peer_addresses(self.plan))
         self._prefetching_indexes = []
         for index, plan in self._next_plan.operators.items():
             if not environment.graph.operators[index].is_stateful:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from streamscale.engine.api import Job, KeyFunction
-from streamscale.engine.exchange.routing import Shuffle, count_expected_messages, plan_routing
+from streamscale.engine.exchange.routing import Shuffle, count_expected_messages, plan_routing, split_into_buckets
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot
 from streamscale.graph.spec import JobGraph
 
@@ -37,6 +37,7 @@ class WorkerPlan:
         # By operator index, for the operators that have a subtask on the slot.
         self.operators: dict[int, OperatorPlan] = {}
         self._slot = slot
+        self._relay_receivers: set[Slot] = set()
         # By group: the index of each of its workers. Subtasks of a group that share a slot run merged.
         self._workers = {
             group: {worker: index for index, worker in enumerate(dict.fromkeys(slots))}
@@ -58,6 +59,8 @@ class WorkerPlan:
                     plans[name].expected_message_count += (
                         1 if mode == "local" else count_expected_messages(len(senders), len(receivers), receivers[slot])
                     )
+                    if mode != "local" and (buckets := split_into_buckets(len(senders), len(receivers))):
+                        self._relay_receivers.update(list(receivers)[receivers[slot] % len(buckets) :: len(buckets)])
                 if slot in senders:
                     if mode == "local":
                         shuffle = Shuffle(index, input_index, 0, 1, [addresses[slot]], None)
@@ -78,9 +81,14 @@ class WorkerPlan:
         indexes = [index for index in set(owners[key_groups].tolist()) if workers[index] != self._slot]
         return {workers[index]: key_groups & (owners == index) for index in indexes}
 
-    def get_first_hops(self) -> set[str]:
+    def list_peer_addresses(self, previous: "WorkerPlan") -> list[str]:
+        """Return the workers that get this one's records, relayed records, or handovers from previous."""
+        slots = set(self._relay_receivers)
+        for group, owned in {plan.group: plan.owned for plan in previous.operators.values()}.items():
+            slots.update(self.split_by_owner(group, owned))
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
-        return {address for shuffle in shuffles for address in shuffle.get_first_hops()}
+        first_hops = {address for shuffle in shuffles for address in shuffle.get_first_hops()}
+        return list(first_hops | {self.addresses[slot] for slot in slots})
 
     def _get_owning_workers(self, group: str) -> np.typing.NDArray[np.uint16]:
         worker_indexes = np.array([self._workers[group][slot] for slot in self.assignment.placement[group]], np.uint16)
