@@ -46,6 +46,9 @@ Each fix has a regression test.
 - It measured P4 while the autoscaled job still had a backlog, in a cluster whose slots were all held by paused jobs
   (13.9 s; the scale-up was refused, with that reason). It now switches those jobs to advisory mode after the faults,
   and requires all jobs to catch up within 90 s before it measures. A paused job does keep slots that it does not use.
+- It judged that by the age of the oldest unread event. When the producer itself stalled for 2 s and then wrote about
+  600 events at once, a job that was still draining the backlog of a fault seemed to have caught up (6.0 s, with a
+  commit every second at full capacity). The same 3 s are now counted in events.
 - P4 also fails, at 6 to 7 s, when the machine's load average is five times its core count. The limit was left as it is.
 
 ## Runs
@@ -54,3 +57,4 @@ Each fix has a regression test.
 | --- | --- | --- |
 | 300 | 171 | The stuck job, the API's bounds, and the first two mistakes above |
 | 630 | 392 | P5 |
+| 1,008 | 654 | The third mistake, in one of nine runs |

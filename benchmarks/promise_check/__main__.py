@@ -6,6 +6,7 @@ The runs are concurrent, and each needs about two cores. A run whose directory h
 """
 
 import argparse
+import gc
 import shutil
 import sys
 import traceback
@@ -26,6 +27,7 @@ from tests.support.tools import extend_path
 def check_seed(output_directory, seed, fault_count):
     """Print the run's violations. Return its counts and its highest latency under steady load."""
     configure_logging(f"promise-check-{seed}")
+    gc.disable()  # a full collection of the recording would stop the producer and the readers for seconds
     directory = output_directory.resolve() / f"seed-{seed}"
     path = directory / "recording.msgpack"
     if not path.exists():

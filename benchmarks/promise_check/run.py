@@ -8,7 +8,7 @@ from benchmarks.promise_check.deployment import repeat_in_background, start_depl
 from benchmarks.promise_check.faults import FaultInjector
 from benchmarks.promise_check.observers import Observer
 from benchmarks.promise_check.recording import Recording
-from benchmarks.promise_check.workload import JOBS, Producer
+from benchmarks.promise_check.workload import JOBS, STEADY_RATE, Producer
 from tests.support.waiting import wait_until
 
 STEADY_PERIOD_S = 10
@@ -28,19 +28,21 @@ def record_run(directory, seed, fault_count):
             states = {sample.job: (sample.state, sample.reason) for sample in recording.samples}
             recording.liveness_failures.append(f"{error}; job states: {states}")
 
-    def has_output_until(time_s):
-        """Return whether each sink that emits a record per event has caught up with the input of time_s."""
-        event_count = sum(0 < appended_at_s <= time_s for appended_at_s in recording.appended_at_s)
+    def count_output_events():
+        """Return the lowest record count of the sinks that emit one record per event."""
         names = [name for name in recording.outputs if name.endswith(("count-output", "user-output"))]
-        return all(len(recording.outputs[name].followed) >= max(event_count, 1) for name in names)
+        return min(len(recording.outputs[name].followed) for name in names)
+
+    def has_caught_up():
+        return count_output_events() > max(0, len(recording.events) - CAUGHT_UP_LAG_S * STEADY_RATE)
 
     def run_steady_period():
-        expect_condition(lambda: has_output_until(time.time() - CAUGHT_UP_LAG_S), "all jobs to catch up")
-        end_s = time.time() + STEADY_PERIOD_S
-        recording.steady_periods.append((time.time(), end_s))
+        expect_condition(has_caught_up, "all jobs to catch up")
+        recording.steady_periods.append((time.time(), time.time() + STEADY_PERIOD_S))
         time.sleep(STEADY_PERIOD_S)
+        event_count = len(recording.events)
         if not recording.liveness_failures:
-            expect_condition(lambda: has_output_until(end_s), "the output of the steady period")
+            expect_condition(lambda: count_output_events() >= event_count, "the output of the steady period")
 
     with start_deployment(directory, seed) as deployment:
         cluster, observer = deployment.cluster, Observer(deployment, recording)
