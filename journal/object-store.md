@@ -41,7 +41,9 @@ are not hedged, and obstore does not retry them: a second request would report t
   that it had closed after a lost race. They are now repeated for 1 s, and a conflict after a failed request counts as a
   lost race only if the object's content differs.
 - A missing bucket has the same HTTP status as a missing object, and an unmounted directory lists as empty. Either
-  would look like a log without manifests, so both are reported as an unavailable store.
+  would look like a log without manifests, so both are reported as an unavailable store. At first any process that
+  opened the store created its directory, so a worker restarted during the outage let commits go to the empty one. Now
+  only a cluster whose metadata store has no cluster ID creates it, and a coordinator compares the IDs when it starts.
 - S3 documents a 409 reply while a competing conditional write is unfinished. The object may never appear, so that
   reply is a retryable failure and not a lost race. This path has not run against AWS.
 
