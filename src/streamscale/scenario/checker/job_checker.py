@@ -1,6 +1,7 @@
 """Checks one job's committed checkpoints, in chunks of bounded size."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -20,6 +21,8 @@ from streamscale.scenario.measurements import OutputViolations
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.records import get_padding_word_count
 from streamscale.scenario.traffic import AppendLog
+
+READ_THREAD_COUNT = 8
 
 
 class SourcePositions:
@@ -100,6 +103,11 @@ class JobChecker:
         self._record_count = 0
 
     def _check_chunk(self) -> None:
+        # Each part costs a round trip to the store, and a wide job has hundreds in a checkpoint.
+        with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
+            reads = [
+                (part.info.sink, executor.submit(self._read_records, epoch, part)) for epoch, part in self._outputs
+            ]
         expected_by_sink = self._run.run_epochs(self._epochs)
         for sink in {*expected_by_sink, *(part.info.sink for _, part in self._outputs)}:
             expected = expected_by_sink.get(sink, NO_RECORDS)
@@ -107,7 +115,7 @@ class JobChecker:
                 ranks=np.array(self._checkpoint_epochs, np.int64)[expected.ranks >> EPOCH_SHIFT],
                 origin_ids=expected.origin_ids * np.uint64(self._padding_word_count),
             )
-            parts = [self._read_records(epoch, part) for epoch, part in self._outputs if part.info.sink == sink]
+            parts = [read.result() for part_sink, read in reads if part_sink == sink]
             compare_records(expected, concatenate_records(parts), self._violations)
         self._start_chunk()
 

@@ -1,0 +1,31 @@
+# Random faults under load
+
+## Problem
+
+`faults.toml` fires eight chosen faults. The promises must also hold for the combinations that nobody chose.
+`benchmarks/fault_campaign.py` goes through every (role, action, rescale phase) on a three-member etcd and MinIO, with
+a job that has two sources, a diamond, rewritten state and a window. Traffic steps before each fault to cause a
+rescale. A fault that waits for a rescale can fire together with later ones; we kept that, because it found the worst
+case.
+
+## What the runs found
+
+Measured on a 32-core machine shared with other work. The current figures are in `docs/guarantees.md`.
+
+| Run | Result | Cause | Change |
+| --- | --- | --- | --- |
+| Seeds 0 to 5, 86 faults | No violation; one gap of 12.8 s | A coordinator was partitioned while etcd lost its quorum. Each election restarts lease timers, so no standby took over. | Coordinators watch each other (`failure-detection.md`). |
+| Seeds 12 to 47, 259 faults | One job never resumed, leaving 308,213 events unprocessed; one gap of 12.8 s; two runs without a report | Two campaigns ran at once and exhausted the machine's 32,768 process IDs: role processes had 42 threads each, mostly from libraries that start one per core. That ended the accept loops of etcd's proxies. The logs of the stalled job suggest that every coordinator's registration then expired, so its agents stopped dialing a healthy coordinator. | Thread pools are limited, the proxy survives a failed thread start, and agents keep dialing while no coordinator is registered. |
+
+The 27 runs of that campaign which started after the shortage had no violation and no gap over 7.6 s.
+
+With 16 faults per run, up to 7 never fired: after the first simulated day the policy stops following traffic that
+steps up and down every 20 s. The default is now 8 per run, and the final campaign repeats both sets of seeds.
+
+## Found by other runs of bench
+
+| Scenario | Symptom | Cause |
+| --- | --- | --- |
+| Every node of a job killed | Freshness reached 10.7 s | The controller placed the job on the dead nodes again, and the refusals built up a back-off. |
+| `day-cpu.toml` | 3 s after traffic started, every operator was scaled to 1 | The idle preload had set the rate to 0, and a rise from 0 needed three samples to be believed. |
+| A deep graph on a core shared with six busy loops | About 20 records/s, where the CPU share allowed far more | Epoch admission counted time spent waiting for a core as work, which smaller epochs do not reduce. |
