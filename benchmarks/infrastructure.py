@@ -1,13 +1,10 @@
-"""Microbenchmarks of the transport, the stores and the connectors, on loopback.
+"""Microbenchmarks of the transport, the stores and the connectors, on loopback."""
 
-Usage: python -m benchmarks.infrastructure [transport|store|metadata|connectors]...
-"""
-
+import argparse
 import asyncio
 import os
 import random
 import statistics
-import sys
 import tempfile
 import time
 from contextlib import suppress
@@ -143,7 +140,10 @@ BENCHMARKS = {
 }
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("benchmark_names", nargs="+", choices=BENCHMARKS)
+    arguments = parser.parse_args()
     extend_path()
-    for benchmark_name in sys.argv[1:] or BENCHMARKS:
+    for benchmark_name in arguments.benchmark_names:
         with tempfile.TemporaryDirectory() as temporary_directory:
             uvloop.run(BENCHMARKS[benchmark_name](Path(temporary_directory)))
