@@ -37,7 +37,7 @@ alone while a responsive peer reports that it runs it.
 ## 10,000 jobs and 2,500 nodes: not reached
 
 - Through the API, submissions slowed to about 25 a second because the controller used a full core. The run was
-  stopped for lack of time with 6,448 jobs running, and no rollback or failover.
+  stopped with 6,448 jobs running, and no rollback or failover.
 - With all 10,000 records written at once, the leading controller lost its lease about every 15 s, and only 772 jobs
   started. The likely cause is that each cycle sent thousands of metadata writes at once, behind which the lease's
   renewal timed out. A term now has at most 32 writes in flight. With that, 3,000 jobs written at once were running

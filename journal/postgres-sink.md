@@ -11,7 +11,7 @@ that takes over.
 | Option | Outcome |
 | --- | --- |
 | `BEGIN`, lock cursors, `COPY`, `COMMIT` | Not built: a worker that is paused between two round trips keeps the locks |
-| One statement that advances the cursors and inserts the rows of the key groups that advanced | Chosen: 55,000 rows/s per worker |
+| One statement that advances the cursors and inserts the rows of the key groups that advanced | Chosen: 55,000 rows/s per worker in its first version |
 
 The figure is one measured run of `python -m benchmarks.infrastructure connectors` on an 8-core machine shared with
 other work. Records travel as one JSON parameter, and PostgreSQL casts them to the table's types. Cursors are locked in
