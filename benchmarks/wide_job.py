@@ -15,6 +15,7 @@ from pathlib import Path
 import tomli_w
 
 SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "largest-job.toml"
+NIGHT_RATE_FRACTION = 0.2  # the minimum of cosine.csv
 
 
 def build_scenario(arguments):
@@ -36,8 +37,11 @@ def build_scenario(arguments):
     for table in (source, *job["operators"]):
         if "key_count" in table:
             table["key_count"] = round(table["key_count"] * arguments.key_fraction)
-    if not arguments.autoscale:
-        for name, cost_s in group_costs_s.items():
+    for name, cost_s in group_costs_s.items():
+        if arguments.autoscale:
+            night_load = NIGHT_RATE_FRACTION * arguments.rate * cost_s
+            groups[name]["initial_parallelism"] = math.ceil(night_load / arguments.target_utilization)
+        else:
             parallelism = math.ceil(arguments.subtasks * cost_s / sum(group_costs_s.values()))
             groups[name].update(min_parallelism=parallelism, max_parallelism=parallelism)
 

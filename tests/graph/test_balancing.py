@@ -93,3 +93,16 @@ def test_subtasks_on_one_slot_share_its_key_groups():
     stats = KeyGroupStats(np.ones(120), np.ones(120))
     current = assign_key_groups([0, 1, 0], stats, assign_key_groups([0, 1, 2], stats))
     assert np.bincount(current.get_owners("group")).tolist() == [30, 60, 30]
+
+
+@pytest.mark.parametrize(("before", "after"), [(100, 300), (300, 100)])
+def test_wide_rescale_moves_state_between_few_pairs_of_subtasks(before, after):
+    stats = KeyGroupStats(np.ones(16384), np.ones(16384))
+    previous = assign_key_groups(range(before), stats)
+    current = assign_key_groups(range(after), stats, previous)
+    pairs = {
+        (old, new)
+        for old, new in zip(previous.get_owners("group"), current.get_owners("group"), strict=True)
+        if old != new
+    }
+    assert len(pairs) <= 2 * (before + after)

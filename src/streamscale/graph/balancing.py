@@ -22,8 +22,13 @@ MIN_SIZE_GAIN = 0.15
 _UNASSIGNED = -1
 _LOAD_PRIORITY = 30.0  # the weight of load relative to size
 _MAX_SWAP_CANDIDATE_COUNT = 48
+# Each pair of an old and a new owner costs a connection and store requests. If there could be more pairs than this,
+# key groups below this fraction of a subtask move in runs from one old owner (journal/many-machines.md).
+_MAX_SCATTERED_PAIR_COUNT = 256
+_MAX_RUN_ELEMENT_WEIGHT = 0.05
 
 Owners = NDArray[np.int64]
+Senders = NDArray[np.uint16]  # each key group's subtask in the previous assignment
 Weights = NDArray[np.float64]
 
 
@@ -55,7 +60,7 @@ def build_assignment(
             group_stats = (stats or {}).get(group, KeyGroupStats(uniform, uniform))
             is_unchanged = set(previous.placement[group]) == slots.keys()
             inherited = _get_slot_indexes(previous, group, slots)
-            slot_indexes = _assign_group(inherited, len(slots), group_stats, is_unchanged)
+            slot_indexes = _assign_group(inherited, previous.get_owners(group), len(slots), group_stats, is_unchanged)
         owners[group] = _split_among_subtasks(slot_indexes, [slots[slot] for slot in subtask_slots]).tobytes()
     return Assignment(generation, placement, owners)
 
@@ -83,7 +88,9 @@ def _split_among_subtasks(slot_indexes: Owners, subtask_slot_indexes: list[int])
     return owners
 
 
-def _assign_group(inherited: Owners, subtask_count: int, stats: KeyGroupStats, is_unchanged: bool) -> Owners:
+def _assign_group(
+    inherited: Owners, senders: Senders, subtask_count: int, stats: KeyGroupStats, is_unchanged: bool
+) -> Owners:
     sizes = stats.state_bytes.astype(np.float64)
     loads = stats.loads.astype(np.float64) if stats.loads.any() else sizes
 
@@ -93,9 +100,9 @@ def _assign_group(inherited: Owners, subtask_count: int, stats: KeyGroupStats, i
     empty_fraction = np.mean(np.bincount(inherited + 1, minlength=subtask_count + 1)[1:] == 0)
     minimum_bytes = max(sizes[inherited == _UNASSIGNED].sum(), empty_fraction * sizes.sum())
     budget_bytes = np.inf if is_unchanged else MAX_MOVEMENT_RATIO * float(minimum_bytes)
-    owners = _balance_group(inherited, subtask_count, loads, sizes, budget_bytes)
+    owners = _balance_group(inherited, senders, subtask_count, loads, sizes, budget_bytes)
     if get_maximum(owners, sizes) > stats.max_subtask_bytes:
-        owners = _balance_group(inherited, subtask_count, sizes, sizes, budget_bytes)
+        owners = _balance_group(inherited, senders, subtask_count, sizes, sizes, budget_bytes)
     if is_unchanged and get_maximum(inherited, sizes) <= stats.max_subtask_bytes:
         improves_load = get_maximum(owners, loads) < (1 - MIN_LOAD_GAIN) * get_maximum(inherited, loads)
         improves_size = get_maximum(owners, sizes) < (1 - MIN_SIZE_GAIN) * get_maximum(inherited, sizes)
@@ -105,7 +112,7 @@ def _assign_group(inherited: Owners, subtask_count: int, stats: KeyGroupStats, i
 
 
 def _balance_group(
-    inherited: Owners, subtask_count: int, loads: Weights, sizes: Weights, budget_bytes: float
+    inherited: Owners, senders: Senders, subtask_count: int, loads: Weights, sizes: Weights, budget_bytes: float
 ) -> Owners:
     hot_owners = _isolate_hot_key_groups(inherited, subtask_count, loads, sizes)
     shared_subtasks = np.array([subtask for subtask in range(subtask_count) if subtask not in hot_owners])
@@ -121,7 +128,7 @@ def _balance_group(
         balancer = _Balancer(
             shared_indexes[inherited[is_shared]], len(shared_subtasks), loads[is_shared], sizes[is_shared], budget_bytes
         )
-        owners[is_shared] = shared_subtasks[balancer.compute_owners()]
+        owners[is_shared] = shared_subtasks[balancer.compute_owners(senders[is_shared])]
     return owners
 
 
@@ -170,9 +177,13 @@ class _Balancer:
         self._weights = self._loads + self._sizes / _LOAD_PRIORITY
         self._budget = max(0.0, budget_bytes * size_scale)
 
-    def compute_owners(self) -> Owners:
+    def compute_owners(self, senders: Senders) -> Owners:
         self._unassign_excess()
-        self._assign_largest_first()
+        moved_senders = senders[self._owners == _UNASSIGNED]
+        if min(len(moved_senders), len(np.unique(moved_senders)) * self._subtask_count) > _MAX_SCATTERED_PAIR_COUNT:
+            self._assign_largest_first(_MAX_RUN_ELEMENT_WEIGHT)
+            self._assign_runs(senders)
+        self._assign_largest_first(0.0)
         self._refine_owners()
         return self._owners
 
@@ -205,8 +216,20 @@ class _Balancer:
                 selected.append(key_group)
         return np.array(selected, np.int64)
 
-    def _assign_largest_first(self) -> None:
+    def _assign_runs(self, senders: Senders) -> None:
+        """Fill each subtask up to the mean weight with key groups of consecutive senders."""
         unassigned = np.flatnonzero(self._owners == _UNASSIGNED)
+        unassigned = unassigned[np.argsort(senders[unassigned], kind="stable")]
+        offsets = np.append(0.0, np.cumsum(self._weights[unassigned]))
+        deficits = self._weights.sum() / self._subtask_count - self._sum_weights(self._weights)
+        start = 0
+        for subtask in np.flatnonzero(deficits > 0).tolist():
+            end = int(np.searchsorted(offsets, offsets[start] + deficits[subtask] + 1e-9, "right")) - 1
+            self._owners[unassigned[start:end]] = subtask
+            start = end
+
+    def _assign_largest_first(self, min_weight: float) -> None:
+        unassigned = np.flatnonzero((self._owners == _UNASSIGNED) & (self._weights >= min_weight))
         unassigned = unassigned[np.argsort(-self._weights[unassigned], kind="stable")]
         heap = sorted((total, subtask) for subtask, total in enumerate(self._sum_weights(self._weights).tolist()))
         for key_group, weight in zip(unassigned.tolist(), self._weights[unassigned].tolist(), strict=True):
