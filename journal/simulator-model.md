@@ -26,6 +26,10 @@ A day of 4,000 jobs must take minutes, with the real policy, scheduler and balan
 Even the first guesses agreed on `day`: a saving of 47.2% against a measured 46.3%. The epoch cost matters only for
 nearly idle subtasks: it moved the utilization of `guards` from 0.241 to 0.247, against a measured 0.259.
 
+`ramp` first disagreed by 5 points: 27.5% simulated, 22.3% measured. Its real cost per record was 584 to 589 µs against
+the model's 557, and each record rewrites 1 KB of state. Adding the state store's measured 11 µs per KB gave 25.1%. The
+other 18 µs are unexplained, and were not fitted.
+
 ## Where it misled
 
 The first real `day` held its size for a minute while overloaded, and the first real `slow-sink` used twice the static
