@@ -66,3 +66,12 @@ def test_bottleneck_is_the_worker_with_the_most_sustained_work():
         tracker.select_work_s([0.1, 0.2, 0.1])
     assert tracker.select_work_s([0.4, 0.2, 0.1]) == 0.2
     assert tracker.select_work_s([0.1, 0.2, 2.0]) == 2.0
+
+
+def test_total_record_limit_falls_with_a_large_scale_down():
+    pacer = EpochPacer()
+    pacer.configure(1.0, 8, source_subtask_count=1, worker_count=1000)
+    pacer.record_epoch(records_read=1000, work_s=0.1, span_s=0.25, is_limited=False)
+    previous_limit = pacer.get_record_limit(2)
+    pacer.configure(1.0, 8, source_subtask_count=1, worker_count=100)
+    assert pacer.get_record_limit(2) < 0.2 * previous_limit

@@ -57,6 +57,7 @@ class EpochPacer:
         self._interval_s = 1.0
         self._depth = 1
         self._source_subtask_count = 1
+        self._worker_count = 1
         self._min_length_s = 0.1
         self._epochs_per_checkpoint = 1
         self._last_start_s = 0.0
@@ -89,7 +90,9 @@ class EpochPacer:
         self._min_length_s = min(max_length_s, max(0.1, 0.005 * worker_count))
         self._depth = math.ceil(depth * min(1.0, _WIDE_EPOCH_LENGTH_S / self._min_length_s))
         self._epoch_sum *= 0.2
-        self._record_sum *= 0.2
+        # After a large scale-down the old rate would fill every epoch in flight with several lengths of work.
+        self._record_sum *= 0.2 * min(1.0, _STEADY_WORK_FACTOR * worker_count / self._worker_count)
+        self._worker_count = worker_count
         self._work_sum_s *= 0.2
         self._previous_limited_epoch = None
         self._adapt_epoch_length()
@@ -116,7 +119,9 @@ class EpochPacer:
         """Epochs start at multiples of their length, so that the checkpoints of all jobs share their writes."""
         scheduled_s = _get_next_multiple(self._last_start_s, self.epoch_length_s)
         # A small epoch waits behind a large one, so it takes more than one epoch per stage to keep all stages busy.
-        if self.is_backlogged and running_epoch_count <= 1.25 * self._depth:
+        # In a wide job each stage also waits for its slowest worker.
+        epochs_per_stage = 1.75 if self._min_length_s >= _WIDE_EPOCH_LENGTH_S else 1.25
+        if self.is_backlogged and running_epoch_count <= epochs_per_stage * self._depth:
             return min(scheduled_s, self._last_start_s + self._min_length_s / 4)
         return scheduled_s
 
