@@ -106,7 +106,12 @@ def plan_recovery(context: JobContext, refusal_counts: Counter[str], now_s: floa
 def _spread_key_groups(context: JobContext, placement: Placement) -> Assignment:
     """Balance each changed forward group over its distinct slots: subtasks on one slot share one thread."""
     current, graph = context.deployment.assignment, context.record.graph
-    changed = [group for group in placement if placement[group] != current.placement[group]]
+    # If every subtask had and has a slot of its own, each keeps its key groups, so no survivor has to load any.
+    changed = [
+        group
+        for group, slots in placement.items()
+        if slots != current.placement[group] and not len(slots) == len(set(slots)) == len(set(current.placement[group]))
+    ]
     old_distinct = {group: tuple(dict.fromkeys(current.placement[group])) for group in changed}
     new_distinct = {group: tuple(dict.fromkeys(placement[group])) for group in changed}
     previous = Assignment(0, old_distinct, _reindex_owners(current, old_distinct))
