@@ -13,3 +13,50 @@ subtasks that is about 65 cores, so the user's width does not fit on one machine
 
 The smallest cluster that answers this holds about 440 workers at 16 to 32 for each 8-core node, a control node and a
 store node. It grows in steps, from 600 subtasks on 6 nodes.
+
+## Runs
+
+All figures are measured unless marked, each in one run, on the hardware of `docs/wide-job.md`. Runs that were plainly
+failing were stopped without checking their output.
+
+| Run | Result | Cause and change |
+| --- | --- | --- |
+| 611 subtasks on 92 workers and 6 nodes, 42,000 events/s | A migration's prefetch had not converged after 90 s, and freshness rose to 23 s | Small reads; see below |
+| 3,011 subtasks on 462 workers and 33 nodes, 190,000 events/s | About 120,000 events/s; the slowest hosts were 90% busy | A chunk held about one record, and the fixed cost was 0.11 s per epoch. Epochs are now up to 0.5 s when stages share workers |
+| The same on 396 slots, 150,000 events/s | Fell behind | A sizing mistake: the largest group alone needs about 450 slots |
+| 3,011 subtasks on 3,011 workers, 100,000 events/s, costs × 14 | About 60,000 events/s, with the median worker half idle | The record limit followed each epoch's slowest worker; see below |
+| The same with that fix, costs × 12 and the original share of the hottest key | Freshness at most 4.0 s | |
+| A day in 360 s, from 2,525 subtasks | Switches of 5 to 11 s; epochs of 20 s after a scale-down; 46 s to restore after a power loss | Scattered key groups, and a record limit for the old size; see below |
+
+The guess that 16 to 32 workers with seven subtasks each fit on 8 vCPUs was wrong. TLS, the tunnels and wider edges
+raised a worker from 14% to 45% of a vCPU.
+
+## Changes
+
+**The busiest worker, not the slowest.** Among 3,000 workers the slowest of an epoch took 0.30 s against a median of
+0.15 s, and was a different one each time. That adds latency but does not bound throughput. The limit now follows the
+worker with the most work in about the last ten epochs. Costs and skew changed in the same run, so its gain alone is not
+known. Under backlog a wide job also keeps 1.75 epochs per stage in flight instead of 1.25.
+
+**Handover instead of small reads.** A new owner makes two or three requests for each segment of each old owner, and
+every checkpoint adds a segment. With thousands of such pairs, one round takes longer than the checkpoints it covers.
+A round of over 500 reads is now left to the switch if no worker moves more than 16 MB. The next migration, on 393
+workers, took 3.8 s to prefetch and 7.3 s to switch. Larger state still takes the slow path.
+
+**Runs of key groups.** Assigning the largest key group to the emptiest subtask gave nearly every moved key group its
+own pair of workers, and so its own connection and requests. Light key groups now move in runs from one old owner.
+Computed for 16,384 key groups:
+
+| Subtasks | Pairs before | Pairs after | Largest load before, after |
+| --- | --- | --- | --- |
+| 100 → 125 | 1,867 | 136 | 1.012, 1.013 |
+| 100 → 330 | 9,049 | 613 | 1.015, 1.015 |
+| 400 → 90 | 10,265 | 448 | 1.002, 1.011 |
+| 450 → 560 | 3,497 | 1,186 | 1.015, 1.015 |
+
+Switches of scale-ups to over 1,000 subtasks went from 10 to 11 s to 6 to 8 s, though not for the same sizes. So the guess
+that the pairs were the main cost of a switch was wrong. The remainder was not profiled.
+
+**Smaller changes, none measured alone.** Workers connect to relay receivers and new owners during the prefetch. The
+record limit shrinks with a large scale-down. A lost subtask that gets a slot of its own keeps its key groups. Agents
+batch reports for 25 ms instead of 10 ms; across that change the coordinators went from 0.55 to 0.44 cores.
