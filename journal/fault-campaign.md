@@ -29,3 +29,16 @@ steps up and down every 20 s. The default is now 8 per run, and the final campai
 | Every node of a job killed | Freshness reached 10.7 s | The controller placed the job on the dead nodes again, and the refusals built up a back-off. |
 | `day-cpu.toml` | 3 s after traffic started, every operator was scaled to 1 | The idle preload had set the rate to 0, and a rise from 0 needed three samples to be believed. |
 | A deep graph on a core shared with six busy loops | About 20 records/s, where the CPU share allowed far more | Epoch admission counted time spent waiting for a core as work, which smaller epochs do not reduce. |
+
+## Open: recovery on a starved machine
+
+The final campaign ran five to seven clusters on each 8-core machine, about twice the density of the earlier ones,
+and had six gaps over 10 s. In seeds 3 and 49 the node loss was detected in 3 s and 0.2 s, but the next attempt's first
+checkpoint took 13 s. Around node losses in those runs, the true processing rate of `sessions` fell from 1,300 to
+between 65 and 276 records/s while the other operators kept theirs. `sessions` has nearly all of the state, which
+points to lazy restore: its reads from the store block the compute thread and count as busy time, so the policy also
+scaled it to its maximum. We have not confirmed this with a profile. The next steps are to inject store latency on an
+idle machine, to exclude those reads from busy time, and to size the first epochs after a restore for them.
+
+On the same starved machine `faults.toml` had no violation and no gap over 4.6 s, but missed two of its freshness
+checks (a maximum of 13.6 s, and 62.6% within the target). It had passed all twelve there minutes earlier.
