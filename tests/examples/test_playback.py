@@ -156,7 +156,7 @@ def test_slow_database_does_not_scale_down_the_stages_above_it(run, tmp_path):
             return False
         samples.append(row := operators["sessionize"])
         # Judged by its busy time alone, the backpressured operator would fit in one subtask.
-        looks_oversized = row.utilization is not None and row.utilization * row.current_parallelism < 0.75
+        looks_oversized = row.busy_fraction is not None and row.busy_fraction * row.current_parallelism < 0.75
         return looks_oversized and operators["sessions"].constraint == "external_limit"
 
     with run.generate_traffic(rate=500):

@@ -94,7 +94,7 @@ def test_no_scale_down_above_a_slow_sink(jobs):
         return [rows for rows in tables if rows["store"]["constraint"] == "external_limit"]
 
     wait_for(lambda: len(find_limited_decisions()) >= 20, "20 decisions that name the sink's external limit")
-    assert min(rows["work"]["utilization"] for rows in find_limited_decisions()) < 0.4
+    assert min(rows["work"]["busy_fraction"] for rows in find_limited_decisions()) < 0.4
     assert all(after >= 3 for _, after in job.get_changes("work"))
     assert job.get_parallelism("work") >= 3
 

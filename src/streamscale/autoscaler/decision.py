@@ -94,3 +94,4 @@ class OperatorExplanation(msgspec.Struct):
     recommended_parallelism: int
     constraint: Constraint
     detail: str = ""
+    busy_fraction: float | None = None  # measured per subtask; backpressure lowers it, unlike utilization

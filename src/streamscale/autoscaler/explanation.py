@@ -47,6 +47,7 @@ def explain_operators(model: JobModel, decision: Decision, current: Parallelism)
                 size.recommended_parallelism,
                 constraint,
                 detail,
+                operator.busy_fraction if is_measured else None,
             )
         )
     return rows
