@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from streamscale import Job, Sink
-from streamscale.engine.protocol import Published
+from streamscale.engine.protocol import MetricsReport, Published
 from tests.support.workers import ListSource, WorkerFailedError
 
 
@@ -116,6 +116,28 @@ def test_sink_publishes_only_committed_output_and_retries(start_workers):
     assert sink.calls == []
     harness.run_until(lambda: harness.get_events(Published, epoch=1))
     assert sink.calls == [(1, ["x"]), (1, ["x"])]
+
+
+def test_sink_counts_records_when_it_publishes_them(start_workers):
+    class UnavailableSink(Sink):
+        is_available = False
+
+        def publish(self, part):
+            if not self.is_available:
+                raise ConnectionError("database is down")
+
+    def wait_for_record_count():
+        report_count = len(harness.get_events(MetricsReport))
+        harness.run_until(lambda: len(harness.get_events(MetricsReport)) > report_count)
+        return harness.get_events(MetricsReport)[-1].operators["output"].records_in
+
+    sink = UnavailableSink()
+    harness = start_workers(define_job([("a", 0, "x"), ("b", 0, "y")], lambda stream: stream, sink))
+    harness.checkpoint()
+    assert wait_for_record_count() == 0
+    sink.is_available = True
+    harness.run_until(lambda: harness.get_events(Published, epoch=1))
+    assert wait_for_record_count() == 2
 
 
 @pytest.mark.parametrize(

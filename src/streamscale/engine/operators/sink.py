@@ -11,6 +11,9 @@ from streamscale.engine.ordering import OrderedBatch
 class SinkOperator(Operator):
     def __init__(self, connector: Sink | None, transform: Callable[[Batch], Batch] | None) -> None:
         self.connector = connector
+        # A connector's work follows the commit, possibly by seconds and in the next generation. Records that were
+        # counted on arrival would show a slow connector as busy without throughput.
+        self.counts_published_records = connector is not None and transform is None
         self._transform = transform
         self._batches: list[Batch] = []
 

@@ -216,15 +216,18 @@ class Attempt:
             self._executor.finish_epoch(epoch)
 
     def _publish_next(self, start_s: float) -> None:
-        sink, busy_start_s = self._publisher.get_next_sink(), self._clock.get_time_s()
+        info, busy_start_s = self._publisher.get_next_part_info(), self._clock.get_time_s()
         if (completed_epoch := self._publisher.publish_next()) is not None:
             self._environment.emit(Published(self.number, completed_epoch))
         if not self._publisher.stall_reason:
             busy_s, work_s = self._charge_busy_time(start_s, busy_start_s)
             self._publishing_s += work_s
             for index, plan in self.plan.operators.items():
-                if plan.name == sink:
+                if plan.name == info.sink:
                     self.meter.counters[index].busy_s += busy_s
+                    operator = self._environment.job.vertices[index].implementation
+                    if isinstance(operator, SinkOperator) and operator.counts_published_records:
+                        self.meter.counters[index].records_in += info.record_count
 
     def _charge_busy_time(self, start_s: float, busy_start_s: float) -> tuple[float, float]:
         """Return the busy time, and the work time from which the coordinator sizes epochs."""

@@ -81,7 +81,8 @@ class Executor:
         else:
             records = output = self._read_source(epoch, step)
         counters.batch_count += counters.subtask_count
-        counters.records_in += len(records or ())
+        if not (isinstance(operator, SinkOperator) and operator.counts_published_records):
+            counters.records_in += len(records or ())
         counters.records_out += len(output or ())
         counters.dead_letter_count += len(step.dead_letters)
         for letter in step.dead_letters:

@@ -7,7 +7,7 @@ from functools import cached_property
 
 from streamscale.checkpoint.identity import load_cluster_id
 from streamscale.checkpoint.reader import read_output
-from streamscale.checkpoint.references import OutputRef
+from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.engine.connectors.base import OutputPart, Sink
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
@@ -45,8 +45,8 @@ class Publisher:
         """Return the monotonic time from which publish_next may be called."""
         return self._retry_at_s if self._parts and self._parts[0].info.epoch <= self.publish_epoch else math.inf
 
-    def get_next_sink(self) -> str:
-        return self._parts[0].info.sink
+    def get_next_part_info(self) -> OutputInfo:
+        return self._parts[0].info
 
     def publish_next(self) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
