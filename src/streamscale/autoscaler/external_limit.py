@@ -18,6 +18,7 @@ THROUGHPUT_SMOOTHING_S = 4.0
 MIN_BOTTLENECK_S = 2.5
 # After a rescale, the group has this long to become the bottleneck again.
 COMPARISON_TIMEOUT_S = 8.0
+MIN_UNSATURATED_S = 8.0
 
 
 class ExternalLimit(msgspec.Struct):
@@ -47,6 +48,9 @@ class LimitDetector(msgspec.Struct):
     measured_s: float = 0.0  # at parallelism
     bottleneck_s: float = 0.0
     previous: Capacity | None = None  # at the previous parallelism, until it has been compared
+    baseline: Capacity | None = None  # the highest throughput at the lowest parallelism since it is the bottleneck
+    unsaturated_s: float = 0.0  # as the bottleneck at parallelism, with no subtask at CONCLUSIVE_BUSY_FRACTION
+    last_bottleneck_time_s: float = 0.0
 
     def add_throughput(
         self, time_s: float, duration_s: float, current: Capacity, busiest_fraction: float, timing: Timing
@@ -56,6 +60,7 @@ class LimitDetector(msgspec.Struct):
         if current.parallelism != self.parallelism:
             self.previous = Capacity(self.parallelism, self.throughput) if self.bottleneck_s else None
             self.parallelism, self.measured_s, self.bottleneck_s = current.parallelism, 0.0, 0.0
+            self.unsaturated_s = 0.0
         # Intervals from before the group became the bottleneck do not show its capacity.
         history_s = min(self.bottleneck_s if is_bottleneck else self.measured_s, THROUGHPUT_SMOOTHING_S)
         self.throughput += (current.rate - self.throughput) * duration_s / (history_s + duration_s)
@@ -72,6 +77,12 @@ class LimitDetector(msgspec.Struct):
             self.previous = None
         if history_s >= MIN_BOTTLENECK_S:
             self.check_limit(self.throughput)
+        self.unsaturated_s = self.unsaturated_s + duration_s if 0 < busiest_fraction < CONCLUSIVE_BUSY_FRACTION else 0.0
+        if is_bottleneck:
+            self.last_bottleneck_time_s = time_s
+            self._compare_with_baseline(time_s, timing)
+        elif time_s - self.last_bottleneck_time_s > COMPARISON_TIMEOUT_S:
+            self.baseline = None
 
     def compare_capacities(self, time_s: float, before: Capacity, after: Capacity, timing: Timing) -> None:
         size_change = math.log(after.parallelism / before.parallelism)
@@ -92,6 +103,24 @@ class LimitDetector(msgspec.Struct):
         """Forget the limit if capacity_rate clearly exceeds it."""
         if self.limit and capacity_rate > LIFTED_RATE_RATIO * self.limit.rate:
             self.limit = None
+
+    def _compare_with_baseline(self, time_s: float, timing: Timing) -> None:
+        """Compare several scale-ups as one. Each can be too small to be conclusive, until the cluster is full."""
+        if self.bottleneck_s < MIN_BOTTLENECK_S:
+            return
+        baseline, current = self.baseline, Capacity(self.parallelism, self.throughput)
+        if baseline is None or current.parallelism < baseline.parallelism:
+            self.baseline = current
+        elif current.parallelism == baseline.parallelism:
+            baseline.rate = max(baseline.rate, current.rate)
+        elif (
+            self.limit is None
+            and self.unsaturated_s >= MIN_UNSATURATED_S
+            and current.parallelism >= CONCLUSIVE_SIZE_RATIO * baseline.parallelism
+        ):
+            self.compare_capacities(time_s, baseline, current, timing)
+            if self.limit:
+                self.baseline = self.previous = None
 
     def _is_conclusive(self, previous: Capacity, busiest_fraction: float) -> bool:
         """A small scale-up of an unsaturated group can also lose its gain to an overloaded machine."""
