@@ -30,3 +30,12 @@ def test_consecutive_small_scale_ups_are_compared_as_one(rates, busiest_fraction
     for time_s, capacity in enumerate(capacities):
         detector.add_throughput(time_s, 1.0, capacity, busiest_fraction, build_timing(1))
     assert (detector.limit and detector.limit.parallelism) == expected_parallelism
+
+
+@pytest.mark.parametrize(("busiest_fraction", "expected_limit"), [(0.6, True), (0.98, False)])
+def test_brief_fall_after_a_scale_down_ends_the_limit_only_if_saturated(busiest_fraction, expected_limit):
+    detector = LimitDetector()
+    capacities = [Capacity(2, 100)] * 5 + [Capacity(4, 100)] * 5 + [Capacity(2, 45)] * 4 + [Capacity(2, 100)] * 10
+    for time_s, capacity in enumerate(capacities):
+        detector.add_throughput(time_s, 1.0, capacity, busiest_fraction, build_timing(1))
+    assert (detector.limit is not None) == expected_limit

@@ -99,6 +99,9 @@ class LimitDetector(msgspec.Struct):
             sufficient = math.ceil(before.parallelism * (rate_ratio if rate_ratio > MIN_SIZE_RATIO else 1))
             self.limit = ExternalLimit(max(before.rate, after.rate), sufficient, time_s + interval_s, interval_s)
 
+    def set_baseline(self, time_s: float, capacity: Capacity) -> None:
+        self.baseline, self.last_bottleneck_time_s = capacity, time_s
+
     def check_limit(self, capacity_rate: float) -> None:
         """Forget the limit if capacity_rate clearly exceeds it."""
         if self.limit and capacity_rate > LIFTED_RATE_RATIO * self.limit.rate:
@@ -124,5 +127,9 @@ class LimitDetector(msgspec.Struct):
 
     def _is_conclusive(self, previous: Capacity, busiest_fraction: float) -> bool:
         """A small scale-up of an unsaturated group can also lose its gain to an overloaded machine."""
+        is_saturated = busiest_fraction >= CONCLUSIVE_BUSY_FRACTION
+        if self.parallelism < previous.parallelism:
+            # Epoch admission lowers the throughput for several seconds after a scale-down.
+            return is_saturated or self.measured_s > COMPARISON_TIMEOUT_S
         is_large = self.parallelism >= CONCLUSIVE_SIZE_RATIO * previous.parallelism
-        return self.limit is not None or is_large or busiest_fraction >= CONCLUSIVE_BUSY_FRACTION
+        return self.limit is not None or is_large or is_saturated
