@@ -42,3 +42,7 @@ idle machine, to exclude those reads from busy time, and to size the first epoch
 
 On the same starved machine `faults.toml` had no violation and no gap over 4.6 s, but missed two of its freshness
 checks (a maximum of 13.6 s, and 62.6% within the target). It had passed all twelve there minutes earlier.
+
+To separate the machine from the code, we ran both again at a later commit on another, less loaded 8-core machine.
+`faults.toml` passed all twelve checks, and seed 3 had no gap over 5.9 s, although its freshness still reached 52 s.
+These two runs are not in the campaign's table.
