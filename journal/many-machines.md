@@ -60,3 +60,16 @@ that the pairs were the main cost of a switch was wrong. The remainder was not p
 **Smaller changes, none measured alone.** Workers connect to relay receivers and new owners during the prefetch. The
 record limit shrinks with a large scale-down. A lost subtask that gets a slot of its own keeps its key groups. Agents
 batch reports for 25 ms instead of 10 ms; across that change the coordinators went from 0.55 to 0.44 cores.
+
+## Answers
+
+1. The slowest of 36 nodes' uploads, with the manifest, adds about 0.2 s to a commit. The slowest worker of each stage
+   matters more: it nearly doubles an epoch's 1.1 s of median work. Hundreds of nodes were not run.
+2. Prefetch is limited by the store's request rate, not by bandwidth. With the changes above a rescale pauses output for
+   0.4 to 4.4 s, which a job with 4 s of steady freshness cannot hide.
+3. Output stayed correct through a destroyed node and a power loss. Each cost about 34 s, against 46 s before the
+   changes. Workers finished restoring at a steady rate over that time, which points to the one MinIO server and to
+   segment chains that grew while back-to-back rescales suspended compaction. Recovery from steady load was not run.
+
+Not built: streaming the prefetch from the old owners instead of the store, compaction during a rescale, and balancing
+outside the coordinator's event loop.
