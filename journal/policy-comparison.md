@@ -10,7 +10,7 @@ once found settings that run hotter. On `day` the first 46 settings already gave
 | --- | --- |
 | Against one set of values for all four scenarios | Met on each, by 5 times or more. |
 | Against values tuned for `ingress-trace` | Met: 5.2% against 13.8%. |
-| Against values tuned for `day`, `largest-job` or `fleet` | Missed: 0.3 to 1.4% above the ideal against 0.8 to 11.8% below it. |
+| Against values tuned for `day`, `largest-job` or `fleet` | Missed: -0.8 to 1.3% above the ideal against -11.8 to -0.8%. |
 
 Limiting the search to the scenario's target utilization did not change the last row, because a band of ±0.15 around
 0.75 still lets a job run at 0.9.
