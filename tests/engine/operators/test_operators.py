@@ -132,7 +132,7 @@ def test_sink_counts_records_when_it_publishes_them(start_workers):
         return harness.get_events(MetricsReport)[-1].operators["output"].records_in
 
     sink = UnavailableSink()
-    harness = start_workers(define_job([("a", 0, "x"), ("b", 0, "y")], lambda stream: stream, sink))
+    harness = start_workers(define_job([("a", 0, "x"), ("b", 0, "y")], lambda stream: stream, sink), parallelism=1)
     harness.checkpoint()
     assert wait_for_record_count() == 0
     sink.is_available = True
