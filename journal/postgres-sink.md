@@ -30,3 +30,15 @@ missed the limit: it took the sink from 1 to 6 subtasks and asked for 21. It exp
 busy. Checkpoints are published in lockstep, so a writer that gets the lock early then idles, and the measured mean was
 46%. The policy now compares throughput before and after a scale-up. In the same test it undid the step to 6 subtasks
 after 12 s and reported the limit. Its estimate of that limit, 52 records/s, was about half of the real one.
+
+Repeating that test, four to six at a time on a shared 8-core machine, showed that the limit was often not found at
+all. The sink then kept every free slot, and a full cluster allows no further scale-up to compare.
+
+| Cause | Change |
+| --- | --- |
+| Records were counted on arrival, and busy time on publication. A sink that published the previous generation's output measured 17 to 40 records/s. | A sink with a connector and no `transform` counts records when it publishes them. It then measured 76 to 97. |
+| Steps from 2 to 3 to 5 subtasks were each too small to be conclusive (2 of 5 runs). | Consecutive scale-ups are also compared as one, after 8 s without a saturated subtask. |
+| The first scale-up, from 1 to 3 or 4, came before any throughput was measured (3 of 6 runs). | The true rate of a single subtask serves as the baseline. |
+| Throughput halves for about 5 s after the scale-up is undone, which looked like the end of the limit. | A scale-down is compared after 8 s, unless a subtask is saturated. |
+
+With all four, five of five runs passed, and the simulated reports of twelve scenarios were unchanged.
