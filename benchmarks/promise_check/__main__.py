@@ -7,6 +7,7 @@ The runs are concurrent, and each needs about two cores. A run whose directory h
 
 import argparse
 import gc
+import os
 import shutil
 import sys
 import traceback
@@ -53,6 +54,8 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     arguments = parser.parse_args()
     extend_path()
+    # The fork handlers of gRPC can abort the child process that restarts PostgreSQL as another user.
+    os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
     totals, max_latency_s = Counter(), 0.0
     with ProcessPoolExecutor(arguments.runs) as executor:
         seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
