@@ -27,6 +27,7 @@ failing were stopped without checking their output.
 | 3,011 subtasks on 3,011 workers, 100,000 events/s, costs × 14 | About 60,000 events/s, with the median worker half idle | The record limit followed each epoch's slowest worker; see below |
 | The same with that fix, costs × 12 and the original share of the hottest key | Freshness at most 4.0 s | |
 | A day in 360 s, from 2,525 subtasks | Switches of 5 to 11 s; epochs of 20 s after a scale-down; 46 s to restore after a power loss | Scattered key groups, and a record limit for the old size; see below |
+| 3,011 subtasks on 444 workers, 150,000 events/s, all changes, target utilization 0.5 | Freshness at most 3.2 s | In the first try earlier runs' objects filled the store's disk: 40 s behind, with correct output |
 
 The guess that 16 to 32 workers with seven subtasks each fit on 8 vCPUs was wrong. TLS, the tunnels and wider edges
 raised a worker from 14% to 45% of a vCPU.
@@ -60,6 +61,18 @@ that the pairs were the main cost of a switch was wrong. The remainder was not p
 **Smaller changes, none measured alone.** Workers connect to relay receivers and new owners during the prefetch. The
 record limit shrinks with a large scale-down. A lost subtask that gets a slot of its own keeps its key groups. Agents
 batch reports for 25 ms instead of 10 ms; across that change the coordinators went from 0.55 to 0.44 cores.
+
+## The relay alone
+
+The run on 444 workers, once with each value of `MIN_RELAYED_WORKER_COUNT`. The second was stopped without a check.
+
+| Edges | Agents' hosts | TCP segments/s | First commit | Result |
+| --- | --- | --- | --- | --- |
+| Two hops (24) | 66 vCPUs | 0.78 M | 8 s | Kept up; a commit was at most 2.0 s behind |
+| Direct (99999) | 97 vCPUs | 1.40 M | 24 s | Fell behind from the start, by about 20 s after 80 s |
+
+In the direct run, and in the one on 396 slots, a migration for overloaded workers left the job on fewer workers (430 and
+352). The cause was not examined.
 
 ## Answers
 
