@@ -265,3 +265,10 @@ def test_reservations_cover_the_measured_state_when_the_request_underestimates_i
     cluster.change_record(rescale=cluster.build_request(LARGER_PLACEMENT))
     cluster.run_until(lambda: cluster.agents["c"].reservations)
     assert cluster.agents["c"].reservations[1].disk_bytes == 1000
+
+
+def test_state_skew_is_limited_on_small_disks(cluster):
+    context = cluster.list_coordinators()[0].core.jobs[JOB].context
+    context.measurements.state_bytes = {"count": 120 << 20}
+    context.nodes.get_min_disk_bytes = lambda: 100 << 20
+    assert context.get_balancing_stats(LARGER_PLACEMENT)["count"].max_subtask_bytes < 50 << 20

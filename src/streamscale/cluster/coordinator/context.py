@@ -11,11 +11,15 @@ from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
-from streamscale.graph.assignment import Assignment, Slot
-from streamscale.graph.balancing import find_moved_key_groups
+from streamscale.graph.assignment import Assignment, Placement, Slot
+from streamscale.graph.balancing import KeyGroupStats, find_moved_key_groups
 from streamscale.graph.spec import JobGraph
 
 _NO_LOADER = -1
+# Balancing by load may give a subtask at most this multiple of an equal share of the state.
+_MAX_STATE_SKEW = 1.15
+_NEGLIGIBLE_STATE_BYTES = 256 << 20
+_NEGLIGIBLE_DISK_FRACTION = 0.1
 
 
 class JobContext:
@@ -46,6 +50,16 @@ class JobContext:
         self._max_generation = self.committed.max_generation
         self._submitted_count = 0
         self._confirmed_count = 0
+
+    def get_balancing_stats(self, placement: Placement) -> dict[str, KeyGroupStats]:
+        """Return the key group statistics, with a size limit that keeps each subtask near its disk reservation."""
+        stats = self.measurements.get_key_group_stats(self.record.graph, self.committed.partitions)
+        negligible_bytes = min(_NEGLIGIBLE_STATE_BYTES, _NEGLIGIBLE_DISK_FRACTION * self.nodes.get_min_disk_bytes())
+        for group, slots in placement.items():
+            share_bytes = float(stats[group].state_bytes.sum()) / len(slots)
+            max_bytes = max(negligible_bytes, _MAX_STATE_SKEW * share_bytes)
+            stats[group] = stats[group]._replace(max_subtask_bytes=max_bytes)
+        return stats
 
     def submit_commit(
         self,

@@ -87,6 +87,9 @@ class NodeTable:
                 node.heard_at_s = now_s - _SUSPICION_S
         return [node_id for node_id, node in self._nodes.items() if now_s - node.heard_at_s > SILENCE_TIMEOUT_S]
 
+    def get_min_disk_bytes(self) -> int:
+        return min((node.status.capacity.disk_bytes for node in self._nodes.values()), default=0)
+
     def get_headroom(self, node_id: str) -> NodeHeadroom:
         node = self._nodes[node_id]
         if node.headroom is None:

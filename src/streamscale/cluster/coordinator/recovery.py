@@ -115,7 +115,7 @@ def _spread_key_groups(context: JobContext, placement: Placement) -> Assignment:
     old_distinct = {group: tuple(dict.fromkeys(current.placement[group])) for group in changed}
     new_distinct = {group: tuple(dict.fromkeys(placement[group])) for group in changed}
     previous = Assignment(0, old_distinct, _reindex_owners(current, old_distinct))
-    stats = context.measurements.get_key_group_stats(graph, context.committed.partitions)
+    stats = context.get_balancing_stats(new_distinct)
     balanced = build_assignment(0, new_distinct, graph.key_group_count, previous, stats)
     owners = current.owners | _reindex_owners(balanced, {group: placement[group] for group in changed})
     return Assignment(context.allocate_generation(), placement, owners)

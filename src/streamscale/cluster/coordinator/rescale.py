@@ -28,9 +28,6 @@ NODE_CONNECT_TIMEOUT_S = 5.0
 # Prefetch rounds have deadlines of their own, and the restore has those of any new attempt. The commit
 # phase has none: its manifest is submitted, so only the log can decide it.
 PHASE_TIMEOUTS_S: dict[RescalePhase, float] = {"reserve": 30.0, "switch": 120.0, "stop": 120.0}
-# Balancing by load may give a subtask at most this multiple of an equal share of the state.
-_MAX_STATE_SKEW = 1.15
-_NEGLIGIBLE_STATE_BYTES = 256 << 20
 
 # What the job must do next. restart: start an attempt with Rescale.deployment. roll_back: start one without.
 RescaleStep = Literal["wait", "restart", "roll_back"]
@@ -241,10 +238,6 @@ def _choose_assignment(context: JobContext, request: RescaleRequest) -> Assignme
     current, graph = context.deployment.assignment, context.record.graph
     if request.new_bounds and request.placement == current.placement:
         return current
-    stats = context.measurements.get_key_group_stats(graph, context.committed.partitions)
-    for group, slots in request.placement.items():
-        share_bytes = float(stats[group].state_bytes.sum()) / len(slots)
-        max_bytes = max(_NEGLIGIBLE_STATE_BYTES, _MAX_STATE_SKEW * share_bytes)
-        stats[group] = stats[group]._replace(max_subtask_bytes=max_bytes)
+    stats = context.get_balancing_stats(request.placement)
     target = build_assignment(current.generation, request.placement, graph.key_group_count, current, stats)
     return current if target == current else msgspec.structs.replace(target, generation=context.allocate_generation())
