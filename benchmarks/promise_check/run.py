@@ -2,6 +2,7 @@
 
 import time
 from contextlib import ExitStack
+from functools import partial
 
 from benchmarks.promise_check.administrator import Administrator
 from benchmarks.promise_check.deployment import repeat_in_background, start_deployment
@@ -33,11 +34,12 @@ def record_run(directory, seed, fault_count):
         names = [name for name in recording.outputs if name.endswith(("count-output", "user-output"))]
         return min(len(recording.outputs[name].followed) for name in names)
 
-    def has_caught_up():
-        return count_output_events() > max(0, len(recording.events) - CAUGHT_UP_LAG_S * STEADY_RATE)
+    def has_caught_up(earlier_count):
+        """earlier_count excludes a job that stopped a moment ago, and so has no backlog yet."""
+        return count_output_events() > max(earlier_count, len(recording.events) - CAUGHT_UP_LAG_S * STEADY_RATE)
 
     def run_steady_period():
-        expect_condition(has_caught_up, "all jobs to catch up")
+        expect_condition(partial(has_caught_up, len(recording.events)), "all jobs to catch up")
         recording.steady_periods.append((time.time(), time.time() + STEADY_PERIOD_S))
         time.sleep(STEADY_PERIOD_S)
         event_count = len(recording.events)
