@@ -39,22 +39,28 @@ class Damping(msgspec.Struct):
     oversized_s: float = 0.0
     # Grows each time a scale-down is soon undone, so that a job with periodic bursts stays sized for them.
     scale_down_delay_s: float = 0.0
+    # Scale-downs up to this time cannot grow it: they have done so once, or only corrected the job's initial size.
+    exempt_until_s: float = 0.0
     recent_rescale_count: float = 0.0  # decays with Timing.rescale_history_s
 
     def track_changes(self, now_s: float, parallelism: Parallelism, loads: GroupLoads, timing: Timing) -> None:
         is_changed = is_undone = False
+        has_initial_size = not any(change.direction for change in self.changes.values())
         for name, subtask_count in parallelism.items():
             change = self.changes.get(name)
             if change is None:
                 self.changes[name] = GroupChange(subtask_count)
             elif subtask_count != change.parallelism:
                 direction = 1 if subtask_count > change.parallelism else -1
-                is_undone |= direction > 0 > change.direction and now_s - change.time_s < timing.reversal_window_s / 2
+                is_recent = change.time_s > max(now_s - timing.reversal_window_s / 2, self.exempt_until_s)
+                is_undone |= direction > 0 > change.direction and is_recent
                 self.changes[name] = GroupChange(subtask_count, direction, now_s, loads[name])
                 is_changed = True
         if is_changed:
             self.pending_loads, self.saving_s, self.oversized_s = {}, 0.0, 0.0
             self.recent_rescale_count += 1
+        if is_undone or (is_changed and has_initial_size):
+            self.exempt_until_s = now_s
         if is_undone:
             self.scale_down_delay_s = min(
                 2 * self.scale_down_delay_s + timing.reversal_window_s / 2,
