@@ -21,6 +21,10 @@ is used only when there is no backlog, since throughput then equals demand.
 | No detector, simulated | | -0.61 |
 | By throughput, simulated | 3 | -0.07 |
 
+That version then reported a limit that did not exist. In a `ramp` on an oversubscribed machine, a scale-up
+from 10 to 13 subtasks gained nothing for a few seconds and was undone (maximum freshness 13 s). A first
+finding now needs a saturated subtask, or a scale-up by 80% or more.
+
 ## A job can fall behind with no saturated subtask
 
 Busy time leaves out the wait for a core. On an oversubscribed machine, `day` twice fell behind in the evening
