@@ -41,4 +41,6 @@ all. The sink then kept every free slot, and a full cluster allows no further sc
 | The first scale-up, from 1 to 3 or 4, came before any throughput was measured (3 of 6 runs). | The true rate of a single subtask serves as the baseline. |
 | Throughput halves for about 5 s after the scale-up is undone, which looked like the end of the limit. | A scale-down is compared after 8 s, unless a subtask is saturated. |
 
-With all four, five of five runs passed, and the simulated reports of twelve scenarios were unchanged.
+With all four, five of five runs passed, and the simulated reports of twelve scenarios were unchanged. A run on
+two cores still failed: the sink's true rate was 12 records/s at its first scale-up, when it was 7% busy, and the
+test's four nodes were then full. A nearly idle subtask no longer gives the baseline, and the test allows twelve nodes.

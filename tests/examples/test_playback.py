@@ -113,11 +113,12 @@ class PlaybackRun:
 
 
 @pytest.fixture
-def run(tmp_path, postgres_dsn):
-    with start_cluster(tmp_path, max_nodes=4) as cluster:
+def run(tmp_path, postgres_dsn, max_nodes):
+    with start_cluster(tmp_path, max_nodes=max_nodes) as cluster:
         yield PlaybackRun(cluster, tmp_path / "input", postgres_dsn)
 
 
+@pytest.mark.parametrize("max_nodes", [4])
 def test_tables_match_sql_through_rescales_and_a_node_kill(run):
     with open(run.input_directory / "heartbeats-3.jsonl", "a") as file:
         malformed_offset = file.tell()
@@ -138,6 +139,8 @@ def test_tables_match_sql_through_rescales_and_a_node_kill(run):
     assert "missing required field" in letter["reason"]
 
 
+# An external limit shows only in a scale-up that gains nothing, so the cluster needs room for several.
+@pytest.mark.parametrize("max_nodes", [12])
 def test_slow_database_does_not_scale_down_the_stages_above_it(run, tmp_path):
     # At 500 heartbeats/s, 2 ms per record makes `sessionize` need two subtasks, without using a core.
     source_code = (EXAMPLE_DIRECTORY / "job.py").read_text()

@@ -132,8 +132,9 @@ def _update_scaling(model: JobModel, time_s: float, name: str, parallelism: int,
     is_resized = scaling.parallelism not in (0, parallelism) and load > 0 and previous_load > 0
     if is_resized:
         scaling.learn_exponent(parallelism, load / previous_load, busy_fraction)
-        if scaling.parallelism == 1 and model.is_lagging:
-            # The scale-up can precede any throughput measurement. One subtask has no skew, so its true rate serves.
+        if scaling.parallelism == 1 and model.is_lagging and scaling.busy_fraction >= MIN_BOTTLENECK_BUSY_FRACTION:
+            # The scale-up can precede any throughput measurement. One subtask has no skew, so its true rate serves,
+            # unless it was nearly idle and start-up work dominates its cost.
             detector.set_baseline(time_s, Capacity(1, members[0].input_rate / previous_load))
     if load > 0 and not model.is_lagging:
         # Throughput equals demand, so only busy time can show the capacity.
