@@ -18,3 +18,33 @@ Measured once with `streamscale bench scenarios/day.toml`, on an 8-core machine 
 The run before it, on uncommitted code, saved 51.8%, more than the ideal, and was within 5 s for only 89.2% of
 the time. The controller counted each completed rescale as a failed one, so its back-off grew to 60 s and the
 morning's scale-ups came late. Read the saving only together with the freshness.
+
+## Comparison on a new curve
+
+`streamscale bench scenarios/two-peaks.toml` plays a day in three minutes, twice as fast as `day.toml`, with a curve and
+seed that nothing was tuned on. Its ideal saving is 53%. Measured on a 32-core machine with a directory store; no run had
+a violation. CPU time is that of the whole machine, the checker included.
+
+| Commit | Run | Saving | Within 5 s | Maximum freshness | Longest pause | State moved | CPU time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | alternating, 1 | 45.6% | 100% | 3.8 s | 0.48 s | 17.4 GB | 547 s |
+| `55807b1` | alternating, 2 | 24.8% | 100% | 2.3 s | 0.38 s | 4.6 GB | 431 s |
+| `baseline` | alternating, 3 | 45.3% | 100% | 4.2 s | 0.48 s | 19.9 GB | 531 s |
+| `55807b1` | alternating, 4 | 43.6% | 99.97% | 5.0 s | 0.48 s | 5.7 GB | 446 s |
+| `baseline` | alternating, 5 | 46.1% | 100% | 3.9 s | 0.52 s | 18.7 GB | 526 s |
+| `55807b1` | alternating, 6 | 40.0% | 100% | 4.6 s | 0.54 s | 5.9 GB | 410 s |
+| `6f086d3` | three at once | 46.3, 23.7, 24.7% | | 8.8, 5.5, 4.5 s | | | 450 s each |
+| `c5e8e03` | three at once | 48.2, 48.6, 46.7% | 99.4, 98.4, 100% | 5.6, 5.8, 3.6 s | 0.72, 0.63, 0.46 s | 6.7, 6.8, 7.2 GB | 472 s each |
+
+The newer code saved less than the baseline. The run starts sized for the peak on a rising curve, so its first
+scale-down is soon undone. The damping meant for periodic bursts took that as a burst, counted it again when a second
+group grew, and delayed every later scale-down by about 18 or 54 s. `c5e8e03` counts a scale-down once and exempts the
+correction of the initial size. That fix was made on this scenario, so its row is no longer an untuned result.
+
+Still open:
+
+- A live rescale takes up to 6 s from decision to completion here, and a restart 2.6 s. On a curve that doubles in 15 s
+  the scale-up comes late, so freshness is worse than the baseline's. With 1.2 GB of state in the page cache and idle
+  cores, a restart pauses no longer than a live rescale of an overloaded job.
+- One `6f086d3` run took a short dip in throughput after a scale-up for an external limit, and undid the scale-up. That
+  is the 8.8 s.

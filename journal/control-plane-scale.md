@@ -44,3 +44,5 @@ alone while a responsive peer reports that it runs it.
   after 28 s under one leader. It has not been run again with 10,000.
 
 The next limits are the controller's single core and the single garbage collector, which reads every bundle's header.
+
+A later run of 10,000 jobs with that cap, on a quiet 32-core machine, had not finished after 400 s and was stopped.
