@@ -67,3 +67,6 @@ Each fix has a regression test.
 | 672 | 491 | Nothing |
 | 1,040 | 736 | Nothing, but gRPC ended 3 of 16 runs (seeds 200 to 215, as below) |
 | 1,200 | 870 | The second P5 defect and the fourth mistake; one run could not bind PostgreSQL's port |
+| 1,280 | 909 | Nothing, at commit `8142cd3` |
+
+A seed fixes the random draws but not the timing, so a repeated seed does not replay a failure.
