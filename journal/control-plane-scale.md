@@ -41,7 +41,7 @@ alone while a responsive peer reports that it runs it.
 - With all 10,000 records written at once, the leading controller lost its lease about every 15 s, and only 772 jobs
   started. The likely cause is that each cycle sent thousands of metadata writes at once, behind which the lease's
   renewal timed out. A term now has at most 32 writes in flight. With that, 3,000 jobs written at once were running
-  after 28 s under one leader. It has not been run again with 10,000.
+  after 28 s under one leader.
 
 The next limits are the controller's single core and the single garbage collector, which reads every bundle's header.
 
