@@ -118,6 +118,15 @@ class ShardLease(msgspec.Struct, frozen=True):
 JobState = Literal["pending", "starting", "running", "stalled", "failing", "cancelled"]
 
 
+class JobEvent(msgspec.Struct, frozen=True, array_like=True):
+    """Something that `streamscale logs` shows. A crash and a recovery are also in the job's history."""
+
+    time_s: float
+    kind: Literal["crash", "recovery", "info", "output"]
+    text: str
+    origin: str = ""  # for output, the worker that printed it
+
+
 class JobSummary(msgspec.Struct, omit_defaults=True):
     name: str
     time_s: float  # Unix time, like every other time here
@@ -137,6 +146,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     lost_nodes: tuple[str, ...] = ()
     rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]
     last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
+    events: tuple[JobEvent, ...] = ()  # see RecentEvents
 
 
 def build_node_capacity(size: NodeSize) -> NodeCapacity:

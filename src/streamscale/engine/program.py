@@ -13,6 +13,7 @@ from streamscale.engine.api import Job
 from streamscale.engine.context import get_context
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
+from streamscale.redaction import mark_private
 
 MAX_PROGRAM_BYTES = 1 << 20
 _MODULE_NAME = "streamscale_job"
@@ -28,7 +29,7 @@ def read_program(path: Path, parameters: dict[str, str]) -> JobProgram:
     return JobProgram(path.name, source_code, parameters, str(Path.cwd()))
 
 
-def load_job(program: JobProgram) -> Job:
+def load_job(program: JobProgram, directory: Path | None = None) -> Job:
     """Run the job file and return the one Job that it defines."""
     get_context().parameters = program.parameters
     module = sys.modules[_MODULE_NAME] = types.ModuleType(_MODULE_NAME)
@@ -62,4 +63,4 @@ def format_job_traceback(error: BaseException) -> str:
     """Omit the engine's frames above the job file or a connector. An error of the engine itself keeps all frames."""
     modules = [frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_tb(error.__traceback__)]
     job_modules = list(dropwhile(lambda name: not name.startswith((_MODULE_NAME, connectors.__name__)), modules))
-    return "".join(traceback.format_exception(error, limit=-len(job_modules) or None))
+    return mark_private("".join(traceback.format_exception(error, limit=-len(job_modules) or None)))

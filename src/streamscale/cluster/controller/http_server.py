@@ -18,6 +18,7 @@ from streamscale.cluster.controller.prometheus import render_metrics
 from streamscale.cluster.viewer_token import derive_viewer_credentials
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.partition_gate import wait_while_partitioned
+from streamscale.redaction import filter_json
 from streamscale.storage.base import StoreError
 from streamscale.transport.credentials import Credentials
 from streamscale.web.pages import render_dashboard
@@ -63,16 +64,21 @@ class ApiServer:
         except TimeoutError:
             message = f"a store did not answer within {HANDLER_TIMEOUT_S:g} s; the request may still take effect"
             response = _create_error_response(HTTPStatus.SERVICE_UNAVAILABLE, message)
+        if isinstance(response, web.Response) and isinstance(response.body, bytes):
+            response.body = filter_json(response.body, self._has_cluster_token(request))
         response.headers.update(RESPONSE_HEADERS)
         if response.status == HTTPStatus.UNAUTHORIZED:
             response.headers["WWW-Authenticate"] = "Bearer"
         return response
 
+    def _has_cluster_token(self, request: web.Request) -> bool:
+        return self._credentials.matches_token(_get_bearer_token(request))
+
     def _authorize_request(self, request: web.Request) -> None:
-        bearer_token = request.headers.get("Authorization", "").removeprefix("Bearer ")
-        if self._credentials.matches_token(bearer_token):
+        if self._has_cluster_token(request):
             return
-        tokens = (bearer_token, request.query.get("token", ""), request.cookies.get(_get_cookie_name(request), ""))
+        cookie = request.cookies.get(_get_cookie_name(request), "")
+        tokens = (_get_bearer_token(request), request.query.get("token", ""), cookie)
         if not any(map(self._viewer_credentials.matches_token, tokens)):
             raise web.HTTPUnauthorized(
                 text="the request has no valid token of this cluster; `streamscale dashboard` prints a link with one"
@@ -120,6 +126,10 @@ class ApiServer:
 
     async def _get_openapi_description(self, _: web.Request) -> web.Response:
         return _create_json_response(build_openapi_description())
+
+
+def _get_bearer_token(request: web.Request) -> str:
+    return request.headers.get("Authorization", "").removeprefix("Bearer ")
 
 
 def _get_cookie_name(request: web.Request) -> str:
