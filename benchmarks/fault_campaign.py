@@ -21,7 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from streamscale.scenario.format import FAULT_ACTIONS, ROLES
+from streamscale.scenario.format import OUTAGE_ACTIONS, ROLES
 from streamscale.scenario.report import count_violations
 from tests.support.scenarios import build_event, build_operator, write_scenario
 from tests.support.services import MinioServer
@@ -32,7 +32,7 @@ PHASES = ("reserve", "prefetch", "switch", "commit")
 # Traffic takes the next step before each fault, so that a rescale follows.
 TRAFFIC_FACTORS = (1.5, 2.2, 1.2, 1.8, 2.6, 1.0)
 # (role, action, rescale phase or None). Consecutive seeds go through shuffled copies of this list.
-FAULT_KINDS = [(role, action, phase) for role in ROLES for action in FAULT_ACTIONS for phase in (*PHASES, None, None)]
+FAULT_KINDS = [(role, action, phase) for role in ROLES for action in OUTAGE_ACTIONS for phase in (*PHASES, None, None)]
 
 
 def choose_fault_kind(index):

@@ -61,6 +61,19 @@ def test_node_time_excludes_warmup_and_includes_minimum_billing(tmp_path):
     assert (report["node_seconds"], report["peak_node_count"], report["static_node_count"]) == (100, 2, 4)
     assert report["machine_saving"] == 1 - 100 / 320
     assert report["utilization"]["mean"] == 0.5
+    assert report["saving_limit"] == pytest.approx(1 - 5.5 / 8, abs=0.001)
+
+
+def test_time_over_target_is_attributed_to_the_latest_fault(tmp_path):
+    faults = [
+        FaultMeasurement("slow", "node", 30),
+        FaultMeasurement("kill", "node", 70),
+        FaultMeasurement("kill", "node"),
+    ]
+    report = create_report(tmp_path, faults=faults, freshness_s=build_freshness((45, 50, 6), (55, 57, 6), (73, 77, 9)))
+    assert [fault["over_target_s"] for fault in report["faults"]] == [pytest.approx(7), pytest.approx(4), None]
+    assert report["faults"][0]["recovered_s"] == pytest.approx(47)
+    assert report["freshness"]["over_target_s"] == pytest.approx(11, abs=0.1)
 
 
 def test_freshness_excludes_warmup_but_timeline_includes_it(tmp_path):

@@ -35,7 +35,7 @@ def test_static_policy_ignores_initial_parallelism(tmp_path, policy, expected_pa
 def test_ideal_node_count_follows_traffic_after_warmup(tmp_path):
     events = [build_event(60, "scale_traffic", "events", 0.1)]
     scenario = create_scenario(tmp_path, counter={"cost_us": 5500}, events=events, warmup_s=20, target_utilization=0.75)
-    assert compute_node_baselines(scenario) == (4, 2.5)
+    assert compute_node_baselines(scenario)[:2] == (4, 2.5)
 
 
 def test_window_emits_one_record_per_active_key(tmp_path):

@@ -26,6 +26,7 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument("--etcd", action="store_true", help="start a three-member etcd from PATH instead of SQLite")
     parser.add_argument("--store", metavar="URL", help="the checkpoint store, a directory or s3://BUCKET/PREFIX")
     parser.add_argument("--keep-data", action="store_true", help="keep the checkpoints and node directories")
+    parser.add_argument("--pin-cores", action="store_true", help="confine each node to slots_per_node cores of its own")
     group = parser.add_argument_group(
         "running cluster", "These options and --store select a cluster that runs already."
     )
@@ -61,6 +62,7 @@ def run_bench(arguments: argparse.Namespace) -> int:
         use_etcd=arguments.etcd,
         store_url=arguments.store,
         keep_data=arguments.keep_data,
+        pin_cores=arguments.pin_cores,
     )
     if arguments.controller:
         access = ClusterAccess(

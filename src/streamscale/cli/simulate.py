@@ -17,10 +17,11 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--traffic",
         type=Path,
-        metavar="CSV",
-        help="replay this file (time_s,value or timestamp,value) instead of the scenario's curves and duration; "
-        "its maximum becomes each source's peak_rate",
+        metavar="FILE",
+        help="replay this CSV export or Prometheus response in real time, instead of the scenario's curves, duration "
+        "and time_scale; its maximum becomes each source's peak_rate",
     )
+    parser.add_argument("--traffic-column", metavar="NAME", help="the column to replay, if --traffic has several")
     parser.set_defaults(run=run_simulate)
 
 
@@ -35,7 +36,7 @@ def run_simulate(arguments: argparse.Namespace) -> int:
 
     scenario = read_scenario(arguments.scenario)
     if arguments.traffic:
-        scenario = apply_recorded_traffic(scenario, arguments.traffic)
+        scenario = apply_recorded_traffic(scenario, arguments.traffic, arguments.traffic_column)
     create_output_directory(arguments.output)
     simulation = Simulation(scenario, arguments.policy, arguments.rescale_mode)
     console = Console(stderr=True)

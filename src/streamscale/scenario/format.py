@@ -18,7 +18,8 @@ MAX_DURATION_S = 1e8
 TRAFFIC_ACTIONS = ("scale_traffic", "add_backlog", "set_hot_key")
 METRICS_ACTIONS = ("drop_metrics", "delay_metrics")
 OPERATOR_ACTIONS = ("set_cost", "set_selectivity", "set_max_rate", *METRICS_ACTIONS)
-FAULT_ACTIONS = ("kill", "wipe", "pause", "partition")
+OUTAGE_ACTIONS = ("kill", "wipe", "pause", "partition")
+FAULT_ACTIONS = (*OUTAGE_ACTIONS, "slow")
 ROLES = ("node", "coordinator", "controller", "metadata")
 Action = Literal[
     "scale_traffic",
@@ -34,6 +35,7 @@ Action = Literal[
     "wipe",
     "pause",
     "partition",
+    "slow",
     "start_controller",
 ]
 
@@ -50,6 +52,7 @@ class ClusterTable(Table, frozen=True, kw_only=True):
     node_startup_s: NonNegative = 60  # curve time
     min_billing_s: NonNegative = 0  # curve time
     network_mb_per_s: Positive = 125
+    store_latency_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0  # the median of a write
 
 
 class VertexTable(Table, frozen=True, kw_only=True):
@@ -129,6 +132,10 @@ class EventTable(Table, frozen=True, kw_only=True):
     def get_value(self) -> float:
         """Return value, or 1 for the actions that allow it to be absent."""
         return 1.0 if self.value is None else self.value
+
+    def get_process_count(self) -> int:
+        """Return the number of processes that a fault or start_controller applies to."""
+        return 1 if self.action == "slow" else int(self.get_value())
 
 
 class ScenarioTable(Table, frozen=True, kw_only=True):

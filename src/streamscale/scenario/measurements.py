@@ -39,7 +39,7 @@ class RescaleMeasurement:
 
 @dataclass
 class FaultMeasurement:
-    """An event whose action is kill, wipe, pause or partition."""
+    """An event whose action is one of FAULT_ACTIONS."""
 
     action: str
     target: str

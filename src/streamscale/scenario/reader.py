@@ -11,8 +11,9 @@ import msgspec
 
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import validate_name
-from streamscale.scenario.curve import Curve, read_curve, read_text_file
-from streamscale.scenario.format import FAULT_ACTIONS, ROLES, EventTable, JobTable, OperatorTable, ScenarioTable
+from streamscale.scenario.curve import Curve
+from streamscale.scenario.curve_file import read_curve, read_text_file
+from streamscale.scenario.format import OUTAGE_ACTIONS, ROLES, EventTable, JobTable, OperatorTable, ScenarioTable
 from streamscale.scenario.model import (
     TARGET_KINDS,
     Scenario,
@@ -24,7 +25,7 @@ from streamscale.scenario.model import (
 
 MAX_JOB_COUNT = 100_000
 FRACTION_ACTIONS = ("set_hot_key", "drop_metrics", "fail_provisioning")
-COUNT_ACTIONS = (*FAULT_ACTIONS, "start_controller")
+COUNT_ACTIONS = (*OUTAGE_ACTIONS, "start_controller")
 # The kinds of operator on which each key has an effect. Other kinds accept only its default.
 OPERATOR_KEY_KINDS = {
     "selectivity": ("map", "keyed"),
@@ -155,7 +156,9 @@ def _validate_event_target(event: EventTable, jobs: list[JobTable]) -> None:
             f"target is {event.target!r}; {event.action} expects the name of an operator of kind "
             + " or ".join(TARGET_KINDS[event.action]),
         )
-    elif event.action in FAULT_ACTIONS:
+    elif event.action == "slow":
+        _require(event.target == "node", f"target is {event.target!r}; slow expects 'node'")
+    elif event.action in OUTAGE_ACTIONS:
         _require(event.target in ROLES, f"target is {event.target!r}; {event.action} expects one of {list(ROLES)}")
     else:
         _require(event.target is None, f"target is {event.target!r}, but {event.action} takes no target")
@@ -166,6 +169,8 @@ def _validate_event_value(event: EventTable) -> None:
     _require(event.value is not None or event.action not in TARGET_KINDS, f"value is required for {event.action}")
     if event.action in FRACTION_ACTIONS:
         _require(value <= 1, f"value is {value:g}; {event.action} expects a fraction from 0 to 1")
+    if event.action == "slow":
+        _require(0 < value < 1, f"value is {event.value}; slow expects a speed above 0 and below 1")
     if event.action in COUNT_ACTIONS:
         _require(value >= 1 and value == int(value), f"value is {value:g}; {event.action} expects an integer >= 1")
     _require(event.during_rescale or event.rescale_phase is None, "rescale_phase requires during_rescale = true")

@@ -32,7 +32,7 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
     starts_s, ends_s = _get_billed_intervals(scenario, run)
     measured_starts_s, measured_ends_s = np.clip([starts_s, ends_s], table.warmup_s, table.duration_s)
     node_seconds = float((measured_ends_s - measured_starts_s).sum())
-    static_node_count, mean_ideal_node_count = compute_node_baselines(scenario)
+    static_node_count, mean_ideal_node_count, mean_busy_node_count = compute_node_baselines(scenario)
     recovery_times_s = [_measure_recovery(scenario, run, fault) for fault in run.faults]
     fault_intervals: list[FaultInterval] = [
         (
@@ -60,6 +60,7 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
         "static_node_count": static_node_count,
         "machine_saving": 1 - node_seconds / (static_node_count * (table.duration_s - table.warmup_s)),
         "ideal_saving": 1 - mean_ideal_node_count / static_node_count,
+        "saving_limit": 1 - mean_busy_node_count / static_node_count,
         "utilization": {"mean": float(run.busy_slot_s) / (node_seconds * table.cluster.slots_per_node or math.inf)},
         "freshness": _build_freshness_figures(scenario, run),
         "rescales": build_rescale_figures(scenario, run, fault_intervals),
@@ -75,6 +76,7 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
                 "fired_at_s": fault.fired_at_s,
                 "output_gap_s": fault.output_gap_s,
                 "recovered_s": recovery_s if math.isfinite(recovery_s) else None,
+                "over_target_s": _measure_over_target(scenario, run, fault),
                 "rescale_phase": fault.rescale_phase,
                 "processes": fault.process_names,
             }
@@ -124,7 +126,23 @@ def _build_freshness_figures(scenario: Scenario, run: RunMeasurements) -> dict[s
         "target_s": table.freshness_target_s,
         "within_target": float(within_target.mean()),
         "worst_job_within_target": float(within_target.min()),
+        "over_target_s": float(1 - within_target.min()) * (table.duration_s - table.warmup_s),
     }
+
+
+def _get_affected_freshness_s(scenario: Scenario, run: RunMeasurements, fault: FaultMeasurement) -> Floats:
+    is_affected = [fault.jobs is None or job.name in fault.jobs for job in scenario.jobs]
+    return np.asarray(run.freshness_s.max(axis=1, where=np.array(is_affected), initial=0))
+
+
+def _measure_over_target(scenario: Scenario, run: RunMeasurements, fault: FaultMeasurement) -> float | None:
+    """Return the time for which an affected job is over the target, from fault until the next one or the end."""
+    if (start_s := fault.fired_at_s) is None:
+        return None
+    later_times_s = [each.fired_at_s for each in run.faults if each.fired_at_s and each.fired_at_s > start_s]
+    times_s = np.clip(run.times_s, start_s, min(later_times_s, default=scenario.table.duration_s))
+    is_late = _get_affected_freshness_s(scenario, run, fault) > scenario.table.freshness_target_s
+    return float(np.diff(times_s, prepend=start_s) @ is_late)
 
 
 def _measure_recovery(scenario: Scenario, run: RunMeasurements, fault: FaultMeasurement) -> float:
@@ -132,10 +150,11 @@ def _measure_recovery(scenario: Scenario, run: RunMeasurements, fault: FaultMeas
     if fault.fired_at_s is None:
         return math.inf
     target_s = scenario.table.freshness_target_s
-    is_affected = [fault.jobs is None or job.name in fault.jobs for job in scenario.jobs]
-    freshness_s = run.freshness_s.max(axis=1, where=np.array(is_affected), initial=0)
+    freshness_s = _get_affected_freshness_s(scenario, run, fault)
     # A stall that the fault causes exceeds the target within target_s of its start.
     until_s = fault.fired_at_s + target_s + (fault.output_gap_s or 0)
+    if fault.action == "slow":
+        until_s = fault.ended_s or scenario.table.duration_s
     window = find_lag_window(run.times_s, freshness_s, target_s, fault.fired_at_s, until_s)
     return window[1] - fault.fired_at_s if window else 0.0
 

@@ -68,8 +68,8 @@ def size_for_start(scenario: Scenario, job: ScenarioJob, policy: str) -> JobDema
     return demand
 
 
-def compute_node_baselines(scenario: Scenario) -> tuple[int, float]:
-    """Return the static node count, and the mean ideal node count after the warmup."""
+def compute_node_baselines(scenario: Scenario) -> tuple[int, float, float]:
+    """Return the static node count and, as means after the warmup, the ideal count and that of fully busy nodes."""
     table = scenario.table
     capacity = get_node_capacity(scenario)
     peaks = [size_for_peak(scenario, job) for job in scenario.jobs]
@@ -89,4 +89,6 @@ def compute_node_baselines(scenario: Scenario) -> tuple[int, float]:
             for groups in sizes
         ]
         node_counts.append(count_required_nodes(demands, capacity))
-    return count_required_nodes(peaks, capacity), float(np.mean(node_counts))
+    reserved_slots = sum(slots[len(warmup_times_s) :].mean() for groups in sizes for _, slots, _ in groups.values())
+    busy_node_count = float(reserved_slots) * get_target_utilization(scenario) / capacity.slot_count
+    return count_required_nodes(peaks, capacity), float(np.mean(node_counts)), busy_node_count

@@ -7,7 +7,9 @@ def format_summary(report: Report) -> str:
     freshness, rescales = report["freshness"], report["rescales"]
     mean_node_count = report["node_seconds"] / (report["duration_s"] - report["warmup_s"])
     rows = {
-        "Machine saving": f"{report['machine_saving']:.1%} (ideal {report['ideal_saving']:.1%})",
+        "Machine saving": f"{report['machine_saving']:.1%} (ideal sizing {report['ideal_saving']:.1%}, "
+        f"limit at full utilization {report['saving_limit']:.1%})",
+        "Node seconds": f"{report['node_seconds']:,.0f}",
         "Nodes": f"{mean_node_count:.1f} on average, {report['static_node_count']} if sized for the peak; "
         f"utilization {report['utilization']['mean']:.0%}",
         "Freshness": f"within {freshness['target_s']:g} s for {freshness['within_target']:.2%} of the time; "
@@ -17,8 +19,10 @@ def format_summary(report: Report) -> str:
     }
     if report["faults"]:
         gaps_s = [fault["output_gap_s"] or 0 for fault in report["faults"] if fault["fired_at_s"] is not None]
+        over_target_s = max(fault["over_target_s"] or 0 for fault in report["faults"])
         rows["Faults"] = (
-            f"{len(gaps_s)} of {len(report['faults'])} fired; longest output gap {max(gaps_s, default=0):.1f} s"
+            f"{len(gaps_s)} of {len(report['faults'])} fired; the worst cost {over_target_s:.1f} s over the target; "
+            f"longest output gap {max(gaps_s, default=0):.1f} s"
         )
     if count_violations(report):
         rows["Check"] = "FAILED: " + ", ".join(

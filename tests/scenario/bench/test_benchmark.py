@@ -42,6 +42,7 @@ def test_complex_graph_equals_the_sequential_run(tmp_path):
         build_event(1, "set_hot_key", "views", 0.5, duration_s=1),
         build_event(1.5, "set_selectivity", "right", 1.7, ramp_s=1),
         build_event(2, "add_backlog", "clicks", 3000),
+        build_event(2, "slow", "node", 0.5),
         build_event(3, "scale_traffic", "clicks", 0),
     ]
     # Only direct children: a session's PostgreSQL server starts autovacuum processes at any time.
@@ -53,6 +54,7 @@ def test_complex_graph_equals_the_sequential_run(tmp_path):
     assert not list((tmp_path / "store").iterdir())
     assert report["events_appended"] == pytest.approx(2 * (8000 + 1500 + 3000), abs=16)
     assert report["store"]["put_count"] > 0
+    assert [len(fault["processes"]) for fault in report["faults"]] == [1]
     assert {path.name for path in (tmp_path / "output").iterdir()} == {"report.json", "report.html", "logs"}
     assert {child for child in psutil.Process().children() if child.status() != "zombie"} <= children
 

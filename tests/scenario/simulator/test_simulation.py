@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from streamscale.cli.main import main
-from streamscale.scenario.format import FAULT_ACTIONS, ROLES
+from streamscale.scenario.format import OUTAGE_ACTIONS, ROLES
 from streamscale.scenario.report import build_report, count_violations
 from streamscale.scenario.simulator.run import Simulation
 from tests.support.scenarios import build_event, build_operator, create_scenario, write_scenario
@@ -42,6 +42,13 @@ def test_backlog_drains_at_the_spare_capacity(tmp_path):
 def test_sink_limit_backpressures_the_source(tmp_path):
     run = simulate_scenario(tmp_path, "static", events=[build_event(50, "set_max_rate", "store", 400)])
     assert run.final_backlog == pytest.approx(600 * 50, rel=0.01)
+
+
+def test_slow_node_limits_throughput_until_it_recovers(tmp_path):
+    events, cluster = [build_event(10, "slow", "node", 0.25, duration_s=20)], {"max_nodes": 1}
+    run = simulate_scenario(tmp_path, "static", counter=HALF_BUSY, events=events, cluster=cluster)
+    assert get_value_at(run, run.backlogs, 30) == pytest.approx(10_000, rel=0.1)
+    assert run.final_backlog == 0
 
 
 def test_hot_key_limits_throughput_to_one_thread(tmp_path):
@@ -91,7 +98,7 @@ def test_impaired_metrics_defer_a_scale_down(tmp_path, action, value, reason):
 
 
 @pytest.mark.parametrize("role", ROLES)
-@pytest.mark.parametrize("action", FAULT_ACTIONS)
+@pytest.mark.parametrize("action", OUTAGE_ACTIONS)
 def test_job_recovers_from_a_fault_during_a_rescale(tmp_path, action, role):
     events = [
         build_event(20, "scale_traffic", "events", 0.5),

@@ -16,9 +16,11 @@ from streamscale.errors import InvalidInputError
 from streamscale.logs import configure_logging
 from streamscale.scenario.bench.cluster import BenchCluster, start_local_cluster
 from streamscale.scenario.bench.faults import needs_local_cluster
+from streamscale.scenario.bench.pinning import CorePinner
 from streamscale.scenario.bench.progress import ProgressDisplay
 from streamscale.scenario.bench.results import build_measurements
 from streamscale.scenario.bench.run import BenchRun
+from streamscale.scenario.bench.store_latency import add_store_latency
 from streamscale.scenario.model import Scenario
 from streamscale.scenario.report import Report, build_report
 from streamscale.scenario.synthetic.definition import resample_long_curves
@@ -35,11 +37,16 @@ class BenchOptions:
     use_etcd: bool = False
     store_url: str | None = None
     keep_data: bool = False
+    pin_cores: bool = False
 
 
 def bench_local_cluster(scenario: Scenario, output_directory: Path, options: BenchOptions) -> Report:
     """Run scenario on a new cluster on this machine. Its logs end up in output_directory/logs."""
+    table = scenario.table
+    pinner = CorePinner(table.cluster) if options.pin_cores else None
     with ExitStack() as stack:
+        if table.cluster.store_latency_s:
+            stack.enter_context(add_store_latency(options.store_url, table.cluster.store_latency_s, table.seed))
         display = stack.enter_context(ProgressDisplay(scenario.table.duration_s, options.is_quiet))
         directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=output_directory))
         if not options.keep_data:
@@ -48,7 +55,7 @@ def bench_local_cluster(scenario: Scenario, output_directory: Path, options: Ben
         with start_local_cluster(scenario, directory, options.use_etcd, options.store_url) as cluster:
             if options.store_url and not options.keep_data:
                 stack.callback(_delete_objects, cluster.access.store_url)
-            run = _execute_run(scenario, cluster, options, display)
+            run = _execute_run(scenario, dataclasses.replace(cluster, pinner=pinner), options, display)
         return _evaluate_run(run, display)
 
 
@@ -57,6 +64,8 @@ def bench_running_cluster(scenario: Scenario, cluster: BenchCluster, options: Be
     for event in filter(needs_local_cluster, scenario.events):
         feature = "during_rescale" if event.table.during_rescale else f"action {event.table.action}"
         raise InvalidInputError(f"events[{event.index}]: {feature} needs a cluster that bench starts itself")
+    if scenario.table.cluster.store_latency_s or options.pin_cores:
+        raise InvalidInputError("cluster.store_latency_s and --pin-cores need a cluster that bench starts itself")
     # Submitting the name of an earlier run's job would resume that job.
     suffix = uuid.uuid4().hex[:6]
     jobs = [dataclasses.replace(job, name=f"{job.name}.{suffix}") for job in scenario.jobs]

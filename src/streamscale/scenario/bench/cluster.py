@@ -13,6 +13,7 @@ from streamscale.cluster.config import ClusterAccess, NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.errors import InvalidInputError
+from streamscale.scenario.bench.pinning import CorePinner
 from streamscale.scenario.format import FAULT_ACTIONS, EventTable
 from streamscale.scenario.model import Scenario
 from streamscale.storage.write_log import WRITE_LOG_VARIABLE
@@ -28,6 +29,7 @@ class BenchCluster:
     # None for a cluster that was already running: bench cannot signal or measure its processes.
     local: LocalCluster | None = None
     etcd: LocalEtcdCluster | None = None
+    pinner: CorePinner | None = None
 
 
 def _list_faults(scenario: Scenario, role: str) -> list[EventTable]:

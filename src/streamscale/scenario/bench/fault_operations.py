@@ -7,12 +7,15 @@ from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.local import LocalCluster
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.cluster.processes import RoleProcess
+from streamscale.scenario.bench.throttling import Throttle
 
 # By action: a blocking function that applies it to one process, and one that undoes it.
 FaultOperations = dict[str, tuple[Callable[[], None], Callable[[], None]]]
 
 
-def get_process_operations(cluster: LocalCluster, process: RoleProcess) -> FaultOperations:
+def get_process_operations(cluster: LocalCluster, process: RoleProcess, slow_speed: float = 0.5) -> FaultOperations:
+    throttle = Throttle(process.pause, process.resume, slow_speed)
+
     def restart_process() -> None:
         # A node that the controller has released in the meantime no longer exists.
         if not isinstance(process.spec.config, AgentConfig) or process.name in cluster.get_agents():
@@ -22,6 +25,7 @@ def get_process_operations(cluster: LocalCluster, process: RoleProcess) -> Fault
         "kill": (process.kill, restart_process),
         "wipe": (process.wipe, restart_process),
         "pause": (process.pause, process.resume),
+        "slow": (throttle.start, throttle.stop),
         "partition": (partial(process.set_partitioned, True), partial(process.set_partitioned, False)),
     }
 

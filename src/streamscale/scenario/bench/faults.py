@@ -104,7 +104,7 @@ class EventDriver:
 
     async def _apply_fault(self, event: Event, fault: FaultMeasurement, jobs: list[str]) -> None:
         candidates = await self._rank_targets(event, jobs)
-        names = [name for name in candidates if name not in self._failed_names][: int(event.table.get_value())]
+        names = [name for name in candidates if name not in self._failed_names][: event.table.get_process_count()]
         if not names:
             return
         operations = [candidates[name][fault.action] for name in names]
@@ -139,5 +139,7 @@ class EventDriver:
         random.Random(derive_seed(self._scenario.table.seed, "fault", event.index)).shuffle(processes)
         processes.sort(key=lambda process: process.name not in active_names)
         return {
-            process.name: get_process_operations(self._cluster, process) for process in processes if process.get_pid()
+            process.name: get_process_operations(self._cluster, process, event.table.get_value())
+            for process in processes
+            if process.get_pid()
         }

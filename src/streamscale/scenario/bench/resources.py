@@ -33,12 +33,9 @@ class ResourceMonitor:
     def sample_processes(self, time_s: float) -> None:
         control_pids = [process.get_pid() for process in (*self._cluster.controllers, *self._cluster.coordinators)]
         _sample_cpu([*filter(None, control_pids), *(self._etcd.get_pids() if self._etcd else ())], self._control_cpu_s)
-        groups = defaultdict(list)
-        for pid in psutil.pids():
-            with suppress(OSError):
-                groups[os.getpgid(pid)].append(pid)
+        groups = list_node_pids(self._cluster)
         for agent in self._cluster.get_agents().values():
-            if group := agent.get_pid():
+            if (group := agent.get_pid()) in groups:
                 _sample_cpu(groups[group], self._node_cpu_s)
                 memory_bytes = sum(map(measure_unreclaimable_bytes, groups[group]))
                 self._record_use("memory", group, time_s, memory_bytes / self._capacity.memory_bytes)
@@ -72,6 +69,15 @@ class ResourceMonitor:
     def _record_use(self, resource: str, group: int, time_s: float, fraction: float) -> None:
         key = (group, int(time_s // CAPACITY_INTERVAL_S))
         self._fractions[resource][key] = max(fraction, self._fractions[resource].get(key, 0))
+
+
+def list_node_pids(cluster: LocalCluster) -> dict[int, list[int]]:
+    """Return the processes of each running node, by its process group."""
+    groups = defaultdict(list)
+    for pid in psutil.pids():
+        with suppress(OSError):
+            groups[os.getpgid(pid)].append(pid)
+    return {group: groups[group] for agent in cluster.get_agents().values() if (group := agent.get_pid())}
 
 
 def sum_busy_time(entries: np.typing.NDArray[np.void], start_s: float, end_s: float) -> dict[int, float]:

@@ -18,7 +18,7 @@ from streamscale.scenario.bench.commits import CommitFollower
 from streamscale.scenario.bench.faults import EventDriver
 from streamscale.scenario.bench.observer import ClusterObserver
 from streamscale.scenario.bench.progress import ProgressDisplay, ProgressSample
-from streamscale.scenario.bench.resources import ResourceMonitor
+from streamscale.scenario.bench.resources import ResourceMonitor, list_node_pids
 from streamscale.scenario.bench.submission import JobSubmitter
 from streamscale.scenario.bench.timer import RunTimer
 from streamscale.scenario.bench.trace import JobTrace
@@ -139,6 +139,8 @@ class BenchRun:
         time_s = -math.inf
         while time_s < self.scenario.table.duration_s:
             await asyncio.to_thread(resources.sample_processes, time_s := self.timer.get_time_s())
+            if self.cluster.pinner and self.cluster.local:
+                self.cluster.pinner.pin_nodes(await asyncio.to_thread(list_node_pids, self.cluster.local))
             await self._sleep_after_sample(time_s, RESOURCE_INTERVAL_S)
 
     async def _sample_progress(self, observer: ClusterObserver) -> None:

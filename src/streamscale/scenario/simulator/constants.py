@@ -10,6 +10,8 @@ EPOCH_RATE_RANGE = (1.0, 5.0)  # epochs per second
 # The busy fraction that the busiest worker reaches under backlog.
 MAX_BUSY_FRACTION = 0.98
 COMMIT_LATENCY_S = 0.05
+# In multiples of store_latency_s: the slowest node's upload, the manifest, and a reader's requests.
+COMMIT_STORE_LATENCIES = 5
 # Gauges such as OperatorMetrics.max_busy_fraction cover about this time.
 GAUGE_WINDOW_S = 3.0
 

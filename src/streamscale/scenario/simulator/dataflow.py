@@ -65,7 +65,8 @@ class Dataflow:
     def advance_step(self, step: int) -> tuple[Floats, float, float]:
         """Return each job's largest freshness in step, the events that arrived, and the busy slot time."""
         topology, layout, workload, step_s = self.topology, self.layout, self.workload, self.step_s
-        shares = self.get_record_shares()
+        shares = self.get_record_shares() * layout.subtask_slowdowns
+        slowdowns = sum_by_index(layout.subtask_groups, shares, 0)[topology.operator_groups]
         arrivals = workload.arrivals.get_values(step)
         self.queued += arrivals
         inputs, outputs = topology.propagate_records(self.queued, workload.selectivities.get_values(step))
@@ -82,7 +83,7 @@ class Dataflow:
 
         operator_fractions = fractions[topology.operator_jobs]
         inputs *= operator_fractions
-        busy_s = inputs * costs_s + epoch_counts * parallelism * self._epoch_costs_s + waiting_s
+        busy_s = inputs * costs_s * slowdowns + epoch_counts * parallelism * self._epoch_costs_s + waiting_s
         backpressured_s = (operator_fractions < 1) * (self.queued > 0) * parallelism * step_s
         self.counters += (
             parallelism * step_s,
@@ -156,7 +157,8 @@ class Dataflow:
         min_rate, max_rate = (max(rate, 1 / interval_s) for rate in constants.EPOCH_RATE_RANGE)
         epoch_rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
         self._epoch_rates = np.minimum(np.maximum(epoch_rates, min_rate), max_rate)
-        return np.asarray(interval_s + pipeline_loads / self._epoch_rates + constants.COMMIT_LATENCY_S)
+        commit_s = constants.COMMIT_LATENCY_S + constants.COMMIT_STORE_LATENCIES * self._table.cluster.store_latency_s
+        return np.asarray(interval_s + pipeline_loads / self._epoch_rates + commit_s)
 
     def _close_windows(self, step: int, costs_s: Floats, shares: Floats) -> Floats | float:
         """Queue the results of the windows that end in step. Return the delay that they cause within one step."""

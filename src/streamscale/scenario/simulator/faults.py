@@ -65,7 +65,7 @@ class FaultInjector:
 
     def _fire_event(self, event: Event) -> None:
         table, now_s = event.table, self._clock.now_s
-        count = int(table.get_value())
+        count = table.get_process_count()
         if table.action == "start_controller":
             self._controller_return_times_s += [now_s] * count
             self._controller.suspended_until_s = min(self._controller.suspended_until_s, now_s + constants.FAILOVER_S)
@@ -74,7 +74,9 @@ class FaultInjector:
         duration_s = math.inf if table.duration_s is None else table.duration_s
         is_silent = table.action in ("pause", "partition")
         stalled: list[RunningJob] = []
-        if table.target == "node":
+        if table.action == "slow":
+            stalled = self._slow_node(event, duration_s)
+        elif table.target == "node":
             stalled = self._fail_nodes(event, count, is_silent, duration_s)
         elif table.target == "coordinator":
             stalled = self._get_jobs(event)
@@ -89,11 +91,23 @@ class FaultInjector:
         fault.ended_s = None if table.duration_s is None else now_s + duration_s
         self._stalls.append((fault, now_s, [job.index for job in stalled]))
 
-    def _fail_nodes(self, event: Event, count: int, is_silent: bool, duration_s: float) -> list[RunningJob]:
+    def _choose_nodes(self, event: Event, count: int) -> tuple[list[str], list[RunningJob]]:
+        """Return the IDs of count nodes that the event's jobs use, and all jobs on those nodes."""
         used_ids = {node_id for job in self._get_jobs(event) for node_id in job.get_node_ids()}
         candidates = sorted(used_ids & self._nodes.views.keys())
         node_ids = self._random.sample(candidates, min(count, len(candidates)))
-        jobs = [job for job in self._coordinator.jobs.values() if job.get_node_ids().intersection(node_ids)]
+        return node_ids, [job for job in self._coordinator.jobs.values() if job.get_node_ids().intersection(node_ids)]
+
+    def _slow_node(self, event: Event, duration_s: float) -> list[RunningJob]:
+        node_ids, jobs = self._choose_nodes(event, 1)
+        for node_id in node_ids:
+            set_speed = partial(self._dataflow.layout.set_node_speed, self._nodes.indexes[node_id])
+            set_speed(event.table.get_value())
+            self._clock.call_at(self._clock.now_s + duration_s, partial(set_speed, 1.0))
+        return jobs
+
+    def _fail_nodes(self, event: Event, count: int, is_silent: bool, duration_s: float) -> list[RunningJob]:
+        node_ids, jobs = self._choose_nodes(event, count)
         silence_s = duration_s if is_silent else math.inf
         detection_s = constants.SILENCE_DETECTION_S if is_silent else constants.CRASH_DETECTION_S
         if silence_s >= detection_s:

@@ -18,6 +18,11 @@ class Layout:
         self._topology = topology
         self._job_subtasks: list[Floats] = [np.zeros((5, 0))] * len(topology.jobs)
         self._job_worker_nodes: list[Integers] = [np.zeros(0, np.int64)] * len(topology.jobs)
+        self._node_speeds: dict[int, float] = {}  # by node index; the default is 1
+        self._is_stale = True
+
+    def set_node_speed(self, node_index: int, speed: float) -> None:
+        self._node_speeds[node_index] = speed
         self._is_stale = True
 
     def set_assignment(self, job_index: int, assignment: Assignment, node_indexes: Mapping[str, int]) -> None:
@@ -53,11 +58,15 @@ class Layout:
         self.worker_nodes = np.concatenate(self._job_worker_nodes)
         self.worker_jobs = np.repeat(np.arange(len(worker_counts)), worker_counts)
         subtask_jobs = self._topology.group_jobs[self.subtask_groups]
-        self._subtask_workers = workers.astype(np.int64) + self._job_starts[subtask_jobs]
+        self.subtask_workers = workers.astype(np.int64) + self._job_starts[subtask_jobs]
+        # The time that a subtask takes, as a multiple of that on a node of normal speed.
+        self.subtask_slowdowns = np.ones(len(groups))
+        for node_index, speed in self._node_speeds.items():
+            self.subtask_slowdowns[self.worker_nodes[self.subtask_workers] == node_index] = 1 / speed
 
     def sum_by_worker(self, group_values: Floats, subtask_shares: Floats | float) -> Floats:
         values = group_values[self.subtask_groups] * subtask_shares
-        return sum_by_index(self._subtask_workers, values, len(self.worker_nodes))
+        return sum_by_index(self.subtask_workers, values, len(self.worker_nodes))
 
     def get_group_maximums(self, subtask_values: Floats) -> Floats:
         return np.maximum.reduceat(subtask_values, self._group_starts)
