@@ -73,6 +73,21 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     new_bounds: Bounds = {}
 
 
+class CodeVersion(msgspec.Struct, frozen=True):
+    """Code that a job ran before, to which it can be rolled back."""
+
+    version: int
+    program: ProgramRef
+    graph: JobGraph  # with the bounds in the code
+
+
+class RestoreRequest(msgspec.Struct, frozen=True):
+    """Returns a job's state and offsets to a savepoint. It stays in the record, and is applied once."""
+
+    request_id: str
+    savepoint_version: int  # the code version at whose end the savepoint was taken
+
+
 class JobRecord(msgspec.Struct, frozen=True):
     """What the user asked for. Replacing program, and graph with it, upgrades the job and keeps its state."""
 
@@ -80,7 +95,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     graph: JobGraph  # with the bounds in effect
     program: ProgramRef
     shard: str  # from choose_shard; never changes
-    desired_state: Literal["running", "cancelled"] = "running"
+    desired_state: Literal["running", "cancelled", "deleted"] = "running"
     checkpoint_interval_s: float = 1.0
     retention_s: float | None = None  # committed output is deleted at this age; None keeps it
     variables: dict[str, str] = {}
@@ -88,7 +103,10 @@ class JobRecord(msgspec.Struct, frozen=True):
     rescale_mode: RescaleMode = DEFAULT_RESCALE_MODE
     rescale: RescaleRequest | None = None
     submitted_at_s: float = 0.0
+    version: int = 0  # incremented by each change of program, and by each rollback
+    restore: RestoreRequest | None = None
     # Read only by controllers.
+    versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it
@@ -146,6 +164,9 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     lost_nodes: tuple[str, ...] = ()
     rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]
     last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
+    watermark_lag_s: float | None = None  # of the operator whose watermark is oldest; None without event time
+    dead_letter_count: int = 0  # committed, over the job's life
+    rejecting_partitions: tuple[str, ...] = ()  # "source/partition", where most recent records were rejected
     events: tuple[JobEvent, ...] = ()  # see RecentEvents
 
 
