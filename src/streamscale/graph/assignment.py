@@ -16,6 +16,8 @@ class Slot(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
 # Forward group name -> the slot of each subtask. The tuple's length is the parallelism.
 Placement = dict[str, tuple[Slot, ...]]
+# Forward group name -> each subtask's fraction of the group's load. The slots of an absent group have equal shares.
+Shares = dict[str, tuple[float, ...]]
 
 
 def get_node_ids(placement: Placement) -> set[str]:
