@@ -3,6 +3,7 @@
 import msgspec
 
 from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.autoscaler.work import GroupWork
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.graph.assignment import Assignment, Slot
 
@@ -24,6 +25,10 @@ class JobProgram(msgspec.Struct, frozen=True):
     parameters: dict[str, str] = {}
     # Where `submit` ran. Workers resolve relative paths against it, if their node has it.
     working_directory: str = ""
+    # The job's own modules and data files, by path relative to the directory that load_job puts on sys.path.
+    files: dict[str, bytes] = {}
+    # Files that the job read by a relative path while `submit` loaded it.
+    working_files: dict[str, bytes] = {}
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
@@ -185,6 +190,20 @@ class MetricsReport(Message):
 
     generation: int
     operators: dict[str, OperatorMetrics]
+    work: list[GroupWork] = []
+
+
+class Progress(Message):
+    """Sent every second while one task of operator takes longer and completes records, or while its setup runs."""
+
+    operator: str
+    is_setup: bool = False
+
+
+class Printed(Message):
+    """What the job's code wrote to stdout and stderr."""
+
+    lines: list[tuple[float, str]]  # each with its Unix time
 
 
 class Stalled(Message):
@@ -202,4 +221,4 @@ class Failed(Message):
     unreachable_address: str = ""  # of the worker to which a connection failed
 
 
-WorkerEvent = EpochDone | SourceBacklog | Prefetched | Published | MetricsReport | Stalled | Failed
+WorkerEvent = EpochDone | SourceBacklog | Prefetched | Published | MetricsReport | Progress | Printed | Stalled | Failed
