@@ -41,6 +41,8 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     initial_parallelism: int | None = None
     # Describes the stored state. New code can keep the state only if this is unchanged.
     state_signature: str = ""
+    # The encoded TypeSchema of the state= type of process and window. Records of version 0.1.0 have none.
+    state_schema: str = ""
     # True for a sink that publishes committed output to an external system.
     publishes: bool = False
 

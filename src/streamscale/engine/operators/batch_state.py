@@ -119,8 +119,11 @@ def open_state(operator: "StatefulOperator", keys: Array, window_ends_ms: Array 
 def open_due_state(operator: "StatefulOperator", watermark_ms: int) -> BatchState | None:
     """Return the state whose DUE_COLUMN is at most watermark_ms, or None if there is none."""
     rows = operator.store.find_due_rows(DUE_COLUMN, watermark_ms)
-    if len(rows) == 0:
-        return None
+    return open_rows(operator, rows) if len(rows) else None
+
+
+def open_rows(operator: "StatefulOperator", rows: Array) -> BatchState:
+    """Return the state in live rows of an operator that has a KEY_COLUMN."""
     keys = build_keys(map(msgspec.msgpack.decode, operator.store.read_bytes(KEY_COLUMN, rows)))
     grouping = Grouping(np.arange(len(rows)), np.arange(len(rows)), np.ones(len(rows), np.intp))
     return BatchState(operator, rows, keys, grouping, np.zeros(len(rows), bool))

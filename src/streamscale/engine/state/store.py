@@ -101,6 +101,9 @@ class StateStore:
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
         return self._table.get_field(get_field_name(column))[rows]
 
+    def read_hashes(self, rows: Rows) -> Hashes:
+        return self._table.get_field("hash")[rows]
+
     def write(self, column: str, rows: Rows, values: ArrayLike) -> None:
         self._undo_log.stamp_rows(rows, self._epoch)
         self._table.write_field(get_field_name(column), rows, values)
