@@ -4,7 +4,14 @@ import math
 
 import msgspec
 
-from streamscale.autoscaler.decision import Decision, Environment, GroupDecision, OperatorExplanation, Parallelism
+from streamscale.autoscaler.decision import (
+    Decision,
+    Environment,
+    GroupDecision,
+    Headroom,
+    OperatorExplanation,
+    Parallelism,
+)
 from streamscale.autoscaler.default_policy import DefaultPolicy
 from streamscale.autoscaler.explanation import explain_operators
 from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
@@ -38,6 +45,8 @@ class JobAutoscaler:
         self, graph: JobGraph, settings: JobSettings, environment: Environment, saved_state: bytes | None = None
     ) -> None:
         """saved_state is a result of export_state, from any controller."""
+        if environment.timing:
+            environment = msgspec.structs.replace(environment, time_scale=environment.timing.time_scale)
         self._state = decode_state(saved_state) if saved_state else SavedState()
         self._model = JobModel(graph, settings, environment, self._state.models)
         self._state.models = self._model.learned
@@ -80,6 +89,9 @@ class JobAutoscaler:
         decision = self._apply_guards(now_s, policy.propose_parallelism(now_s, parallelism), slot_limit)
         return self._convert_to_advice(decision) if settings.advisory else decision
 
+    def get_headroom(self) -> Headroom:
+        return Headroom(self._model.band.target, "The job's settings state the target utilization.")
+
     def explain_decision(self, decision: Decision) -> list[OperatorExplanation]:
         """Return one row per operator for the last result of make_decision."""
         return explain_operators(self._model, decision, self._parallelism)
@@ -103,6 +115,7 @@ class JobAutoscaler:
             proposal.is_urgent,
             proposal.rebalance_groups,
             is_catching_up=model.is_lagging and self._state.drain.is_catching_up,
+            headroom=self.get_headroom(),
         )
         if decision.is_measured:
             self._measured_groups = decision.groups

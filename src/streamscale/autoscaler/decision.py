@@ -5,6 +5,9 @@ from typing import Literal
 
 import msgspec
 
+from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
+from streamscale.autoscaler.timing import Timing
+
 # Forward group name -> subtask count.
 Parallelism = dict[str, int]
 
@@ -46,6 +49,16 @@ class Environment(msgspec.Struct, frozen=True):
     max_metrics_age_s: float = 5.0  # measurements with a larger OperatorMetrics.age_s are stale
     has_partial_edges: bool = False  # an edge can carry a part or a multiple of its upstream operator's output
     can_rebalance: bool = True  # key groups can be reassigned by load
+    timing: Timing | None = None  # replaces time_scale
+
+
+class Headroom(msgspec.Struct, frozen=True):
+    """The utilization that a job is sized for, and the evidence behind it."""
+
+    target_utilization: float = DEFAULT_TARGET_UTILIZATION
+    reason: str = "The job has not been measured yet."  # one sentence
+    over_target_s: float = 0.0  # time over the freshness target in about the last day
+    budget_s: float = 0.0  # the time over the freshness target that one day allows
 
 
 class GroupDecision(msgspec.Struct):
@@ -75,6 +88,9 @@ class Decision(msgspec.Struct):
     deferral: DeferralReason | None = None
     refusal: RefusalReason | None = None  # also set with "rescale", when it goes to the nearest size that fits
     is_catching_up: bool = False  # a backlog is draining, which the pause of an optional migration would prolong
+    headroom: Headroom = Headroom()
+    # The slots that the current demand needs beyond those planned one node start-up ago; see SpareSizer.
+    unforecast_slots: float = 0.0
 
     def get_parallelism(self) -> Parallelism:
         return {name: group.parallelism for name, group in self.groups.items()}

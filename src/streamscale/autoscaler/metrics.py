@@ -2,6 +2,8 @@
 
 import msgspec
 
+from streamscale.autoscaler.work import GroupWork
+
 
 class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     """One operator's metrics, from one worker or merged over several."""
@@ -17,11 +19,20 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     records_out: int = 0
     records_arrived: int = 0  # sources: growth of the end offsets
     dead_letter_count: int = 0
+    fired_count: int = 0  # windows closed and timers run; not part of records_in
+    firing_busy_s: float = 0.0  # the part of busy_s that was spent on them
+    epoch_count: int = 0
+    cpu_s: float = 0.0  # thread CPU time within busy_s
+    core_wait_s: float = 0.0  # time spent waiting for a core; not part of busy_s
+    # Async functions: the summed duration of the calls. busy_s is then max(cpu_s, call_s / concurrency).
+    call_s: float = 0.0
 
     # Gauges, summed over the covered subtasks.
     state_bytes: int = 0
     backlog: int = 0  # sources: unread records
     partition_count: int = 0  # sources
+    due_count: int = 0  # windows and timers that are due and have not fired
+    next_firing_count: int = 0  # the results that the earliest open window has so far
 
     # Gauges, the maximum over the covered subtasks, measured over the last few seconds.
     max_busy_fraction: float = 0.0
@@ -30,6 +41,9 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     max_partition_backlog: int = 0
     max_backlog_partition: str = ""  # the partition that has max_partition_backlog
     age_s: float = 0.0  # age of the oldest covered measurement at JobMetrics.time_s
+    window_s: float = 0.0  # the size of a window operator's windows
+    # The minimum over the covered subtasks: event time from the input watermark to the earliest open window's end.
+    next_firing_in_s: float | None = None
 
 
 class JobMetrics(msgspec.Struct):
@@ -38,6 +52,8 @@ class JobMetrics(msgspec.Struct):
     generation: int
     # An operator of which no subtask reported is absent.
     operators: dict[str, OperatorMetrics]
+    work: list[GroupWork] = []  # for the estimate of node speeds; the policy does not read it
+    freshness_s: float = 0.0  # the highest since the previous sample; 0 if only the backlogs are known
 
 
 def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_age_s: float = 0.0) -> None:
@@ -50,11 +66,24 @@ def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_
     total.records_out += part.records_out
     total.records_arrived += part.records_arrived
     total.dead_letter_count += part.dead_letter_count
+    total.fired_count += part.fired_count
+    total.firing_busy_s += part.firing_busy_s
+    total.epoch_count += part.epoch_count
+    total.cpu_s += part.cpu_s
+    total.core_wait_s += part.core_wait_s
+    total.call_s += part.call_s
+    total.due_count += part.due_count
+    total.next_firing_count += part.next_firing_count
     total.state_bytes += part.state_bytes
     total.backlog += part.backlog
     total.partition_count += part.partition_count
     total.max_busy_fraction = max(total.max_busy_fraction, part.max_busy_fraction)
     total.age_s = max(total.age_s, part.age_s + extra_age_s)
+    total.window_s = max(total.window_s, part.window_s)
+    if part.next_firing_in_s is not None and (
+        total.next_firing_in_s is None or part.next_firing_in_s < total.next_firing_in_s
+    ):
+        total.next_firing_in_s = part.next_firing_in_s
     if part.max_key_group_busy_fraction > total.max_key_group_busy_fraction:
         total.max_key_group_busy_fraction, total.hot_key = part.max_key_group_busy_fraction, part.hot_key
     if part.max_partition_backlog > total.max_partition_backlog:

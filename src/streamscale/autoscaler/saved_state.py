@@ -25,6 +25,7 @@ def decode_state(data: bytes) -> SavedState:
         version = msgspec.json.decode(data, type=_Header).version
         if version != FORMAT_VERSION:
             raise InvalidInputError(f"the saved autoscaler state has version {version}; expected {FORMAT_VERSION}")
-        return msgspec.json.decode(data, type=SavedState)
+        # An infinite lag_s was stored as null.
+        return msgspec.json.decode(data.replace(b'"lag_s":null', b'"lag_s":0'), type=SavedState)
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"the saved autoscaler state is invalid: {error}") from error

@@ -87,6 +87,6 @@ def get_partition_limit(model: JobModel, group: str) -> int:
         operator = model.graph.operators_by_name[name]
         if operator.kind == "source":
             partition_count = max(partition_count, model.samples.latest[name].partition_count)
-        elif operator.kind != "map" or any(edge.partitioning != "forward" for edge in operator.inputs):
+        elif any(edge.partitioning != "forward" for edge in operator.inputs):
             return 0
     return partition_count

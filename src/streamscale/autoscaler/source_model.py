@@ -40,7 +40,7 @@ class SourceModel(msgspec.Struct):
         )
         self.lagging_partition = sample.max_backlog_partition if is_concentrated else None
         self.backlog = sample.backlog - sample.max_partition_backlog if is_concentrated else sample.backlog
-        self.lag_s = self.backlog / rate
+        self.lag_s = self.backlog / max(rate, 1.0)
         is_growing = interval.records_in < interval.records_arrived
         self.backlog_growth_s = self.backlog_growth_s + interval.duration_s if is_growing else 0.0
 

@@ -19,6 +19,15 @@ class Timing(msgspec.Struct, frozen=True):
     rescale_history_s: float  # time constant with which past rescales are forgotten
     probe_interval_s: float  # until an external limit is first probed
     memory_s: float  # lifetime of findings that cannot be measured continuously
+    time_scale: float
+
+    @property
+    def smoothing_s(self) -> float:
+        return self.cost_smoothing_s
+
+    @property
+    def risk_memory_s(self) -> float:
+        return 2 * 86400 / self.time_scale
 
 
 PATTERN_BIN_CURVE_S = 600.0
@@ -47,4 +56,5 @@ def build_timing(time_scale: float) -> Timing:
         rescale_history_s=compress_duration(21600, 30, time_scale),
         probe_interval_s=compress_duration(900, 90, time_scale),
         memory_s=compress_duration(21600, 300, time_scale),
+        time_scale=time_scale,
     )
