@@ -6,6 +6,7 @@ import msgspec
 
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
+from streamscale.graph.watermark import Watermarks
 
 FORMAT_VERSION = 1  # of log entries, snapshots and history objects
 
@@ -51,9 +52,10 @@ class EpochCut(msgspec.Struct, frozen=True, array_like=True):
     """Epochs that read nothing and do not advance the watermark are left out of the log."""
 
     epoch: int
-    watermark_ms: int  # windows and timers up to it fired after the epoch's records
+    watermark_ms: int  # the minimum of watermarks; in format version 1, the watermark of every operator
     # Source name -> partition index -> the next offset to read, for the partitions that advanced.
     offsets: dict[str, dict[int, int]]
+    watermarks: Watermarks = {}  # after the epoch, of each operator with windows or timers and of its sources
 
 
 class Checkpoint(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -91,6 +93,26 @@ class JobCommit(msgspec.Struct, frozen=True, omit_defaults=True):
     rescale: RescaleRecord | None = None
     published_epoch: int = 0  # external sinks have published all output up to this epoch
     record_revision: int = 0  # of the job record that the coordinator acted on
+
+
+class JobDefinition(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A copy of a job's record in the metadata store, with the fields that the log itself acts on."""
+
+    job: str
+    job_id: str = ""
+    record: bytes = b""  # the encoded JobRecord
+    retention_s: float | None = None
+    code_version: int = 0  # a change takes a savepoint of the previous version
+    # A change of restore_request_id returns the job to the savepoint of restore_version.
+    restore_request_id: str = ""
+    restore_version: int = 0
+    is_deleted: bool = False
+
+
+class DefinitionChange(msgspec.Struct, frozen=True, array_like=True):
+    commit_count: int  # the number of the entry's commits that precede it
+    time_s: float
+    definition: JobDefinition
 
 
 class Manifest(msgspec.Struct, frozen=True):

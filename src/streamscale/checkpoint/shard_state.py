@@ -3,10 +3,36 @@
 import msgspec
 
 from streamscale.checkpoint.catalog import SegmentCatalog
-from streamscale.checkpoint.manifest import FORMAT_VERSION, Checkpoint, Deployment, JobCommit, Manifest, RescaleRecord
+from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.manifest import (
+    FORMAT_VERSION,
+    Checkpoint,
+    Deployment,
+    JobCommit,
+    JobDefinition,
+    Manifest,
+    RescaleRecord,
+)
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.watermark import Watermarks
+
+
+class Savepoint(msgspec.Struct, frozen=True):
+    """A job's last checkpoint under one code version. Garbage collection keeps the segments that it refers to."""
+
+    version: int
+    time_s: float
+    expires_at_s: float
+    epoch: int
+    watermark_ms: int | None
+    watermarks: Watermarks
+    partitions: dict[str, list[str]]
+    offsets: dict[str, dict[int, int]]
+    state_bytes: dict[str, int]
+    output_counts: dict[str, int]
+    segments: list[SegmentRef]
 
 
 class CommittedJob(msgspec.Struct):
@@ -17,12 +43,18 @@ class CommittedJob(msgspec.Struct):
     deployment: Deployment = Deployment(Assignment(0, {}, {}))
     max_generation: int = 0  # includes the generations of aborted rescales
     rescale: RescaleRecord | None = None  # the latest
+    definition: JobDefinition | None = None  # None in format version 1
+    lineage: Lineage = Lineage()
+    savepoints: list[Savepoint] = []  # oldest first
+    # By sink, including DEAD_LETTER_OUTPUT: the committed records. Those folded in format version 1 are not counted.
+    output_counts: dict[str, int] = {}
 
     # The latest checkpoint.
     epoch: int = 0
     checkpoint_attempt: int = 0
     checkpoint_time_s: float | None = None
     watermark_ms: int | None = None
+    watermarks: Watermarks = {}
     partitions: dict[str, list[str]] = {}
     offsets: dict[str, dict[int, int]] = {}
     state_bytes: dict[str, int] = {}
@@ -57,9 +89,12 @@ class CommittedJob(msgspec.Struct):
         for source, names in checkpoint.new_partitions.items():
             self.partitions.setdefault(source, []).extend(names)
         for cut in checkpoint.cuts:
-            self.watermark_ms = cut.watermark_ms
+            self.watermark_ms, self.watermarks = cut.watermark_ms, cut.watermarks
             for source, offsets in cut.offsets.items():
                 self.offsets.setdefault(source, {}).update(offsets)
+        for output in checkpoint.outputs:
+            info = output.info
+            self.output_counts[info.sink] = self.output_counts.get(info.sink, 0) + info.record_count
         if sinks := self.deployment.publishing_sinks:
             self.unpublished += [output for output in checkpoint.outputs if output.info.sink in sinks]
 

@@ -1,0 +1,45 @@
+"""Which term of the manifest log committed each epoch of a job. No I/O.
+
+A restored or repaired log commits epoch numbers again, but under a term with a new random ID. A term ID and an epoch
+therefore identify one checkpoint, which an epoch alone does not.
+"""
+
+import secrets
+from bisect import bisect_right
+from typing import NamedTuple, Self
+
+import msgspec
+
+# The term of every epoch that was committed in format version 1.
+LEGACY_TERM_ID = ""
+
+
+def generate_id() -> str:
+    """Return a new term ID or job ID."""
+    return secrets.token_hex(6)
+
+
+class TermStart(NamedTuple):
+    first_epoch: int
+    term_id: str
+
+
+class Lineage(msgspec.Struct, frozen=True):
+    job_id: str = ""  # empty for a job that was first submitted in format version 1
+    terms: tuple[TermStart, ...] = ()  # oldest first; earlier epochs belong to LEGACY_TERM_ID
+
+    def get_term_id(self, epoch: int) -> str:
+        """Return the term that committed epoch. Epochs that are not committed yet belong to the latest term."""
+        index = bisect_right(self.terms, epoch, key=lambda term: term.first_epoch)
+        return self.terms[index - 1].term_id if index else LEGACY_TERM_ID
+
+    def contains(self, term_id: str, epoch: int, head_epoch: int) -> bool:
+        """Return whether the checkpoint (term_id, epoch) is the committed head_epoch or one of its ancestors."""
+        return epoch <= head_epoch and self.get_term_id(epoch) == term_id
+
+    def enter_term(self, term_id: str, head_epoch: int) -> Self:
+        """Return the lineage in which term_id commits the epochs after head_epoch."""
+        if self.get_term_id(head_epoch + 1) == term_id:
+            return self
+        used_terms = (term for term in self.terms if term.first_epoch <= head_epoch)
+        return msgspec.structs.replace(self, terms=(*used_terms, TermStart(head_epoch + 1, term_id)))
