@@ -16,6 +16,7 @@ class JobContext:
     parameters: dict[str, str] = field(default_factory=dict)
     # Changeable while the job runs.
     variables: dict[str, str] = field(default_factory=dict)
+    dropped_state: tuple[str, ...] = ()  # see JobProgram
     attempt: int = 0
     generation: int = 0
     # By operator name: its parallelism, and the indexes of its subtasks in this worker.

@@ -29,6 +29,7 @@ class JobProgram(msgspec.Struct, frozen=True):
     files: dict[str, bytes] = {}
     # Files that the job read by a relative path while `submit` loaded it.
     working_files: dict[str, bytes] = {}
+    dropped_state: tuple[str, ...] = ()  # paths of dropped state fields, append-only
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
