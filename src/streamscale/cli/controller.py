@@ -8,6 +8,7 @@ from streamscale.cluster.config import (
     DEFAULT_API_PORT,
     CommandProviderConfig,
     ControllerConfig,
+    KubernetesProviderConfig,
     PoolProviderConfig,
     ProviderConfig,
 )
@@ -34,10 +35,19 @@ def add_parser(subparsers: Subparsers) -> None:
     )
     group = parser.add_argument_group(
         "node provider",
-        "Without these commands, nodes come from the pool of running agents. "
+        "Without --start-command or --pod-template, nodes come from the pool of running agents. "
         "The commands run in a shell, with the node's ID in $STREAMSCALE_NODE_ID.",
     )
-    group.add_argument("--start-command", metavar="COMMAND", help="starts a machine whose agent has that ID")
+    providers = group.add_mutually_exclusive_group()
+    providers.add_argument("--pod-template", metavar="NAME", help="create each node as a pod, from this PodTemplate")
+    providers.add_argument(
+        "--pool-startup-delay-s",
+        type=parse_number,
+        default=0.0,
+        metavar="SECONDS",
+        help="for experiments: an idle agent becomes a node this long after its request",
+    )
+    providers.add_argument("--start-command", metavar="COMMAND", help="starts a machine whose agent has that ID")
     group.add_argument("--stop-command", metavar="COMMAND", help="stops it; must also succeed if it does not exist")
     group.add_argument(
         "--node-startup-s",
@@ -57,11 +67,14 @@ def run_controller(arguments: argparse.Namespace) -> None:
     role_arguments.validate_node_counts(arguments)
     if bool(arguments.start_command) != bool(arguments.stop_command):
         raise InvalidInputError("--start-command and --stop-command must be given together")
-    provider: ProviderConfig = PoolProviderConfig()
-    default_startup_s = 0.0
+    provider: ProviderConfig = PoolProviderConfig(startup_delay_s=arguments.pool_startup_delay_s)
     if arguments.start_command:
         provider = CommandProviderConfig(start_command=arguments.start_command, stop_command=arguments.stop_command)
-        default_startup_s = DEFAULT_MACHINE_STARTUP_S
+    elif arguments.pod_template:
+        provider = KubernetesProviderConfig(pod_template=arguments.pod_template)
+    default_startup_s = (
+        provider.startup_delay_s if isinstance(provider, PoolProviderConfig) else DEFAULT_MACHINE_STARTUP_S
+    )
     config = ControllerConfig(
         access=role_arguments.build_access(arguments),
         controller_id=role_arguments.get_process_id(arguments),
@@ -70,6 +83,7 @@ def run_controller(arguments: argparse.Namespace) -> None:
         node_size=role_arguments.build_node_size(arguments),
         max_nodes=arguments.max_nodes,
         min_nodes=arguments.min_nodes,
+        min_spare_slots=arguments.min_spare_slots,
         node_startup_s=default_startup_s if arguments.node_startup_s is None else arguments.node_startup_s,
         time_scale=arguments.time_scale,
         min_billing_s=arguments.min_billing_s,

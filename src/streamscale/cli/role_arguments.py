@@ -51,8 +51,8 @@ def get_process_id(arguments: argparse.Namespace) -> str:
     return process_id
 
 
-def add_node_size_arguments(parser: argparse.ArgumentParser) -> None:
-    default = NodeSize()
+def add_node_size_arguments(parser: argparse.ArgumentParser, default: NodeSize | None = None) -> None:
+    default = default or NodeSize()
     for name, value, description in (
         ("--node-slots", default.slot_count, "the cores that a node offers"),
         ("--node-memory-mb", default.memory_mb, "the memory that a node offers"),
@@ -78,6 +78,13 @@ def add_node_count_arguments(parser: argparse.ArgumentParser, default_max_nodes:
     parser.add_argument(
         "--min-nodes", type=parse_count, default=0, metavar="N", help="the fewest nodes to hold (default: 0)"
     )
+    parser.add_argument(
+        "--min-spare-slots",
+        type=parse_count,
+        default=0,
+        metavar="N",
+        help="the fewest unreserved slots to hold (default: 0)",
+    )
 
 
 def validate_node_counts(arguments: argparse.Namespace) -> None:
@@ -87,3 +94,10 @@ def validate_node_counts(arguments: argparse.Namespace) -> None:
 
 def parse_port(text: str) -> int:
     return parse_count(text, maximum=65535)
+
+
+def parse_port_range(text: str) -> tuple[int, int]:
+    first, separator, last = text.partition("-")
+    if not (separator and 0 < parse_port(first) <= parse_port(last)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not FIRST-LAST with 0 < FIRST <= LAST")
+    return int(first), int(last)

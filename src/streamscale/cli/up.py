@@ -1,7 +1,6 @@
 """`streamscale up`: runs a whole cluster on this machine until it is interrupted."""
 
 import argparse
-import os
 import signal
 import socket
 import sys
@@ -12,6 +11,7 @@ from streamscale.cli import role_arguments
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_directory_argument
 from streamscale.cluster.config import DEFAULT_API_PORT, NodeSize
+from streamscale.cluster.resource_limits import get_core_count
 from streamscale.cluster.server_process import lock_free_port
 
 SUPERVISION_INTERVAL_S = 1.0
@@ -23,7 +23,7 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--port", type=role_arguments.parse_port, help=f"the API's port (default: {DEFAULT_API_PORT}, or a free one)"
     )
-    role_arguments.add_node_count_arguments(parser, max(2, (os.cpu_count() or 1) // NodeSize().slot_count))
+    role_arguments.add_node_count_arguments(parser, max(2, get_core_count() // NodeSize().slot_count))
     role_arguments.add_node_size_arguments(parser)
     parser.set_defaults(run=run_up)
 
@@ -39,6 +39,7 @@ def run_up(arguments: argparse.Namespace) -> None:
         node_size=role_arguments.build_node_size(arguments),
         max_nodes=arguments.max_nodes,
         min_nodes=arguments.min_nodes,
+        min_spare_slots=arguments.min_spare_slots,
     )
     # A shell starts a background process with SIGINT ignored, so that handler is set too.
     for signal_number in (signal.SIGINT, signal.SIGTERM):

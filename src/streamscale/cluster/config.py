@@ -34,6 +34,8 @@ class LocalProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="local"
 class PoolProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="pool"):
     """Nodes are taken from, and returned to, a pool of agents that are already running."""
 
+    startup_delay_s: float = 0.0  # an idle agent becomes a node this long after its request
+
 
 class CommandProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="command"):
     """Shell commands start and stop machines. They get the node's ID as $STREAMSCALE_NODE_ID."""
@@ -43,7 +45,13 @@ class CommandProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="comm
     command_timeout_s: float = 600.0
 
 
-ProviderConfig = LocalProviderConfig | PoolProviderConfig | CommandProviderConfig
+class KubernetesProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="kubernetes"):
+    """Each node is an agent pod, created from a PodTemplate in the controller's namespace."""
+
+    pod_template: str
+
+
+ProviderConfig = LocalProviderConfig | PoolProviderConfig | CommandProviderConfig | KubernetesProviderConfig
 
 
 class ControllerConfig(msgspec.Struct, frozen=True, kw_only=True, tag="controller"):
@@ -54,6 +62,7 @@ class ControllerConfig(msgspec.Struct, frozen=True, kw_only=True, tag="controlle
     node_size: NodeSize = NodeSize()
     max_nodes: int = 8
     min_nodes: int = 0
+    min_spare_slots: int = 0
     time_scale: float = 1.0  # curve seconds per wall-clock second
     node_startup_s: float = 60.0  # wall-clock; the expected time from a request until the node is usable
     min_billing_s: float = 0.0  # wall-clock
@@ -71,6 +80,9 @@ class AgentConfig(msgspec.Struct, frozen=True, kw_only=True, tag="agent"):
     data_directory: str
     size: NodeSize = NodeSize()
     hang_timeout_s: float = DEFAULT_HANG_TIMEOUT_S  # a worker that sends nothing for this long is killed
+    port: int = 0
+    worker_ports: tuple[int, int] | None = None  # the first and the last; None picks free ports
+    drain_timeout_s: float = 0.0  # after SIGTERM, the longest wait for the node's subtasks to move
 
 
 RoleConfig = ControllerConfig | CoordinatorConfig | AgentConfig

@@ -51,6 +51,7 @@ class LocalClusterOptions:
     node_size: NodeSize = field(default_factory=NodeSize)
     max_nodes: int = 8
     min_nodes: int = 0
+    min_spare_slots: int = 0
     controller_count: int = 1
     coordinator_count: int = 1  # with 2 or more, another one takes over the shards of a lost coordinator
     time_scale: float = 1.0
@@ -112,6 +113,7 @@ class LocalCluster:
             node_size=options.node_size,
             max_nodes=options.max_nodes,
             min_nodes=options.min_nodes,
+            min_spare_slots=options.min_spare_slots,
             time_scale=options.time_scale,
             node_startup_s=max(options.node_startup_s, AGENT_STARTUP_S),
             min_billing_s=options.min_billing_s,

@@ -13,7 +13,7 @@ from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, 
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.cluster.config import NodeSize
 from streamscale.engine.protocol import JobProgram
-from streamscale.graph.assignment import Placement
+from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
 
@@ -71,21 +71,8 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     # Bounds for some operators, which placement must satisfy. If the rescale completes, the coordinator
     # writes them to JobRecord.graph as it clears the request. With an unchanged placement nothing moves.
     new_bounds: Bounds = {}
-
-
-class CodeVersion(msgspec.Struct, frozen=True):
-    """Code that a job ran before, to which it can be rolled back."""
-
-    version: int
-    program: ProgramRef
-    graph: JobGraph  # with the bounds in the code
-
-
-class RestoreRequest(msgspec.Struct, frozen=True):
-    """Returns a job's state and offsets to a savepoint. It stays in the record, and is applied once."""
-
-    request_id: str
-    savepoint_version: int  # the code version at whose end the savepoint was taken
+    shares: Shares = {}  # each subtask's fraction of its group's load
+    node_speeds: dict[str, float] = {}  # of the placement's nodes whose speed is not 1; a later recovery uses them
 
 
 class JobRecord(msgspec.Struct, frozen=True):
@@ -95,7 +82,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     graph: JobGraph  # with the bounds in effect
     program: ProgramRef
     shard: str  # from choose_shard; never changes
-    desired_state: Literal["running", "cancelled", "deleted"] = "running"
+    desired_state: Literal["running", "cancelled"] = "running"
     checkpoint_interval_s: float = 1.0
     retention_s: float | None = None  # committed output is deleted at this age; None keeps it
     variables: dict[str, str] = {}
@@ -103,10 +90,12 @@ class JobRecord(msgspec.Struct, frozen=True):
     rescale_mode: RescaleMode = DEFAULT_RESCALE_MODE
     rescale: RescaleRequest | None = None
     submitted_at_s: float = 0.0
-    version: int = 0  # incremented by each change of program, and by each rollback
-    restore: RestoreRequest | None = None
+    job_id: str = ""  # random; a deleted and resubmitted job has a new one
+    version: int = 0  # incremented by each change that a user makes
+    change_ids: tuple[int, ...] = ()  # of the latest versions, which tell a descendant from a diverged record
+    is_deleted: bool = False  # the coordinator commits the deletion, then removes the record
+    recovered_at_s: float = 0.0  # when the coordinator replaced an outdated record with the one in the log
     # Read only by controllers.
-    versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it
@@ -117,6 +106,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     address: str  # the agent's own port, on which a controller asks for the node's release
     capacity: NodeCapacity
     is_cpu_starved: bool = False  # see StarvationDetector
+    is_terminating: bool = False  # the agent received SIGTERM, and exits once the node is drained
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):
@@ -162,6 +152,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     # Nodes of placement that are unreachable or refuse subtasks that fit on no other node. The job waits until a
     # node joins, or for a RescaleRequest, which is applied as a restart whenever the job is not running.
     lost_nodes: tuple[str, ...] = ()
+    failed_nodes: tuple[str, ...] = ()  # connected nodes that cannot reach the store or a peer
     rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]
     last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
     watermark_lag_s: float | None = None  # of the operator whose watermark is oldest; None without event time

@@ -40,10 +40,10 @@ def call_leader(client, path, method="GET", body=None):
     return send_request(client.leader_url + path, client.credentials.token, method, body)
 
 
-def test_every_path_needs_a_token_and_the_viewer_token_cannot_write(client):
+def test_every_path_but_the_probes_needs_a_token_and_the_viewer_token_cannot_write(client):
     viewer_token = derive_viewer_credentials(client.credentials).token
     routes = [(endpoint.method, re.sub(r"{\w+}", "absent", endpoint.path)) for endpoint in ENDPOINTS]
-    routes += [("GET", path) for path in ("/", "/healthz", "/readyz", "/metrics", "/openapi.json", "/absent")]
+    routes += [("GET", path) for path in ("/", "/metrics", "/openapi.json", "/absent")]
     for method, path in routes:
         url = client.leader_url + path
         assert [send_request(url, token, method)[0] for token in (None, "wrong", "é")] == [401] * 3
@@ -56,11 +56,11 @@ def test_standby_is_healthy_but_not_ready_and_names_the_leader(cluster, client):
 
     def names_leader():
         with suppress(OSError):
-            status, body = send_request(f"{standby_url}/readyz", client.credentials.token)
+            status, body = send_request(f"{standby_url}/readyz", None)
             return status == 503 and client.leader_url in body.decode()
 
     wait_until(names_leader)
-    assert json.loads(send_request(f"{standby_url}/healthz", client.credentials.token)[1])["is_leader"] is False
+    assert json.loads(send_request(f"{standby_url}/healthz", None)[1])["is_leader"] is False
     assert b"streamscale_controller_leader 0" in send_request(f"{standby_url}/metrics", client.credentials.token)[1]
 
 

@@ -25,6 +25,7 @@ from streamscale.web.pages import render_dashboard
 
 # Shorter than the client's timeout for one attempt, so that the client gets the reason.
 HANDLER_TIMEOUT_S = 4.0
+PROBE_PATHS = ("/healthz", "/readyz")  # these need no token
 RESPONSE_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff", "X-Frame-Options": "DENY"}
 
 
@@ -75,7 +76,7 @@ class ApiServer:
         return self._credentials.matches_token(_get_bearer_token(request))
 
     def _authorize_request(self, request: web.Request) -> None:
-        if self._has_cluster_token(request):
+        if request.path in PROBE_PATHS or self._has_cluster_token(request):
             return
         cookie = request.cookies.get(_get_cookie_name(request), "")
         tokens = (_get_bearer_token(request), request.query.get("token", ""), cookie)
