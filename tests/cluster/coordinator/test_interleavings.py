@@ -9,8 +9,8 @@ from streamscale.checkpoint.log import ManifestLog
 from streamscale.cluster.coordinator import job, requests
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.launch import Launch
 from streamscale.cluster.coordinator.publication import PublicationQueue
-from streamscale.cluster.coordinator.recovery import Launch
 from streamscale.cluster.coordinator.workers import WorkerSet
 from tests.cluster.coordinator.simulation.cluster import SimulatedCluster, parse_placement
 from tests.cluster.coordinator.simulation.faults import count_rescales, run_random_faults

@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -19,19 +18,17 @@ from streamscale.cluster.coordinator.publication import (
 )
 from streamscale.cluster.coordinator.segment_distribution import distribute_segments
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
-from streamscale.engine.protocol import Commit, Deploy, EpochDone, SourceBacklog, StartEpoch
+from streamscale.engine.protocol import CancelPrefetch, Commit, Deploy, EpochDone, SourceBacklog, StartEpoch
 from streamscale.graph.assignment import Assignment, Slot
 
 STALL_REPORT_DELAY_S = 10.0
 
 
-class Switch(NamedTuple):
+class _Switch(NamedTuple):
     """A prefetched generation that takes over after the next checkpoint epoch."""
 
     assignment: Assignment
     handover_since_epoch: int
-    # Called with the generation's first checkpoint and the time; the result is committed together with it.
-    complete_rescale: Callable[[CheckpointDraft, float], tuple[Deployment, RescaleRecord]]
 
 
 class Attempt:
@@ -46,10 +43,12 @@ class Attempt:
         # The latest checkpoint that is committed, or that needed no commit because nothing changed.
         self.durable_epoch = committed.epoch
         self.last_checkpoint_epoch = committed.epoch  # the latest that was started
-        self.is_rescaling = False  # suspends new base segments and the admission of partitions
         self.is_stopping = False  # no epoch starts after the next checkpoint
-        self.switch: Switch | None = None
-        self.stall_reasons: dict[Slot, str] = {}
+        # The first checkpoint of a new generation. It and all later ones wait for commit_switch.
+        self.switch_checkpoint: CheckpointDraft | None = None
+        self._is_rescaling = False  # suspends new base segments and the admission of partitions
+        self._switch: _Switch | None = None
+        self._stall_reasons: dict[Slot, str] = {}
         self._context = context
         self._publications = PublicationQueue()
         self._logged_published_epoch = 0
@@ -68,8 +67,8 @@ class Attempt:
         segments = {slot: list[SegmentRef]() for slot in self.slots} | distribute_segments(context, self.assignment)
         for slot in sorted({slot for slot, _ in parts}):
             unpublished = [output for holder, output in parts if holder == slot]
-            self.deploy_workers({slot: segments.pop(slot)}, unpublished, lazy_restore)
-        self.deploy_workers(segments, [], lazy_restore)
+            self._deploy_workers({slot: segments.pop(slot)}, unpublished, lazy_restore)
+        self._deploy_workers(segments, [], lazy_restore)
         if parts:
             self._publications.add_parts(parts)
             self._announce_commit()
@@ -85,26 +84,35 @@ class Attempt:
         return bool(self._publications)
 
     def is_ready_for_rescale(self) -> bool:
-        return self.has_checkpoint and not self._has_leaving_workers
+        return self.has_checkpoint and self._committed_assignment is self.assignment and not self._has_leaving_workers
 
-    def deploy_workers(
-        self, segments: dict[Slot, list[SegmentRef]], unpublished: list[OutputRef], lazy_restore: bool = True
-    ) -> None:
-        context = self._context
-        deploy = Deploy(
-            attempt=context.attempt,
-            assignment=self.assignment,
-            addresses=self._addresses,
-            epoch=context.committed.epoch,
-            watermark_ms=self.epochs.watermark_ms,
-            partitions={source: list(names) for source, names in self.epochs.partitions.items()},
-            offsets={source: dict(offsets) for source, offsets in context.committed.offsets.items()},
-            segments=[],
-            unpublished=unpublished,
-            variables=context.record.variables,
-            lazy_restore=lazy_restore,
-        )
-        context.workers.send_segments(deploy, segments)
+    def is_stalled(self) -> bool:
+        """Return whether a worker is retrying a request to a store or a sink."""
+        return bool(self._stall_reasons)
+
+    def stop_after_checkpoint(self) -> None:
+        self.is_stopping = True
+
+    def prepare_rescale(self, target: Assignment) -> None:
+        self._is_rescaling = True
+        self._deploy_workers({slot: [] for slot in target.get_slots() - self.slots}, [])
+
+    def cancel_rescale(self) -> None:
+        """Undo prepare_rescale."""
+        self._context.workers.broadcast_command(self._recipients, CancelPrefetch(self._context.attempt))
+        self._is_rescaling = False
+        self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in self.slots}
+
+    def schedule_switch(self, target: Assignment, handover_since_epoch: int) -> None:
+        self._switch = _Switch(target, handover_since_epoch)
+
+    def commit_switch(self, deployment: Deployment, rescale: RescaleRecord, now_s: float) -> None:
+        """Submit switch_checkpoint in one commit with deployment and rescale."""
+        draft, self.switch_checkpoint = self.switch_checkpoint, None
+        assert draft is not None
+        self._submitted_generation, self._is_rescaling = draft.generation, False
+        self._unconfirmed.append((self._submit_checkpoint(draft, now_s, deployment, rescale), draft))
+        self._submit_checkpoints(now_s)
 
     def start_epochs(self, now_s: float) -> float:
         """Start the epochs that are due. Return when the next is due, or infinity if that depends on an event."""
@@ -127,8 +135,14 @@ class Attempt:
             if total.epoch > self.restored_epoch + 1:
                 context.pacer.record_epoch(total.records_read, total.work_s, epoch.span_s, total.unread_count > 0)
             context.measurements.add_loads(total.loads, context.record.graph.key_group_count)
-        while draft := self.epochs.take_checkpoint():
-            self._unconfirmed.append((self._submit_checkpoint(draft, now_s), draft))
+        self._submit_checkpoints(now_s)
+
+    def handle_stall(self, slot: Slot, reason: str) -> None:
+        """An empty reason ends the stall."""
+        if reason and slot in self._context.workers:
+            self._stall_reasons[slot] = reason
+        else:
+            self._stall_reasons.pop(slot, None)
 
     def take_durable_checkpoint(self) -> CheckpointDraft | None:
         """Announce the next checkpoint that the log has confirmed, and return it."""
@@ -159,7 +173,7 @@ class Attempt:
 
     def describe_stall(self, now_s: float) -> str:
         """Return why the attempt makes no progress, or an empty string if it does."""
-        for slot, reason in self.stall_reasons.items():
+        for slot, reason in self._stall_reasons.items():
             return f"node {slot.node_id}: {reason}"
         if now_s - self.epochs.progress_at_s < STALL_REPORT_DELAY_S or not self.has_checkpoint:
             return ""
@@ -167,6 +181,25 @@ class Attempt:
             node_ids = sorted(epoch.unreported_node_ids)
             return f"epoch {epoch.start.epoch} waits for workers on {', '.join(node_ids[:5])}"
         return "a sink is still publishing earlier output" if self._publications else ""
+
+    def _deploy_workers(
+        self, segments: dict[Slot, list[SegmentRef]], unpublished: list[OutputRef], lazy_restore: bool = True
+    ) -> None:
+        context = self._context
+        deploy = Deploy(
+            attempt=context.attempt,
+            assignment=self.assignment,
+            addresses=self._addresses,
+            epoch=context.committed.epoch,
+            watermark_ms=self.epochs.watermark_ms,
+            partitions={source: list(names) for source, names in self.epochs.partitions.items()},
+            offsets={source: dict(offsets) for source, offsets in context.committed.offsets.items()},
+            segments=[],
+            unpublished=unpublished,
+            variables=context.record.variables,
+            lazy_restore=lazy_restore,
+        )
+        context.workers.send_segments(deploy, segments)
 
     def _adopt_assignment(self, assignment: Assignment) -> None:
         context, graph = self._context, self._context.record.graph
@@ -186,9 +219,6 @@ class Attempt:
         max_unread_count = max([each.max_unread_count for each in backlogs], default=0)
         self._context.pacer.record_backlog(sum([each.worker_count for each in backlogs]), max_unread_count)
 
-    def _get_pending_switch(self) -> Switch | None:
-        return self.switch if self.switch and self.switch.assignment is not self.assignment else None
-
     def _get_next_start_s(self) -> float:
         epochs, pacer = self.epochs, self._context.pacer
         running_count = epochs.started_epoch - epochs.processed_epoch
@@ -203,15 +233,15 @@ class Attempt:
 
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch
-        return is_first_epoch or self.is_stopping or self._get_pending_switch() is not None
+        return is_first_epoch or self.is_stopping or self._switch is not None
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
         record_limit = context.pacer.get_record_limit(epoch)
         is_checkpoint = context.pacer.start_epoch(now_s) or self._needs_checkpoint()
         previous_slots, handover_since_epoch = self.slots, 0
-        if (switch := self._get_pending_switch()) and self.last_checkpoint_epoch == epoch - 1:
-            handover_since_epoch = switch.handover_since_epoch
+        if (switch := self._switch) and self.last_checkpoint_epoch == epoch - 1:
+            handover_since_epoch, self._switch = switch.handover_since_epoch, None
             self._adopt_assignment(switch.assignment)
         start = StartEpoch(
             attempt=context.attempt,
@@ -220,8 +250,8 @@ class Attempt:
             is_checkpoint=is_checkpoint,
             watermark_ms=self.epochs.watermark_ms,
             record_limit=record_limit,
-            new_partitions={} if self.is_rescaling else self.epochs.admit_partitions(),
-            allow_new_bases=not self.is_rescaling,
+            new_partitions={} if self._is_rescaling else self.epochs.admit_partitions(),
+            allow_new_bases=not self._is_rescaling,
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,
             max_unread_count=context.pacer.max_unread_count,
@@ -237,12 +267,21 @@ class Attempt:
             leaving = msgspec.structs.replace(start, is_leaving=True)
             context.workers.broadcast_command(group_by_node(previous_slots - self.slots), leaving)
 
-    def _submit_checkpoint(self, draft: CheckpointDraft, now_s: float) -> int | None:
+    def _submit_checkpoints(self, now_s: float) -> None:
+        while self.switch_checkpoint is None and (draft := self.epochs.take_checkpoint()):
+            if draft.generation == self._submitted_generation:
+                self._unconfirmed.append((self._submit_checkpoint(draft, now_s), draft))
+            else:
+                self.switch_checkpoint = draft
+
+    def _submit_checkpoint(
+        self,
+        draft: CheckpointDraft,
+        now_s: float,
+        deployment: Deployment | None = None,
+        rescale: RescaleRecord | None = None,
+    ) -> int | None:
         """Return the commit's number, or None if the checkpoint needs no commit."""
-        deployment = rescale = None
-        if self.switch and draft.generation != self._submitted_generation:
-            deployment, rescale = self.switch.complete_rescale(draft, now_s)
-            self._submitted_generation, self.switch = draft.generation, None
         published_epoch = self._publications.published_epoch
         if not (draft.has_changes() or rescale or draft.epoch == 1 or published_epoch > self._logged_published_epoch):
             self.epochs.carry_over(draft)
@@ -282,5 +321,5 @@ class Attempt:
         for slot in publishers:
             reservations.setdefault(slot.node_id, {})[slot.index] = workers.reservations[slot.node_id][slot.index]
         workers.retain_workers(self._context.attempt, reservations)
-        self.stall_reasons = {slot: reason for slot, reason in self.stall_reasons.items() if slot in workers}
+        self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in workers}
         self._has_leaving_workers = bool(publishers)

@@ -42,6 +42,12 @@ class JobContext:
         self._submitted_count = 0
         self._confirmed_count = 0
 
+    def set_record(self, record: JobRecord, revision: int) -> None:
+        self.record, self.revision = record, revision
+
+    def update_loads(self, loads: dict[str, SubtaskLoad]) -> None:
+        self.loads = self.loads | loads
+
     def submit_commit(
         self,
         now_s: float,

@@ -2,13 +2,12 @@
 
 import math
 from collections import Counter
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef, concatenate_key_groups, estimate_read_cost
-from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.segment_distribution import OperatorReads, group_reads_by_slot, select_reads
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
@@ -40,8 +39,6 @@ NODES_PER_SEND_BATCH = 8
 _MAX_SEND_BATCH_COUNT = 8
 _SEND_BATCH_INTERVAL_S = 0.15
 
-PrefetchStatus = Literal["loading", "ready", "failed"]
-
 
 class _Remainder(NamedTuple):
     """The committed changes that no round has loaded."""
@@ -55,11 +52,11 @@ class _Remainder(NamedTuple):
 class PrefetchRounds:
     """Each round tells the new owners to load what has been committed since the previous round."""
 
-    def __init__(self, context: JobContext, attempt: Attempt, target: Assignment, now_s: float) -> None:
+    def __init__(self, context: JobContext, current: Assignment, target: Assignment, now_s: float) -> None:
         self.epoch = 0  # of the latest round
         self.failure = ""
         self._context = context
-        self._attempt = attempt
+        self._current = current
         self._target = target
         self._deadline_s = now_s + ROUND_TIMEOUT_S
         self._loading: set[Slot] = set()
@@ -85,22 +82,23 @@ class PrefetchRounds:
             if not self._loading:
                 self._durations_s.append(now_s - self._round_started_at_s)
 
-    def advance_rounds(self, now_s: float) -> PrefetchStatus:
+    def advance_rounds(self, now_s: float) -> bool:
+        """Return whether the switch can start."""
         if self._loading and now_s >= self._deadline_s:
             self.failure = "a prefetch round missed its deadline"
         if not (self._loading or self._is_last_round or self.failure):
             self._start_next_round(now_s)
         if self.failure:
-            return "failed"
+            return False
         if self._unsent_batches and now_s >= self._next_batch_s:
             self._context.workers.send_segments(*self._unsent_batches.pop())
             self._next_batch_s = now_s + _SEND_BATCH_INTERVAL_S
-        return "loading" if self._loading else "ready"
+        return not self._loading
 
     def _start_next_round(self, now_s: float) -> None:
         """Start a round, unless the switch can replace it or the rounds have stopped getting shorter."""
         durations_s, committed_epoch = self._durations_s, self._context.committed.epoch
-        reads = select_reads(self._context, self._target, self._attempt.assignment, self.epoch)
+        reads = select_reads(self._context, self._target, self._current, self.epoch)
         total_bytes, worker_bytes, node_bytes, copy_duration_s = self._estimate_remainder(reads)
         # A worker that needs a small part of a segment reads the rest too, or spends a request on that part.
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
@@ -122,16 +120,16 @@ class PrefetchRounds:
     def _start_round(
         self, epoch: int, segments: dict[Slot, list[SegmentRef]], peer_copy: PeerCopy | None, now_s: float
     ) -> None:
-        context, new_slots = self._context, self._target.get_slots() - self._attempt.slots
+        context, new_slots = self._context, self._target.get_slots() - self._current.get_slots()
         command = Prefetch(context.attempt, self._target.generation, epoch, peer_copy=peer_copy)
         costs = [estimate_read_cost(share) for share in segments.values()]
-        node_count = len(get_node_ids(self._attempt.assignment.placement))
+        node_count = len(get_node_ids(self._current.placement))
         read_count = max(MIN_CONCURRENT_READ_COUNT, CONCURRENT_READS_PER_NODE * node_count)
         command.cost_per_concurrent_read = max(1.0, sum(costs) / read_count)
         if not self._durations_s:
             command.assignment, command.addresses = self._target, context.workers.list_addresses(new_slots)
         if peer_copy or not self._durations_s:
-            segments = {slot: segments.get(slot, []) for slot in self._attempt.slots | new_slots}
+            segments = {slot: segments.get(slot, []) for slot in self._current.get_slots() | new_slots}
         self._unsent_batches, self._next_batch_s = [(command, batch) for batch in _split_by_node(segments)], now_s
         if peer_copy or costs:
             source = "the old owners" if peer_copy else "the checkpoint store"
@@ -142,7 +140,7 @@ class PrefetchRounds:
         self._deadline_s = now_s + ROUND_TIMEOUT_S + (peer_copy.duration_s if peer_copy else load_s)
 
     def _estimate_remainder(self, reads: list[OperatorReads]) -> _Remainder:
-        current = self._attempt.assignment
+        current = self._current
         total_bytes, worker_bytes, node_bytes = 0, Counter[Slot](), Counter[str]()
         for group, loaders, segments, _, _ in reads:
             moved_sizes = _sum_key_group_bytes(segments, len(loaders)) * (loaders >= 0)

@@ -1,97 +1,23 @@
-"""Starts a job's next attempt: waits out the back-off, moves lost subtasks, commits the attempt, starts workers."""
+"""Derives the assignment of a job's next attempt when some of its slots are lost."""
 
 from collections import Counter
 
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.checkpoint.manifest import Deployment, RescaleRecord, SubtaskLoad
+from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.planning import get_balancing_stats
-from streamscale.cluster.coordinator.workers import compute_reservations
-from streamscale.cluster.node_protocol import HostedJob
 from streamscale.graph.assignment import Assignment, Placement, Slot, get_node_ids
 from streamscale.graph.balancing import KeyGroupStats, build_assignment, find_moved_key_groups
 from streamscale.scheduler.demand import GroupDemand
 from streamscale.scheduler.recovery import NodeHeadroom, place_lost_subtasks
 
-LAUNCH_TIMEOUT_S = 60.0
-MAX_BACKOFF_S = 30.0
-# An attempt that commits after running for this long resets the back-off.
-STABLE_ATTEMPT_S = 5.0
-# One fault often fails several attempts in a row, because workers notice it before the coordinator does.
-_IMMEDIATE_RETRY_COUNT = 3
-# A single failed connection is usually a worker's exit that its agent has not reported yet.
-_MAX_CONNECTION_FAILURE_COUNT = 2
 # A survivor reads every segment of a lost subtask, however few of its key groups it takes. Beyond this many pairs of
 # them the store's request rate delays the recovery, so fewer survivors take more each. See journal/wide-rescale.md.
 MAX_RESTORE_PAIR_COUNT = 200
 MIN_SURVIVORS_PER_LOST_SLOT = 5
 _NO_SLOT = Slot("", 0)
-
-
-class Backoff:
-    def __init__(self) -> None:
-        self.retry_at_s = 0.0
-        self.reason = ""  # of the latest failure that delayed a retry
-        self._failure_count = 0
-
-    def record_failure(self, reason: str, is_persistent: bool, now_s: float) -> None:
-        self._failure_count = max(self._failure_count, _IMMEDIATE_RETRY_COUNT if is_persistent else 0) + 1
-        exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT
-        if exponent > 0:
-            self.retry_at_s, self.reason = now_s + min(MAX_BACKOFF_S, 0.25 * 2 ** min(exponent, 16)), reason
-
-
-class PartitionDetector:
-    """Finds nodes that reach the coordinator but not each other. Replace it once an attempt is stable."""
-
-    def __init__(self) -> None:
-        self.avoided_nodes: set[str] = set()
-        self._failure_counts = Counter[str]()  # by node
-
-    def record_failure(self, sender_id: str, receiver_id: str) -> None:
-        """Count a failed connection between two nodes that ended an attempt."""
-        self._failure_counts.update((sender_id, receiver_id))
-        suspect_id = max(receiver_id, sender_id, key=self._failure_counts.__getitem__)
-        if self._failure_counts[suspect_id] >= _MAX_CONNECTION_FAILURE_COUNT:
-            self.avoided_nodes.add(suspect_id)
-
-
-class Launch:
-    """An attempt from its manifest until all of its workers listen. Its nodes must be connected."""
-
-    def __init__(
-        self, context: JobContext, deployment: Deployment, now_s: float, rescale: RescaleRecord | None = None
-    ) -> None:
-        # A restart rescale is the baseline for live ones: new processes load all state before the first record.
-        self.is_restart = rescale is not None and rescale.outcome == "in_flight"
-        self.deadline_s = float("inf")
-        self._context = context
-        self._has_requested_workers = False
-        self._reservations = compute_reservations(deployment.assignment.placement, deployment.loads)
-        changed_deployment = None if deployment == context.deployment else deployment
-        self._commit_number = context.submit_commit(
-            now_s, starts_attempt=True, deployment=changed_deployment, rescale=rescale
-        )
-        for node_id, reservations in self._reservations.items():
-            context.nodes.assume_hosted(node_id, context.name, HostedJob(context.attempt, reservations))
-
-    def request_workers(self, now_s: float) -> bool:
-        """Return whether every agent has answered."""
-        context = self._context
-        if not self._has_requested_workers and context.is_confirmed(self._commit_number):
-            self._has_requested_workers, self.deadline_s = True, now_s + LAUNCH_TIMEOUT_S
-            min_attempts = {slot: self._get_min_attempt(slot) for slot in context.deployment.assignment.get_slots()}
-            program = context.record.program
-            context.workers.start_workers(context.attempt, program, self._reservations, min_attempts, True)
-            context.workers.retain_workers(context.attempt, self._reservations)
-        return self._has_requested_workers and not context.workers.unanswered_nodes
-
-    def _get_min_attempt(self, slot: Slot) -> int:
-        """Only a worker that took part in the latest checkpoint may keep its local state."""
-        committed = self._context.committed
-        return committed.attempt if self.is_restart or slot in committed.cold_slots else committed.checkpoint_attempt
 
 
 def plan_recovery(

@@ -23,7 +23,7 @@ def find_bounds_violation(placement: Placement, graph: JobGraph) -> str | None:
 
 def find_request_error(request: RescaleRequest, record: JobRecord, generation: int) -> str | None:
     """Return why request must be refused for a job whose assignment has generation, if it must."""
-    if record.desired_state == "cancelled":
+    if record.desired_state != "running":
         return "the job is cancelled"
     if request.expected_generation != generation:
         return f"the request expects generation {request.expected_generation}, but the job is at {generation}"

@@ -7,32 +7,49 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.requests import clear_request
 
 
+def add_output_delay(context: JobContext, rescale: RescaleRecord, now_s: float) -> RescaleRecord:
+    """Return rescale with the pause and the lag between the job's latest durable checkpoint and now_s."""
+    measurements, record = context.measurements, context.record
+    if not rescale.old_parallelism or measurements.last_commit_time_s is None:
+        return rescale
+    # An outage that began before the rescale is not its pause. Lag before ended_at_s has been added already.
+    due_at_s = max(measurements.last_commit_time_s + record.checkpoint_interval_s, rescale.started_at_s)
+    counted_until_s = max(measurements.last_commit_time_s, rescale.ended_at_s or rescale.started_at_s)
+    excess_s = (measurements.estimate_freshness_s(now_s) or 0.0) - record.settings.freshness_target_s
+    return msgspec.structs.replace(
+        rescale,
+        pause_s=max(rescale.pause_s, now_s - due_at_s),
+        lag_window_s=rescale.lag_window_s + max(0.0, min(now_s - counted_until_s, excess_s)),
+    )
+
+
 class OutcomeReporter:
     def __init__(self, context: JobContext) -> None:
         self.last_rescale: RescaleRecord | None = None
-        self.is_lag_window_open = False  # from a completed rescale until the next checkpoint without lag
+        self._is_lag_window_open = False  # from the end of a rescale until the next checkpoint without lag
         self._context = context
         self._report_rescale(context.committed.rescale)
 
     def handle_commit(self, rescale: RescaleRecord) -> None:
         if self._report_rescale(rescale):
-            self.is_lag_window_open = rescale.outcome == "completed" and bool(rescale.old_parallelism)
+            self._is_lag_window_open = rescale.outcome != "refused" and bool(rescale.old_parallelism)
             message = f"rescale to {rescale.new_parallelism} {rescale.outcome} {rescale.failure}"
             self._context.log_message(message.strip())
 
-    def record_lag(self, lag_s: float, now_s: float) -> None:
-        """Add a checkpoint's time over the freshness target to the lag window, or close it if lag_s is 0."""
-        if lag_s and self.last_rescale:
-            lag_window_s = self.last_rescale.lag_window_s + lag_s
-            self.last_rescale = msgspec.structs.replace(self.last_rescale, lag_window_s=lag_window_s)
-        else:
-            self.close_lag_window(now_s)
+    def record_checkpoint(self, now_s: float) -> None:
+        """Add a durable checkpoint's delay to the last rescale, up to the first checkpoint without lag."""
+        if self._is_lag_window_open and (previous := self.last_rescale):
+            self.last_rescale = add_output_delay(self._context, previous, now_s)
+            if self.last_rescale.lag_window_s == previous.lag_window_s:
+                self.close_lag_window(now_s)
 
     def close_lag_window(self, now_s: float) -> None:
-        """Log the last rescale again if its lag window went on after it completed."""
-        if self.is_lag_window_open and self.last_rescale != self._context.rescale:
-            self._context.submit_commit(now_s, rescale=self.last_rescale)
-        self.is_lag_window_open = False
+        """Log the last rescale again if its pause or its lag window went on after it ended."""
+        if self._is_lag_window_open and self.last_rescale:
+            self.last_rescale = add_output_delay(self._context, self.last_rescale, now_s)
+            if self.last_rescale != self._context.rescale:
+                self._context.submit_commit(now_s, rescale=self.last_rescale)
+        self._is_lag_window_open = False
 
     def request_clearing(self) -> None:
         if self.last_rescale and clear_request(self._context.record, self.last_rescale):

@@ -28,7 +28,7 @@ class ReservationUpdater:
             return
         loads = context.measurements.sample_loads(metrics, context.record.graph, assignment.get_parallelism())
         if any(_exceeds_load_tolerance(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
-            context.loads = context.loads | loads
+            context.update_loads(loads)
             context.workers.retain_workers(context.attempt, compute_reservations(assignment.placement, context.loads))
 
 
