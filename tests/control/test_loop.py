@@ -68,6 +68,8 @@ class FakeCluster:
             for name in self.views:
                 self.loop.evaluate_job(name, None, self.now_s)
             self._apply_plan(self.loop.plan_cycle(list(self.nodes.values()), self.now_s))
+            # The controller also plans between evaluations.
+            self._apply_plan(self.loop.plan_cycle(list(self.nodes.values()), self.now_s + 0.5))
 
     def _apply_plan(self, plan):
         used_ids = {
@@ -238,6 +240,39 @@ def test_full_cluster_applies_what_fits_and_reports_the_rest():
     assert (len(cluster.get_slots("job")), len(cluster.rescales)) == (6, 1)
     outcomes = [(decision.action, decision.refusal) for _, decision in cluster.recorded]
     assert sorted(outcomes) == [("refuse", "cluster_capacity"), ("rescale", "cluster_capacity")]
+
+
+def test_partial_scale_up_requests_its_node_once_and_leaves_the_decision_unchanged():
+    cluster = start_cluster({"job": (2, 1.8)}, max_nodes=2)
+    cluster.set_decision("job", 12, 11.0)
+    cluster.run_cycles(STARTUP_S + 5)
+    assert (len(cluster.get_slots("job")), cluster.request_count) == (4, 2)
+    outcome = cluster.loop.get_outcome("job")
+    assert (outcome.action, outcome.refusal) == ("refuse", "cluster_capacity")
+    assert (outcome.decision.action, outcome.decision.refusal) == ("rescale", None)
+
+
+def test_job_with_unreadable_saved_state_is_managed():
+    loop = ControlLoop(ClusterSettings(CAPACITY, 1))
+    loop.update_job(JobView("job", GRAPH, JobSettings()), 0, b'{"models": nul')
+    assert [action.job for action in loop.plan_cycle([NodeView("n0", CAPACITY, True)], 0).starts] == ["job"]
+
+
+def test_scale_up_takes_spare_slots_at_once_and_the_pool_is_refilled():
+    cluster = start_cluster({"job": (2, 1.8)}, min_spare_slots=4)
+    assert (len(cluster.nodes), cluster.loop.spare_status.ready_slots) == (3, 4)
+    cluster.set_decision("job", 6, 5.4)
+    cluster.run_cycles(1)
+    status = cluster.loop.spare_status
+    assert (len(cluster.get_slots("job")), status.ready_slots) == (6, 0)
+    assert status.starting_slots >= 4
+
+
+def test_spare_slots_do_not_exceed_max_nodes_or_block_a_job():
+    cluster = start_cluster({"job": (2, 1.8)}, max_nodes=2, min_spare_slots=100)
+    cluster.submit_job("new", 2, 1.8)
+    cluster.run_cycles(1)
+    assert (len(cluster.get_slots("new")), cluster.request_count) == (2, 2)
 
 
 def test_backlog_gives_up_capacity_that_another_job_needs_to_stay_fresh():

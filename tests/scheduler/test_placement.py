@@ -4,8 +4,8 @@ from collections import Counter
 import pytest
 
 from streamscale.errors import InvalidInputError
+from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scheduler.demand import (
-    DISK_FILL_LIMIT,
     WORKER_MEMORY_BYTES,
     GroupDemand,
     NodeCapacity,

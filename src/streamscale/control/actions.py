@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from streamscale.autoscaler.decision import Decision
+from streamscale.autoscaler.decision import Action, Decision, DeferralReason, RefusalReason
 from streamscale.graph.assignment import Placement
 from streamscale.scheduler.demand import JobDemand
 
@@ -24,6 +24,27 @@ class PlacementAction(msgspec.Struct, frozen=True):
     rebalance_groups: tuple[str, ...] = ()
 
 
+class Outcome(msgspec.Struct, frozen=True):
+    """What the control loop made of a decision. It differs from the decision if the change did not fit."""
+
+    decision: Decision
+    action: Action
+    reason: str
+    refusal: RefusalReason | None
+
+    @classmethod
+    def from_decision(cls, decision: Decision) -> "Outcome":
+        return cls(decision, decision.action, decision.reason, decision.refusal)
+
+    @property
+    def deferral(self) -> DeferralReason | None:
+        return self.decision.deferral
+
+    def build_report(self) -> Decision:
+        """Return a copy of the decision with this outcome, for the API and the history. No planning reads it."""
+        return msgspec.structs.replace(self.decision, action=self.action, reason=self.reason, refusal=self.refusal)
+
+
 class Plan(msgspec.Struct):
     """The result of one cycle."""
 
@@ -31,6 +52,6 @@ class Plan(msgspec.Struct):
     rescales: list[PlacementAction] = []
     node_request_count: int = 0
     released_node_ids: list[str] = []
-    # (job, decision) for the history: each applied one, and each deferral, refusal and recommendation once.
-    decisions: list[tuple[str, Decision]] = []
+    # (job, outcome) for the history: each applied decision, and each deferral, refusal and recommendation once.
+    decisions: list[tuple[str, Outcome]] = []
     errors: dict[str, str] = {}  # job -> the traceback of an exception, which affected no other job

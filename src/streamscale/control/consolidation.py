@@ -1,5 +1,7 @@
 """Empties underused nodes by moving their jobs into the free capacity of other nodes."""
 
+from weakref import WeakKeyDictionary
+
 from streamscale.control.cycle import Cycle, isolate_errors
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import ClusterSettings
@@ -20,6 +22,7 @@ class Consolidator:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
         self._next_run_s: float | None = None
+        self._retry_at_s = WeakKeyDictionary[ManagedJob, float]()
 
     def record_growth(self, now_s: float) -> None:
         """Postpone consolidation: capacity that is free while nodes are being requested will soon be needed."""
@@ -42,14 +45,14 @@ class Consolidator:
             jobs = [cycle.jobs[name] for name, footprint in node.footprints.items() if footprint.final_worker_count]
             if not (node.node_id in releasable_node_ids and all(self._can_move(cycle, job) for job in jobs)):
                 continue
-            if _empty_node(cycle, node, jobs):
+            if self._empty_node(cycle, node, jobs):
                 free_slots -= node.capacity.slot_count
                 surplus_count -= 1
             else:
                 failure_count += 1
 
     def _can_move(self, cycle: Cycle, job: ManagedJob) -> bool:
-        if cycle.now_s < job.unconsolidated_until_s or job.view.settings.policy == "static":
+        if cycle.now_s < self._retry_at_s.get(job, cycle.now_s) or job.view.settings.policy == "static":
             return False
         accepted = cycle.accepted.get(job.view.name)
         if accepted and accepted[1] != job.view.placement:  # it moves anyway
@@ -65,20 +68,19 @@ class Consolidator:
             and cycle.now_s - job.moved_at_s >= self._settings.compress_duration(*cooldown_s)
         )
 
-
-def _empty_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:
-    """Accept a move off node for all of jobs, or for none."""
-    reason = f"Node {node.node_id} can be released."
-    moved = []
-    for job in sorted(jobs, key=lambda job: -node.footprints[job.view.name].final_slots):
-        previous = cycle.accepted.get(job.view.name)
-        with isolate_errors(job.view.name, cycle.errors):
-            move = cycle.build_eviction(job, "consolidation", reason, node.node_id, 0.0)
-            if cycle.try_move(job, move, use_empty_nodes=False):
-                moved.append((job, previous))
-                continue
-        job.unconsolidated_until_s = cycle.now_s + cycle.settings.compress_duration(*RETRY_DELAY_S)
-        for moved_job, previous in moved:
-            cycle.restore_move(moved_job, previous)
-        return False
-    return True
+    def _empty_node(self, cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:
+        """Accept a move off node for all of jobs, or for none."""
+        reason = f"Node {node.node_id} can be released."
+        moved = []
+        for job in sorted(jobs, key=lambda job: -node.footprints[job.view.name].final_slots):
+            previous = cycle.accepted.get(job.view.name)
+            with isolate_errors(job.view.name, cycle.errors):
+                move = cycle.build_eviction(job, "consolidation", reason, node.node_id, 0.0)
+                if cycle.try_move(job, move, use_empty_nodes=False):
+                    moved.append((job, previous))
+                    continue
+            self._retry_at_s[job] = cycle.now_s + cycle.settings.compress_duration(*RETRY_DELAY_S)
+            for moved_job, previous in moved:
+                cycle.restore_move(moved_job, previous)
+            return False
+        return True

@@ -9,17 +9,16 @@ import msgspec
 from streamscale.control.actions import Cause, PlacementAction
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import ClusterSettings
-from streamscale.graph.assignment import Placement
+from streamscale.graph.assignment import Placement, get_node_ids
 from streamscale.scheduler.demand import JobDemand, get_footprints, get_total_slots
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.overcommit import compute_peak_worker_load, overcommit_job
 from streamscale.scheduler.placement import PlacementOptions, place_job
 
-REFUSAL_BACK_OFF_S = (60.0, 2.0)  # see ClusterSettings.compress_duration
 # Consolidation leaves this much of a shared thread free, so that noise does not split its subtasks again.
 MERGE_MARGIN = 0.1
 # On a full cluster, overloaded workers migrate only if that lowers the load of the busiest one by this fraction.
-MIN_RELIEF_FRACTION = 0.05
+MIN_LOAD_GAIN = 0.05
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -47,10 +46,10 @@ def isolate_errors(job: str, errors: dict[str, str]) -> Iterator[None]:
 
 
 class Cycle:
-    """Collects at most one move per job, and books the capacity of those that must wait for nodes.
+    """Collects at most one move per job. A move is accepted, or pending if it must wait for nodes.
 
-    Accepted moves and bookings are entered in the ledger at once, so later ones see them. Bookings last
-    for this cycle only: they determine which nodes are requested and which empty nodes are kept.
+    Both kinds are entered in the ledger at once, so later ones see them. A pending move reserves its capacity
+    for this cycle only: it determines which nodes are requested and which empty nodes are kept.
     """
 
     def __init__(
@@ -64,21 +63,17 @@ class Cycle:
     ) -> None:
         self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
         self.accepted: dict[str, tuple[Move, Placement]] = {}
-        self.booked_jobs: set[str] = set()
-        self.starved_jobs: set[str] = set()  # they cannot get what they need to stay fresh, even with new nodes
+        self.pending_jobs: set[str] = set()
+        self.underprovisioned_jobs: set[str] = (
+            set()
+        )  # they lack what they need to stay fresh, even with new nodes
         self.remaining_start_count = max_start_count
         self.deferred_starts: list[ManagedJob] = []  # beyond max_start_count
         self._new_node_ids: list[str] = []
+        self._requested_node_ids: set[str] = set()
 
     def is_movable(self, job: ManagedJob) -> bool:
-        return job.can_rescale(self.now_s) and job.view.name not in self.booked_jobs
-
-    def start_back_off(self, job: ManagedJob) -> None:
-        """Limit how often a job that does not fit is placed again; each attempt tries several sizes."""
-        job.refused_until_s = self.now_s + self.settings.compress_duration(*REFUSAL_BACK_OFF_S)
-
-    def is_backing_off(self, job: ManagedJob) -> bool:
-        return self.now_s < job.refused_until_s and all(node.footprints for node in self.ledger.nodes.values())
+        return job.can_rescale(self.now_s) and job.view.name not in self.pending_jobs
 
     def build_eviction(self, job: ManagedJob, cause: Cause, reason: str, node_id: str, limit_slots: float) -> Move:
         """Return a move of job off node_id, merged with the move that was accepted for it in this cycle."""
@@ -98,7 +93,7 @@ class Cycle:
 
     def accept_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:
         self.accepted[job.view.name] = (move, placement)
-        self._enter_footprints(job, move, placement)
+        self._set_footprints(job, move, placement)
 
     def restore_move(self, job: ManagedJob, previous: tuple[Move, Placement] | None) -> None:
         """Undo accept_move. previous is the job's entry of accepted before that call."""
@@ -128,11 +123,15 @@ class Cycle:
         place = overcommit_job if may_overcommit else place_job
         return place(self.ledger, job.view.name, move.demand, job.view.placement, options)
 
-    def book_move(self, job: ManagedJob, move: Move) -> bool:
+    def reserve_move(self, job: ManagedJob, move: Move) -> bool:
         placement = self.find_future_placement(job, move)
         if placement:
-            self._enter_booking(job, move, placement)
+            self._add_pending_move(job, move, placement)
         return placement is not None
+
+    def request_nodes(self, job: ManagedJob, move: Move) -> None:
+        """Request, or keep, the nodes that move needs, although the job makes a smaller move in the meantime."""
+        self._requested_node_ids |= get_node_ids(self.find_future_placement(job, move) or {})
 
     def overcommit_move(self, job: ManagedJob, move: Move) -> bool:
         """Accept or book move on fewer slots than it reserves."""
@@ -141,27 +140,28 @@ class Cycle:
             return False
         if move.cause == "overload" and job.view.placement:
             current_load = compute_peak_worker_load(job.view.placement, move.demand)
-            if compute_peak_worker_load(placement, move.demand) >= current_load * (1 - MIN_RELIEF_FRACTION):
+            if compute_peak_worker_load(placement, move.demand) >= current_load * (1 - MIN_LOAD_GAIN):
                 return False
         if all(self.ledger.nodes[slot.node_id].is_ready for slots in placement.values() for slot in slots):
             self.accept_move(job, move, placement)
         else:
-            self._enter_booking(job, move, placement)
+            self._add_pending_move(job, move, placement)
         return True
 
     def estimate_deferred_node_count(self) -> int:
-        """Return the new nodes that deferred_starts need, by their slots alone. Call it before release_bookings."""
-        if not self.deferred_starts or all(self.jobs[name].view.placement for name in self.booked_jobs):
+        """Return the new nodes that deferred_starts need, by their slots alone. Needs the pending moves."""
+        if not self.deferred_starts or all(self.jobs[name].view.placement for name in self.pending_jobs):
             return 0  # the ready nodes may still have room for them
         needed_slots = sum(get_total_slots(job.demand) for job in self.deferred_starts)
         needed_slots -= sum(node.capacity.slot_count for node in self.ledger.nodes.values() if not node.footprints)
         node_count = int(needed_slots / self.settings.node_capacity.slot_count)
         return max(0, min(node_count, self.settings.max_nodes - len(self.ledger.nodes)))
 
-    def release_bookings(self) -> tuple[set[str], int]:
-        """Return the IDs of the existing nodes that only bookings use, and the number of new nodes they use."""
-        used_node_ids = {node_id for name in self.booked_jobs for node_id in self.ledger.get_footprints(name)}
-        for name in self.booked_jobs:
+    def release_pending_moves(self) -> tuple[set[str], int]:
+        """Return the IDs of the existing nodes that only pending moves use, and the number of new nodes they use."""
+        used_node_ids = {node_id for name in self.pending_jobs for node_id in self.ledger.get_footprints(name)}
+        used_node_ids |= self._requested_node_ids
+        for name in self.pending_jobs:
             self.ledger.set_footprints(name, self.jobs[name].get_footprints())
         for node_id in self._new_node_ids:
             self.ledger.remove_node(node_id)
@@ -173,24 +173,24 @@ class Cycle:
         """Remove this cycle's accepted moves and bookings from the ledger."""
         for name in list(self.accepted):
             self.restore_move(self.jobs[name], None)
-        self.release_bookings()
+        self.release_pending_moves()
 
     def build_actions(self) -> Iterator[PlacementAction]:
         for name, (move, placement) in self.accepted.items():
             view = self.jobs[name].view
             if placement != view.placement or move.rebalance_groups or move.cause == "manual":
-                utilization = view.settings.target_utilization
+                utilization = self.jobs[name].target_utilization
                 loads = {group: demand.subtask_slots * utilization for group, demand in move.demand.items()}
                 yield PlacementAction(
                     name, move.cause, move.reason, view.generation, placement, move.demand, loads, move.rebalance_groups
                 )
 
-    def _enter_booking(self, job: ManagedJob, move: Move, placement: Placement) -> None:
+    def _add_pending_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:
         self.accepted.pop(job.view.name, None)  # move includes it
-        self.booked_jobs.add(job.view.name)
-        self._enter_footprints(job, move, placement)
+        self.pending_jobs.add(job.view.name)
+        self._set_footprints(job, move, placement)
 
-    def _enter_footprints(self, job: ManagedJob, move: Move, placement: Placement) -> None:
+    def _set_footprints(self, job: ManagedJob, move: Move, placement: Placement) -> None:
         footprints = get_footprints(job.view.placement or placement, placement, move.demand)
         self.ledger.set_footprints(job.view.name, footprints)
 
@@ -198,4 +198,6 @@ class Cycle:
         if len(self.ledger.nodes) >= self.settings.max_nodes:
             return None
         self._new_node_ids.append(f"<new node {len(self._new_node_ids)}>")
-        return self.ledger.add_node(self._new_node_ids[-1], self.settings.node_capacity, is_ready=False)
+        node = self.ledger.add_node(self._new_node_ids[-1], self.settings.node_capacity, is_ready=False)
+        node.is_hypothetical = True
+        return node

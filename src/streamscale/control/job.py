@@ -5,13 +5,13 @@ import math
 import msgspec
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
-from streamscale.autoscaler.decision import Decision, Environment, Parallelism, RefusalReason
+from streamscale.autoscaler.decision import Decision, Environment, Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.graph.assignment import Placement, get_parallelism
+from streamscale.graph.fitting import count_subtasks_for_state
 from streamscale.scheduler.demand import (
-    DISK_FILL_LIMIT,
     Footprint,
     GroupDemand,
     JobDemand,
@@ -31,25 +31,20 @@ RESERVATION_HOLD_S = (600.0, 15.0)
 
 
 class ManagedJob:
+    """Only its own methods write its fields."""
+
     def __init__(self, view: JobView, environment: Environment, saved_state: bytes | None) -> None:
         self.view = view
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.
         self.is_decision_current = False
-        self._usable_disk_bytes = DISK_FILL_LIMIT * environment.disk_per_node_bytes
+        self._disk_bytes = environment.disk_per_node_bytes
         self.demand = self._estimate_demand()
         self.is_measured = False
         self.first_measured_at_s = -math.inf
         self._measured_slots: dict[str, float] = {}  # of the forward groups whose held reservation is higher
         self.moved_at_s = -math.inf
-        self.waiting_since_s: float | None = None
-        self.overloaded_since_s = math.inf  # since when subtasks that share a worker have needed more than it
-        # A change that did not fit is not placed again before refused_until_s.
-        self.refusal: RefusalReason = "cluster_capacity"
-        self.refused_until_s = -math.inf
-        self.overcommitted_until_s = -math.inf  # a failed relief of its workers is not retried before this
-        self.unconsolidated_until_s = -math.inf  # a failed consolidation is not retried before this
         self._held_until_s = self._retry_at_s = -math.inf
         self._failure_count = 0
 
@@ -58,9 +53,13 @@ class ManagedJob:
         return {name: group.parallelism for name, group in self.demand.items()}
 
     @property
+    def target_utilization(self) -> float:
+        return self.view.settings.target_utilization
+
+    @property
     def overload_limit(self) -> float:
         """The reserved fraction of a shared worker or node above which load is moved off it."""
-        return 1 + min(0.1, (1 / self.view.settings.target_utilization - 1) / 2)
+        return 1 + min(0.1, (1 / self.target_utilization - 1) / 2)
 
     @property
     def keep_limit(self) -> float:
@@ -113,7 +112,6 @@ class ManagedJob:
             self.view = msgspec.structs.replace(self.view, placement=target, is_running=False)
         self.demand, self._measured_slots = resize_demand(demand, current or target), {}
         self.is_decision_current = False
-        self.waiting_since_s = None
 
     def make_decision(self, metrics: JobMetrics | None, now_s: float, cluster: ClusterSettings) -> bool:
         """Set decision. Return whether the job's footprints have changed."""
@@ -170,7 +168,7 @@ class ManagedJob:
         if not view.placement:
             for name, (minimum, maximum) in get_group_bounds(view.graph, view.settings).items():
                 count = known[name].parallelism if name in known else view.graph.groups[name].initial_parallelism
-                fitting_count = math.ceil(state_bytes.get(name, 0) / self._usable_disk_bytes)
+                fitting_count = count_subtasks_for_state(state_bytes.get(name, 0), self._disk_bytes)
                 parallelism[name] = min(max(count or minimum, minimum, fitting_count), maximum)
         subtask_slots = 1.0 if max(parallelism.values()) > 1 else SMALL_JOB_SLOTS / len(parallelism)
         return {

@@ -19,6 +19,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     time_scale: float = 1.0  # curve seconds per wall-clock second
     # True while nodes that have no NodeView, and cannot be released yet, keep the cluster at max_nodes.
     is_growth_blocked: bool = False
+    min_spare_slots: int = 0
 
     def compress_duration(self, curve_s: float, minimum_s: float) -> float:
         return compress_duration(curve_s, minimum_s, self.time_scale)

@@ -6,10 +6,9 @@ from collections.abc import Mapping
 import msgspec
 
 from streamscale.graph.assignment import Placement, Slot
+from streamscale.graph.fitting import DISK_FILL_LIMIT as DISK_FILL_LIMIT
 
 WORKER_MEMORY_BYTES = 64 * 2**20
-# The rest of a disk covers uneven key groups, uncommitted overlays and growth between decisions.
-DISK_FILL_LIMIT = 0.85
 
 
 class NodeCapacity(msgspec.Struct, frozen=True):

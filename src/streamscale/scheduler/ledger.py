@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from streamscale.scheduler.demand import DISK_FILL_LIMIT, WORKER_MEMORY_BYTES, Footprint, NodeCapacity
+from streamscale.graph.fitting import DISK_FILL_LIMIT
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, Footprint, NodeCapacity
 
 
 class _IndexKey(NamedTuple):
@@ -24,12 +25,23 @@ class LedgerNode:
     sequence_number: int
     is_ready: bool = True
     is_cordoned: bool = False  # accepts no new subtask
+    is_hypothetical: bool = False  # not requested yet
     total: Footprint = field(default_factory=Footprint)
     footprints: dict[str, Footprint] = field(default_factory=dict)  # by job name
 
     @property
     def free_slots(self) -> float:
         return self.capacity.slot_count - self.total.reserved_slots
+
+    @property
+    def spare_slots(self) -> int:
+        """The whole slots that any job could take once the rescales in flight have completed."""
+        if self.is_cordoned:
+            return 0
+        total = self.total
+        # A job has one worker per slot, so it cannot use what its own workers leave free.
+        used_slots = total.final_worker_count if len(self.footprints) == 1 else total.final_slots
+        return max(0, int(self.capacity.slot_count - used_slots + 1e-6))
 
     @property
     def free_bytes(self) -> int:

@@ -3,7 +3,8 @@
 from collections.abc import Iterable
 
 from streamscale.errors import InvalidInputError
-from streamscale.scheduler.demand import DISK_FILL_LIMIT, JobDemand, NodeCapacity, get_footprints, get_total_slots
+from streamscale.graph.fitting import DISK_FILL_LIMIT
+from streamscale.scheduler.demand import JobDemand, NodeCapacity, get_footprints, get_total_slots
 from streamscale.scheduler.ledger import Ledger
 from streamscale.scheduler.placement import PlacementOptions, place_job
 

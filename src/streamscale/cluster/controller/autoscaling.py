@@ -51,7 +51,8 @@ class AutoscalingDriver:
         return job.build_status(reserved_slots, f"Waiting for nodes: {error}" if error else "Waiting for nodes.", now_s)
 
     def get_decision(self, name: str) -> Decision | None:
-        return self.loop.jobs[name].decision if name in self.loop.jobs else None
+        outcome = self.loop.get_outcome(name)
+        return outcome.build_report() if outcome else None
 
     def explain_job(self, name: str) -> list[OperatorExplanation]:
         decision = self.get_decision(name)
@@ -90,9 +91,9 @@ class AutoscalingDriver:
         max_start_count = MAX_PENDING_WRITES - self._pending_write_count
         # Planning for a full cluster can take seconds, which must delay neither the API nor the lease's renewal.
         plan = await asyncio.to_thread(self.loop.plan_cycle, self._nodes.get_views(), now_s, max_start_count)
-        async for name, decision in iterate_in_time_slices(plan.decisions):
+        async for name, outcome in iterate_in_time_slices(plan.decisions):
             with isolate_errors(name, self._errors):
-                self._record_decision(self._table.jobs[name], decision)
+                self._record_decision(self._table.jobs[name], outcome.build_report())
         async for action in iterate_in_time_slices((*plan.rescales, *plan.starts)):
             with isolate_errors(action.job, self._errors):
                 self._request_placement(self._table.jobs[action.job], action)

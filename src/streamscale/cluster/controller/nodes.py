@@ -132,6 +132,7 @@ class NodeManager:
             config.min_billing_s,
             config.time_scale,
             self._is_growth_blocked,
+            config.min_spare_slots,
         )
 
     def get_views(self) -> list[NodeView]:

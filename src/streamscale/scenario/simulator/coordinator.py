@@ -9,6 +9,7 @@ import numpy as np
 
 from streamscale.graph.assignment import Assignment, Placement
 from streamscale.graph.balancing import KeyGroupStats, build_assignment, find_moved_key_groups
+from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.measurements import RescaleMeasurement
@@ -19,7 +20,7 @@ from streamscale.scenario.simulator.dataflow import Dataflow
 from streamscale.scenario.simulator.nodes import NodePool
 from streamscale.scenario.simulator.skew import get_key_group_weights
 from streamscale.scenario.simulator.topology import sum_by_index
-from streamscale.scheduler.demand import DISK_FILL_LIMIT, WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity
 from streamscale.scheduler.recovery import NodeHeadroom, place_lost_subtasks
 
 RECOVERY_RETRY_S = 1.0

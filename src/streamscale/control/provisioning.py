@@ -1,0 +1,77 @@
+"""Decides which nodes to request and release: those for pending moves, for min_nodes and for the spare pool."""
+
+from collections.abc import Collection
+
+import msgspec
+
+from streamscale.control.actions import Plan
+from streamscale.control.cycle import Cycle
+from streamscale.control.spares import SparePool
+from streamscale.control.views import ClusterSettings, NodeView
+
+# A node request that is still pending after this many start-ups, plus the margin, is replaced.
+REQUEST_TIMEOUT_STARTUPS = 3.0
+REQUEST_TIMEOUT_MARGIN_S = 60.0
+MIN_RETENTION_S = 2.0
+
+
+class SpareStatus(msgspec.Struct, frozen=True):
+    """The whole slots that neither a job nor a pending move reserves."""
+
+    target_slots: float = 0.0
+    ready_slots: int = 0
+    starting_slots: int = 0
+    reason: str = ""  # for target_slots
+
+
+def is_request_overdue(node: NodeView, settings: ClusterSettings, now_s: float) -> bool:
+    timeout_s = REQUEST_TIMEOUT_STARTUPS * settings.node_startup_s + REQUEST_TIMEOUT_MARGIN_S
+    return not node.is_ready and now_s - node.requested_at_s > timeout_s
+
+
+class Provisioner:
+    def __init__(self) -> None:
+        self.spare_pool = SparePool()
+        self.spare_status = SpareStatus()
+        self._retained_until_s: dict[str, float] = {}  # by node ID
+
+    def retain_node(self, node_id: str, settings: ClusterSettings, needed_at_s: float) -> None:
+        """Keep an empty node for one start-up time, so that a decision that briefly lapses does not restart it."""
+        self._retained_until_s[node_id] = needed_at_s + max(settings.node_startup_s, MIN_RETENTION_S)
+
+    def plan_nodes(self, cycle: Cycle, releasable_node_ids: Collection[str], plan: Plan) -> None:
+        """Add node requests and releases to plan, and remove the cycle's pending moves from the ledger."""
+        settings, nodes, now_s, pool = cycle.settings, cycle.ledger.nodes, cycle.now_s, self.spare_pool
+        spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready
+        for node in nodes.values():
+            spare_slots[node.is_ready] += node.spare_slots if node.footprints or not node.is_hypothetical else 0
+        request_count = cycle.estimate_deferred_node_count()
+        needed_node_ids, new_node_count = cycle.release_pending_moves()
+        for node_id in needed_node_ids:
+            self.retain_node(node_id, settings, now_s)
+        self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}
+        pool.update_target(cycle.jobs, settings, sum(node.capacity.slot_count for node in nodes.values()), now_s)
+
+        request_count += new_node_count
+        while len(nodes) + request_count < settings.min_nodes or (
+            sum(spare_slots.values()) < pool.target_slots and len(nodes) + request_count < settings.max_nodes
+        ):
+            request_count += 1
+            spare_slots[False] += settings.node_capacity.slot_count
+        plan.node_request_count = request_count
+
+        surplus_count = len(nodes) - settings.min_nodes
+        for node_id, node in reversed(nodes.items()):
+            if node.footprints:
+                continue
+            is_surplus = (
+                surplus_count > 0
+                and node_id in releasable_node_ids
+                and node_id not in self._retained_until_s
+                and (not node.spare_slots or sum(spare_slots.values()) - node.spare_slots >= pool.target_slots)
+            )
+            if is_surplus or node.is_cordoned:
+                plan.released_node_ids.append(node_id)
+                surplus_count -= 1
+                spare_slots[node.is_ready] -= node.spare_slots
+        self.spare_status = SpareStatus(pool.target_slots, spare_slots[True], spare_slots[False], pool.reason)

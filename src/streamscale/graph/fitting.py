@@ -1,0 +1,28 @@
+"""The rules for fitting forward groups to limited disks and slots, shared by the policy and the scheduler."""
+
+import heapq
+import math
+from collections.abc import Iterator, Mapping
+
+# State is placed up to this fraction of a disk. The rest covers uneven key groups, uncommitted overlays and growth.
+DISK_FILL_LIMIT = 0.85
+# State that has grown to this fraction of a disk is moved or split.
+DISK_OVERLOAD_LIMIT = 0.92
+
+
+def count_subtasks_for_state(state_bytes: float, disk_bytes: float, limit: float = DISK_FILL_LIMIT) -> int:
+    """Return the lowest parallelism at which a subtask's state fills at most limit of a disk."""
+    return math.ceil(state_bytes / (limit * disk_bytes))
+
+
+def iterate_bottleneck_first(
+    start: Mapping[str, int], requested: Mapping[str, int], loads: Mapping[str, float]
+) -> Iterator[str]:
+    """Yield the group that gets each subtask from start up to requested: the one with the most load per subtask."""
+    queue = [(-loads[name] / count, name, count) for name, count in start.items() if count < requested[name]]
+    heapq.heapify(queue)
+    while queue:
+        _, name, count = heapq.heappop(queue)
+        yield name
+        if count + 1 < requested[name]:
+            heapq.heappush(queue, (-loads[name] / (count + 1), name, count + 1))
