@@ -64,9 +64,7 @@ class Cycle:
         self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
         self.accepted: dict[str, tuple[Move, Placement]] = {}
         self.pending_jobs: set[str] = set()
-        self.underprovisioned_jobs: set[str] = (
-            set()
-        )  # they lack what they need to stay fresh, even with new nodes
+        self.underprovisioned_jobs: set[str] = set()  # they lack what they need to stay fresh, even with new nodes
         self.remaining_start_count = max_start_count
         self.deferred_starts: list[ManagedJob] = []  # beyond max_start_count
         self._new_node_ids: list[str] = []

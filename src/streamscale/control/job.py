@@ -54,7 +54,7 @@ class ManagedJob:
 
     @property
     def target_utilization(self) -> float:
-        return self.view.settings.target_utilization
+        return self.autoscaler.get_headroom().target_utilization
 
     @property
     def overload_limit(self) -> float:
