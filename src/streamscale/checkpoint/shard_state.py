@@ -33,6 +33,7 @@ class Savepoint(msgspec.Struct, frozen=True):
     state_bytes: dict[str, int]
     output_counts: dict[str, int]
     segments: list[SegmentRef]
+    record: bytes  # the encoded JobRecord of that version; empty if it was never logged
 
 
 class CommittedJob(msgspec.Struct):
