@@ -3,13 +3,31 @@
 import logging
 import os
 import sys
+from collections.abc import Callable
+from contextlib import suppress
 
 import structlog
-from structlog.typing import Processor
+from structlog.typing import EventDict, Processor
 
 from streamscale.errors import InvalidInputError
+from streamscale.redaction import redact_text
 
 LOG_LEVEL_VARIABLE = "STREAMSCALE_LOG_LEVEL"
+
+
+class _StderrLogger:
+    def __getattr__(self, _level: str) -> Callable[[str], None]:
+        return write_diagnostic
+
+
+def write_diagnostic(message: str) -> None:
+    """Write a line to stderr. It is dropped if the disk is full, which must not end the process."""
+    with suppress(OSError):
+        os.write(2, f"{message}\n".encode(errors="backslashreplace"))
+
+
+def _redact_event(_logger: object, _method: str, event: EventDict) -> EventDict:
+    return {key: redact_text(value) if isinstance(value, str) else value for key, value in event.items()}
 
 
 def configure_logging(role: str, **fields: object) -> None:
@@ -23,6 +41,7 @@ def configure_logging(role: str, **fields: object) -> None:
         structlog.processors.TimeStamper(fmt="iso", key="time"),
         lambda _logger, _method, event: {"time": event["time"], "role": role, **fields, **event},
         structlog.processors.format_exc_info,
+        _redact_event,
     ]
     renderer: Processor = (
         structlog.dev.ConsoleRenderer(timestamp_key="time", exception_formatter=structlog.dev.plain_traceback)
@@ -32,7 +51,7 @@ def configure_logging(role: str, **fields: object) -> None:
     structlog.configure(
         processors=[*annotators, renderer],
         wrapper_class=structlog.make_filtering_bound_logger(level),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=lambda *_: _StderrLogger(),
     )
     # Libraries such as asyncio and aiohttp use the logging module.
     handler = logging.StreamHandler()

@@ -3,7 +3,6 @@
 import argparse
 import signal
 import socket
-import sys
 import time
 from contextlib import suppress
 
@@ -50,10 +49,7 @@ def run_up(arguments: argparse.Namespace) -> None:
         print("Start a job with `streamscale submit FILE`. Ctrl-C stops the cluster.", flush=True)
         while True:
             time.sleep(SUPERVISION_INTERVAL_S)
-            for process in cluster.controllers + cluster.coordinators:
-                if not process.is_running():
-                    print(f"{process.name} exited and is being restarted; see {process.log_path}", file=sys.stderr)
-                    process.start()
+            cluster.restart_exited_processes()
     print("Stopped. `streamscale up` resumes the cluster's jobs.")
 
 

@@ -29,6 +29,7 @@ from streamscale.cluster.processes import (
     list_processes,
 )
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.logs import write_diagnostic
 from streamscale.storage.durable_files import write_atomically
 from streamscale.transport.addresses import LOOPBACK_HOST
 from streamscale.transport.credentials import create_credentials, load_credentials
@@ -128,6 +129,16 @@ class LocalCluster:
         self.coordinators.append(self._start_process(name, CoordinatorConfig(access=self.access, coordinator_id=name)))
         return self.coordinators[-1]
 
+    def restart_exited_processes(self) -> None:
+        """A process that cannot start, such as on a full disk, is left for the next call."""
+        for process in self.controllers + self.coordinators:
+            if not process.is_running():
+                write_diagnostic(f"{process.name} exited and is being restarted; see {process.log_path}")
+                try:
+                    process.start()
+                except OSError as error:
+                    write_diagnostic(f"cannot restart {process.name} yet: {error}")
+
     def get_agents(self) -> dict[str, RoleProcess]:
         """Return the agent of each node that has not been released, by node ID."""
         processes = list_processes(self.directory, self.options.environment)
@@ -146,8 +157,9 @@ class LocalCluster:
             directory.root.mkdir(mode=0o700, parents=True, exist_ok=True)
             if not acquire_exclusive_lock(resources.enter_context(directory.owner_lock.open("w"))):
                 raise InvalidInputError(f"a cluster is already running in {directory.root}")
-            for path in (directory.processes, directory.logs, directory.nodes):
+            for path in (directory.processes, directory.logs, directory.nodes, directory.root / "store"):
                 path.mkdir(exist_ok=True)
+                path.chmod(0o700)  # An existing root is the user's, and keeps its mode.
             self._remove_processes()
             directory.owner_fifo.unlink(missing_ok=True)
             os.mkfifo(directory.owner_fifo, 0o600)

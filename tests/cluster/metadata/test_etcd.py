@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 
 import grpc
 import pytest
@@ -148,3 +149,25 @@ async def test_client_certificate_and_password(tmp_path, request, monkeypatch):
     async with open_store(server.url) as store:
         with pytest.raises(MetadataUnavailableError):
             await store.get("a")
+
+
+async def test_slow_authentication_is_sent_once_and_an_outage_keeps_the_token(etcd_url, monkeypatch):
+    requests = []
+
+    async def authenticate_slowly(request):
+        requests.append(request)
+        await asyncio.sleep(0.5)
+        return rpc.AuthenticateResponse(token="token")
+
+    async def fail_once(endpoint):
+        if failures:
+            raise failures.pop()
+        return endpoint.token
+
+    failures = [grpc.aio.AioRpcError(grpc.StatusCode.UNAVAILABLE, grpc.aio.Metadata(), grpc.aio.Metadata())]
+    monkeypatch.setenv("STREAMSCALE_ETCD_USER", "root")
+    monkeypatch.setattr(etcd_client, "_FIRST_ATTEMPT_TIMEOUT_S", 0.02)
+    monkeypatch.setattr(rpc, "AuthStub", lambda _: SimpleNamespace(Authenticate=authenticate_slowly))
+    async with open_store(etcd_url) as store:
+        assert await asyncio.gather(*(store._client.call(fail_once) for _ in range(5))) == ["token"] * 5
+    assert len(requests) == 1

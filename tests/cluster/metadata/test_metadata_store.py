@@ -1,6 +1,8 @@
 """The behaviour that SQLite and etcd share."""
 
 import asyncio
+import fcntl
+import os
 import sqlite3
 
 import pytest
@@ -112,3 +114,14 @@ def test_unknown_sqlite_format_is_refused(tmp_path):
     sqlite3.connect(tmp_path / "metadata.db").execute("PRAGMA user_version = 9").connection.close()
     with pytest.raises(InvalidInputError, match="format version 9"):
         open_metadata_store(str(tmp_path / "metadata.db"))
+
+
+async def test_sqlite_write_waits_for_the_lock_that_covers_another_connections_checkpoint(tmp_path):
+    async with open_store(str(tmp_path / "metadata.db")) as store:
+        descriptor = os.open(tmp_path / "metadata.db-leases", os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        write = asyncio.create_task(store.put("a", b"1"))
+        await asyncio.sleep(0.2)
+        assert await store.get("a") is None
+        os.close(descriptor)
+        assert await write == (await store.get("a")).revision

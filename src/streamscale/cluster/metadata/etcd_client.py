@@ -42,8 +42,9 @@ _PERMANENT_CODES = (
     grpc.StatusCode.OUT_OF_RANGE,
     grpc.StatusCode.FAILED_PRECONDITION,
 )
+_TOKEN_DETAILS = ("etcdserver: revision of auth store is old",)
 # These have a permanent code, but another member or a new token succeeds.
-_TRANSIENT_DETAILS = ("etcdserver: rpc not supported for learner", "etcdserver: revision of auth store is old")
+_TRANSIENT_DETAILS = ("etcdserver: rpc not supported for learner", *_TOKEN_DETAILS)
 
 
 class Endpoint:
@@ -60,6 +61,7 @@ class Endpoint:
         self.leases = rpc.LeaseStub(self.channel)
         self.watches = rpc.WatchStub(self.channel)
         self.token = ""
+        self.authentication: asyncio.Task[None] | None = None  # shared by all requests that need a token
         self.replied_at_s = -math.inf  # time.monotonic() of the latest reply
 
     @property
@@ -110,23 +112,44 @@ class EtcdClient:
         self, endpoint: Endpoint, send_request: Callable[[Endpoint], Awaitable[Result]], timeout_s: float
     ) -> Result:
         """Run send_request once. Raise TimeoutError or AioRpcError."""
+        token = ""
         try:
             async with asyncio.timeout(timeout_s):
                 await wait_while_partitioned()
                 if self._user and not endpoint.token:
-                    request = rpc.AuthenticateRequest(name=self._user, password=self._password)
-                    endpoint.token = (await rpc.AuthStub(endpoint.channel).Authenticate(request)).token
+                    await self._wait_for_token(endpoint)
+                token = endpoint.token
                 result = await send_request(endpoint)
                 await wait_while_partitioned()
                 endpoint.replied_at_s = time.monotonic()
                 return result
-        except grpc.aio.AioRpcError:
-            endpoint.token = ""  # It may have expired, or the member may have restarted.
+        except grpc.aio.AioRpcError as error:
+            is_token_rejected = error.code() == grpc.StatusCode.UNAUTHENTICATED or error.details() in _TOKEN_DETAILS
+            if is_token_rejected and token == endpoint.token:
+                endpoint.token = ""
             raise
 
     async def close(self) -> None:
         for endpoint in self._endpoints:
+            if endpoint.authentication:
+                endpoint.authentication.cancel()
             await endpoint.channel.close()
+
+    async def _wait_for_token(self, endpoint: Endpoint) -> None:
+        """etcd hashes the password even for a cancelled request, so a client has one at a time, without a deadline.
+
+        Repeating it after each timeout would add work faster than etcd completes it. See journal/metadata-store.md.
+        """
+
+        async def request_token() -> None:
+            request = rpc.AuthenticateRequest(name=self._user, password=self._password)
+            endpoint.token = (await rpc.AuthStub(endpoint.channel).Authenticate(request)).token
+
+        if endpoint.authentication is None or endpoint.authentication.done():
+            endpoint.authentication = asyncio.create_task(request_token())
+            # Marks a failure as retrieved, in case every waiter has timed out.
+            endpoint.authentication.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await asyncio.shield(endpoint.authentication)
 
 
 def _load_channel_credentials(tls: TlsFiles | None) -> Any:

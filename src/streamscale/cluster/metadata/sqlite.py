@@ -5,6 +5,7 @@ transaction blocks every other writer, so periodic work must not take the write 
 """
 
 import asyncio
+import fcntl
 import os
 import sqlite3
 import time
@@ -34,6 +35,7 @@ Result = TypeVar("Result")
 _FORMAT_VERSION = 1
 POLL_INTERVAL_S = 0.05
 _EXPIRY_INTERVAL_S = 0.2
+_LOCK_POLL_INTERVAL_S = 0.002
 _READER_BUSY_TIMEOUT_S = 0.25
 _SCHEMA = f"""
 CREATE TABLE entries (key TEXT PRIMARY KEY, revision INTEGER NOT NULL, lease_id INTEGER NOT NULL, value BLOB NOT NULL);
@@ -47,20 +49,53 @@ PRAGMA journal_mode = WAL;
 _HAS_PREFIX = "key >= :prefix AND key < :prefix || char(1114111)"
 
 
+class _Connection(sqlite3.Connection):
+    lock_directory: Path
+    busy_timeout_s: float
+
+    @contextmanager
+    def begin_transaction(self, mode: str) -> Iterator[None]:
+        self.execute(f"BEGIN {mode}")
+        with self:
+            yield
+
+    @contextmanager
+    def begin_write(self) -> Iterator[None]:
+        """Hold a file lock until COMMIT returns, and so through the WAL checkpoint that COMMIT may run.
+
+        SQLite releases its own write lock before that checkpoint. Before version 3.51.3, another connection's write
+        during it can corrupt the database: https://sqlite.org/wal.html#walresetbug
+        """
+        descriptor, deadline_s = os.open(self.lock_directory, os.O_RDONLY), time.monotonic() + self.busy_timeout_s
+        try:
+            while True:
+                with suppress(BlockingIOError):
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                if time.monotonic() > deadline_s:
+                    raise sqlite3.OperationalError("database is locked")
+                time.sleep(_LOCK_POLL_INTERVAL_S)
+            with self.begin_transaction("IMMEDIATE"):
+                yield
+        finally:
+            os.close(descriptor)
+
+
 class _Session:
     """A database connection and the one thread that uses it."""
 
-    def __init__(self, path: Path, busy_timeout_s: float) -> None:
+    def __init__(self, path: Path, lock_directory: Path, busy_timeout_s: float) -> None:
         self._path = path
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
-        self._database = sqlite3.connect(path, REQUEST_TIMEOUT_S, isolation_level=None, check_same_thread=False)
+        self._database = _Connection(path, REQUEST_TIMEOUT_S, isolation_level=None, check_same_thread=False)
+        self._database.lock_directory, self._database.busy_timeout_s = lock_directory, busy_timeout_s
         (version,) = self._database.execute("PRAGMA user_version").fetchone()
         if version != _FORMAT_VERSION:
             raise InvalidInputError(f"{path} has format version {version}; this release reads {_FORMAT_VERSION}")
         self._database.execute("PRAGMA synchronous = FULL")
         self._database.execute(f"PRAGMA busy_timeout = {int(busy_timeout_s * 1000)}")
 
-    async def run(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
+    async def run(self, operation: Callable[[_Connection], Result]) -> Result:
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 await wait_while_partitioned()
@@ -85,8 +120,8 @@ class SqliteStore(MetadataStore):
             create_directory(self._lease_directory)
             if not path.exists():
                 _create_database(path)
-            self._reader = _Session(path, _READER_BUSY_TIMEOUT_S)
-            self._writer = _Session(path, REQUEST_TIMEOUT_S)
+            self._reader = _Session(path, self._lease_directory, _READER_BUSY_TIMEOUT_S)
+            self._writer = _Session(path, self._lease_directory, REQUEST_TIMEOUT_S)
         except (OSError, sqlite3.DatabaseError) as error:
             raise InvalidInputError(f"cannot open metadata store {path}: {error}") from error
 
@@ -112,8 +147,8 @@ class SqliteStore(MetadataStore):
             await asyncio.sleep(self._poll_interval_s)
 
     async def grant_lease(self, ttl_s: float) -> int:
-        def insert_lease(database: sqlite3.Connection) -> int:
-            with _begin_transaction(database, "IMMEDIATE"):
+        def insert_lease(database: _Connection) -> int:
+            with database.begin_write():
                 lease_id = database.execute("INSERT INTO leases (ttl_s) VALUES (?)", [ttl_s]).lastrowid
                 assert lease_id is not None
                 self._get_lease_path(lease_id).touch()
@@ -122,7 +157,7 @@ class SqliteStore(MetadataStore):
         return await self._writer.run(insert_lease)
 
     async def renew_lease(self, lease_id: int) -> bool:
-        def touch_lease(database: sqlite3.Connection) -> bool:
+        def touch_lease(database: _Connection) -> bool:
             try:
                 os.utime(self._get_lease_path(lease_id))
             except FileNotFoundError:
@@ -139,12 +174,12 @@ class SqliteStore(MetadataStore):
         await self._writer.close()
 
     async def _write(self, key: str, value: bytes | None, lease_id: int, conditions: dict[str, int]) -> int | None:
-        def write_entry(database: sqlite3.Connection) -> int | None:
+        def write_entry(database: _Connection) -> int | None:
             self._expire_leases(database)
             # Checked first without the write lock, which a standby's repeated campaign would otherwise take.
             if not _check_conditions(database, conditions):
                 return None
-            with _begin_transaction(database, "IMMEDIATE"):
+            with database.begin_write():
                 if not _check_conditions(database, conditions):
                     return None
                 if lease_id and not _has_lease(database, lease_id):
@@ -158,14 +193,14 @@ class SqliteStore(MetadataStore):
 
         return await self._writer.run(write_entry)
 
-    async def _read(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
-        def expire_and_read(database: sqlite3.Connection) -> Result:
+    async def _read(self, operation: Callable[[_Connection], Result]) -> Result:
+        def expire_and_read(database: _Connection) -> Result:
             self._expire_leases(database)
             return operation(database)
 
         return await self._reader.run(expire_and_read)
 
-    def _expire_leases(self, database: sqlite3.Connection) -> None:
+    def _expire_leases(self, database: _Connection) -> None:
         if time.monotonic() < self._next_expiry_s:
             return
         # If another process holds the write lock, the request proceeds and a later one expires the lease.
@@ -181,8 +216,8 @@ class SqliteStore(MetadataStore):
         except FileNotFoundError:
             return True
 
-    def _delete_lease(self, lease_id: int, database: sqlite3.Connection) -> None:
-        with _begin_transaction(database, "IMMEDIATE"):
+    def _delete_lease(self, lease_id: int, database: _Connection) -> None:
+        with database.begin_write():
             if database.execute("DELETE FROM leases WHERE id = ?", [lease_id]).rowcount:
                 database.execute("DELETE FROM entries WHERE lease_id = ?", [lease_id])
                 _advance_revision(database)
@@ -203,38 +238,31 @@ def _create_database(path: Path) -> None:
     sync_directory(path.parent)
 
 
-@contextmanager
-def _begin_transaction(database: sqlite3.Connection, mode: str) -> Iterator[None]:
-    database.execute(f"BEGIN {mode}")
-    with database:
-        yield
-
-
-def _check_conditions(database: sqlite3.Connection, conditions: dict[str, int]) -> bool:
+def _check_conditions(database: _Connection, conditions: dict[str, int]) -> bool:
     query = f"SELECT coalesce(max(revision), {ABSENT_REVISION}) FROM entries WHERE key = ?"
     return all(database.execute(query, [key]).fetchone()[0] == revision for key, revision in conditions.items())
 
 
-def _has_lease(database: sqlite3.Connection, lease_id: int) -> bool:
+def _has_lease(database: _Connection, lease_id: int) -> bool:
     return bool(database.execute("SELECT 1 FROM leases WHERE id = ?", [lease_id]).fetchall())
 
 
-def _get_revision(database: sqlite3.Connection) -> int:
+def _get_revision(database: _Connection) -> int:
     return int(database.execute("SELECT revision FROM counter").fetchone()[0])
 
 
-def _advance_revision(database: sqlite3.Connection) -> int:
+def _advance_revision(database: _Connection) -> int:
     database.execute("UPDATE counter SET revision = revision + 1")
     return _get_revision(database)
 
 
 def _read_changes(
-    prefix: str, since_revision: int, known_keys: frozenset[str], database: sqlite3.Connection
+    prefix: str, since_revision: int, known_keys: frozenset[str], database: _Connection
 ) -> tuple[int, dict[str, Entry | None]]:
     if _get_revision(database) == since_revision:
         return since_revision, {}
     parameters = {"prefix": prefix, "revision": since_revision}
-    with _begin_transaction(database, "DEFERRED"):
+    with database.begin_transaction("DEFERRED"):
         keys = {key for (key,) in database.execute(f"SELECT key FROM entries WHERE {_HAS_PREFIX}", parameters)}
         query = f"SELECT key, value, revision FROM entries WHERE revision > :revision AND {_HAS_PREFIX}"
         changed = {row[0]: Entry(*row) for row in database.execute(f"{query} ORDER BY revision", parameters)}
