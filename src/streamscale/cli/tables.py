@@ -112,7 +112,7 @@ def print_settings(settings: JobSettings) -> None:
     rows = [
         ("autoscaling", get_autoscaling_mode(settings)),
         ("policy", settings.policy),
-        ("target-utilization", f"{settings.target_utilization:g}"),
+        ("target-utilization", f"{settings.target_utilization:g}" if settings.target_utilization else "automatic"),
         ("freshness-target-s", f"{settings.freshness_target_s:g}"),
         ("slot-quota", format_value(settings.slot_quota, "g")),
     ]

@@ -75,6 +75,21 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     node_speeds: dict[str, float] = {}  # of the placement's nodes whose speed is not 1; a later recovery uses them
 
 
+class CodeVersion(msgspec.Struct, frozen=True):
+    """Code that a job ran before, to which it can be rolled back."""
+
+    version: int
+    program: ProgramRef
+    graph: JobGraph  # with the bounds in the code
+
+
+class RestoreRequest(msgspec.Struct, frozen=True):
+    """Returns a job's state and offsets to a savepoint. It stays in the record, and is applied once."""
+
+    request_id: str
+    savepoint_version: int  # the code version at whose end the savepoint was taken
+
+
 class JobRecord(msgspec.Struct, frozen=True):
     """What the user asked for. Replacing program, and graph with it, upgrades the job and keeps its state."""
 
@@ -82,7 +97,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     graph: JobGraph  # with the bounds in effect
     program: ProgramRef
     shard: str  # from choose_shard; never changes
-    desired_state: Literal["running", "cancelled"] = "running"
+    desired_state: Literal["running", "cancelled", "deleted"] = "running"
     checkpoint_interval_s: float = 1.0
     retention_s: float | None = None  # committed output is deleted at this age; None keeps it
     variables: dict[str, str] = {}
@@ -91,11 +106,13 @@ class JobRecord(msgspec.Struct, frozen=True):
     rescale: RescaleRequest | None = None
     submitted_at_s: float = 0.0
     job_id: str = ""  # random; a deleted and resubmitted job has a new one
-    version: int = 0  # incremented by each change that a user makes
-    change_ids: tuple[int, ...] = ()  # of the latest versions, which tell a descendant from a diverged record
-    is_deleted: bool = False  # the coordinator commits the deletion, then removes the record
+    version: int = 0  # incremented by each change of program, and by each rollback
+    restore: RestoreRequest | None = None
+    change_count: int = 0  # of the changes that users have made
+    change_ids: tuple[int, ...] = ()  # of the latest changes, which tell a descendant from a diverged record
     recovered_at_s: float = 0.0  # when the coordinator replaced an outdated record with the one in the log
     # Read only by controllers.
+    versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it

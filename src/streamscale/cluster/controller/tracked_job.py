@@ -164,7 +164,7 @@ class TrackedJob:
             rates = [_compute_arrival_rate(previous, metrics, name) for name in self.graph.sources]
             if None not in rates:
                 self.source_rate = sum(rate or 0.0 for rate in rates)
-        return metrics
+        return msgspec.structs.replace(metrics, freshness_s=self.summary.freshness_s or 0.0)
 
     def get_deployed_graph(self) -> JobGraph:
         """Return the graph with the bounds that were committed together with self.parallelism."""
