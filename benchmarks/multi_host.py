@@ -1,16 +1,19 @@
 """Run one host's part of a benchmark cluster with etcd, MinIO and TLS, until the process is terminated.
 
 Every host needs the same directory from `streamscale certificates --host CONTROL_HOST`. Arguments that this script
-does not know go to the controller, the agent or benchmarks.wide_job.
+does not know go to the controller, the agent, `streamscale bench` or benchmarks.wide_job.
 """
 
 import argparse
 import hashlib
 import json
 import os
+import random
 import shutil
+import signal
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -21,6 +24,7 @@ from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.metadata.local_etcd import ETCD_ENVIRONMENT
 from streamscale.cluster.server_process import ServerProcess
+from streamscale.scenario.bench.throttling import Throttle
 from streamscale.transport.credentials import load_credentials
 
 STREAMSCALE_COMMAND = [sys.executable, "-m", "streamscale"]
@@ -28,6 +32,7 @@ COORDINATOR_COUNT = 2
 
 
 def build_environment(arguments, credentials):
+    store_host = random.Random(arguments.host).choice(arguments.store_hosts)
     return {
         "STREAMSCALE_CONTROLLER": f"https://{arguments.control_host}:{arguments.base_port}",
         "STREAMSCALE_METADATA": f"etcds://{arguments.control_host}:{arguments.base_port + 1}",
@@ -35,7 +40,7 @@ def build_environment(arguments, credentials):
         "STREAMSCALE_CREDENTIALS": str(arguments.credentials.resolve()),
         "STREAMSCALE_BIND_HOST": arguments.bind_host or arguments.host,
         "STREAMSCALE_ADVERTISE_HOST": arguments.host,
-        "AWS_ENDPOINT_URL": f"http://{arguments.store_host}:{arguments.base_port + 3}",
+        "AWS_ENDPOINT_URL": f"http://{store_host}:{arguments.base_port + 3}",
         "AWS_ACCESS_KEY_ID": "streamscale",
         "AWS_SECRET_ACCESS_KEY": hashlib.sha256(credentials.token.encode()).hexdigest()[:32],
         "AWS_REGION": "us-east-1",
@@ -43,7 +48,6 @@ def build_environment(arguments, credentials):
 
 
 def run_store(arguments, _credentials, _role_arguments):
-    (arguments.directory / "minio" / "checkpoints").mkdir(parents=True, exist_ok=True)
     address = f"{os.environ['STREAMSCALE_BIND_HOST']}:{arguments.base_port + 3}"
     os.environ.update(
         MINIO_ROOT_USER=os.environ["AWS_ACCESS_KEY_ID"],
@@ -53,7 +57,16 @@ def run_store(arguments, _credentials, _role_arguments):
         MINIO_CALLHOME_ENABLE="off",
     )
     directory = arguments.directory / "minio"
-    server = ServerProcess(["minio", "server", f"--address={address}", directory], arguments.directory / "minio.log")
+    drives = [directory]
+    if len(arguments.store_hosts) > 1:
+        # Each object is striped over one pair of servers, without parity. MINIO_CI_CD allows the root disk.
+        os.environ.update(MINIO_ERASURE_SET_DRIVE_COUNT="2", MINIO_STORAGE_CLASS_STANDARD="EC:0", MINIO_CI_CD="on")
+        drives = [f"http://{host}:{arguments.base_port + 3}{directory.resolve()}" for host in arguments.store_hosts]
+    server = ServerProcess(["minio", "server", f"--address={address}", *drives], arguments.directory / "minio.log")
+    while not (directory / ".minio.sys" / "format.json").exists():
+        server.verify_running()
+        time.sleep(0.1)
+    (directory / "checkpoints").mkdir(exist_ok=True)
     # MinIO frees deleted objects more slowly than a wide job writes new ones.
     while server.is_running():
         time.sleep(1)
@@ -118,17 +131,35 @@ async def print_summaries(credentials, coordinators):
 
 
 def run_agent(arguments, _credentials, role_arguments):
+    (arguments.directory / "process-group").write_text(str(os.getpgrp()))
     os.execv(sys.executable, [*STREAMSCALE_COMMAND, "agent", "--data-directory", arguments.directory, *role_arguments])
 
 
-def run_wide_job(arguments, _credentials, role_arguments):
+def run_throttle(arguments, _credentials, role_arguments):
+    """Slow the agent of --directory, which must have a process group of its own. Arguments: SPEED DURATION_S."""
+    speed, duration_s = map(float, role_arguments)
+    send_signal = partial(os.killpg, int((arguments.directory / "process-group").read_text()))
+    throttle = Throttle(partial(send_signal, signal.SIGSTOP), partial(send_signal, signal.SIGCONT), speed)
+    throttle.start()
+    time.sleep(duration_s)
+    throttle.stop()
+
+
+def run_client(module_arguments, arguments, _credentials, role_arguments):
     names = ("controller", "metadata", "store", "credentials")
     options = [f"--{name}={os.environ[f'STREAMSCALE_{name.upper()}']}" for name in names]
-    command = [sys.executable, "-m", "benchmarks.wide_job", "--output", arguments.directory]
+    command = [sys.executable, "-m", *module_arguments, "--output", arguments.directory]
     os.execv(sys.executable, [*command, *options, *role_arguments])
 
 
-ROLES = {"store": run_store, "control": run_control_plane, "agent": run_agent, "wide-job": run_wide_job}
+ROLES = {
+    "store": run_store,
+    "control": run_control_plane,
+    "agent": run_agent,
+    "throttle": run_throttle,
+    "bench": partial(run_client, ["streamscale", "bench"]),
+    "wide-job": partial(run_client, ["benchmarks.wide_job"]),
+}
 
 
 def main():
@@ -137,7 +168,9 @@ def main():
     parser.add_argument("--host", required=True, help="the name under which the other hosts reach this one")
     parser.add_argument("--bind-host", help="the IP address to listen on; --host by default")
     parser.add_argument("--control-host", required=True)
-    parser.add_argument("--store-host", required=True)
+    parser.add_argument(
+        "--store-host", dest="store_hosts", action="append", required=True, help="once, or an even number of times"
+    )
     parser.add_argument("--base-port", type=int, default=DEFAULT_API_PORT, help="the first of four consecutive ports")
     parser.add_argument("--credentials", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True, help="for this role's data and logs")

@@ -20,6 +20,8 @@ CONDA_PACKAGES = {
     "etcd": "etcd",
     "etcdctl": "etcd",
     "minio": "minio-server",
+    "kube-apiserver": "kubernetes-server",
+    "helm": "kubernetes-helm",
     "initdb": "postgresql",
     "javac": "openjdk=17",
 }

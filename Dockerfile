@@ -1,0 +1,5 @@
+FROM python:3.11-slim
+RUN --mount=type=bind,target=/source pip install --no-cache-dir '/source[kafka,kubernetes,parquet,postgres]'
+RUN useradd --uid 10001 streamscale
+USER 10001
+ENTRYPOINT ["streamscale"]

@@ -1,0 +1,150 @@
+"""Runs each node as an agent pod, created from a PodTemplate."""
+
+import asyncio
+import os
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from http import HTTPStatus
+from typing import NamedTuple
+
+import httpx2
+import structlog
+from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
+from lightkube.models.core_v1 import PodStatus
+from lightkube.models.meta_v1 import ObjectMeta, OwnerReference
+from lightkube.resources.core_v1 import Pod, PodTemplate
+
+from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.errors import InvalidInputError
+
+TEMPLATE_LABEL = "streamscale/pod-template"
+NODE_ID_LABEL = "streamscale/node-id"
+MAX_CONCURRENT_REQUESTS = 16
+# A watch on a connection that died silently never ends, so pods are listed again at this interval.
+RELIST_INTERVAL_S = 300.0
+RETRY_DELAY_S = 2.0
+
+logger = structlog.get_logger()
+
+
+class _PodObservation(NamedTuple):
+    has_exited: bool
+    start_problem: str
+
+
+def create_kubernetes_client() -> AsyncClient:
+    """Use $KUBECONFIG if it is set, as kubectl does, and else the pod's service account or ~/.kube/config."""
+    try:
+        return AsyncClient(KubeConfig.from_file(path) if (path := os.environ.get("KUBECONFIG")) else None)
+    except ConfigError as error:
+        raise InvalidInputError(f"--pod-template needs access to Kubernetes: {error}") from error
+
+
+class KubernetesProvider(NodeProvider):
+    def __init__(self, client: AsyncClient, template_name: str) -> None:
+        self._client, self._template_name = client, template_name
+        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        self._pods: dict[str, _PodObservation] = {}  # by node ID
+        self._held_node_ids: set[str] = set()  # seen to exist, and not yet passed to stop_node
+        self._stopping_node_ids: set[str] = set()  # passed to stop_node, and still existing
+
+    async def start_node(self, node_id: str) -> None:
+        async with self._semaphore:
+            with _translate_errors(f"create the pod of {node_id}", HTTPStatus.CONFLICT):
+                template = await self._client.get(PodTemplate, self._template_name)
+                await self._client.create(self._build_pod(template, node_id))
+
+    async def stop_node(self, node_id: str) -> None:
+        async with self._semaphore:
+            with _translate_errors(f"delete the pod of {node_id}", HTTPStatus.NOT_FOUND):
+                await self._client.delete(Pod, self._get_pod_name(node_id))
+        self._held_node_ids.discard(node_id)
+        self._stopping_node_ids |= self._pods.keys() & {node_id}
+
+    def list_node_ids(self) -> Collection[str]:
+        return self._pods.keys() - self._stopping_node_ids
+
+    def is_node_stopped(self, node_id: str) -> bool:
+        return self._pods[node_id].has_exited if node_id in self._pods else node_id in self._held_node_ids
+
+    def get_start_problem(self, node_id: str) -> str:
+        problem = self._pods[node_id].start_problem if node_id in self._pods else ""
+        return problem and f"pod {self._get_pod_name(node_id)}: {problem}"
+
+    async def watch_nodes(self) -> None:
+        try:
+            while True:
+                try:
+                    await asyncio.wait_for(self._follow_pods(), RELIST_INTERVAL_S)
+                except TimeoutError:
+                    continue
+                except (httpx2.HTTPError, OSError) as error:
+                    logger.warning("cannot watch the agent pods", error=str(error))
+                    await asyncio.sleep(RETRY_DELAY_S)
+        finally:
+            await self._client.close()
+
+    async def _follow_pods(self) -> None:
+        listing = self._client.list(Pod, labels={TEMPLATE_LABEL: self._template_name})
+        self._pods = {_get_node_id(pod): _observe_pod(pod) async for pod in listing}
+        self._stopping_node_ids &= self._pods.keys()
+        self._held_node_ids.update(self.list_node_ids())
+        async for event_type, pod in self._client.watch(
+            Pod, labels={TEMPLATE_LABEL: self._template_name}, resource_version=listing.resourceVersion
+        ):
+            node_id = _get_node_id(pod)
+            if event_type == "DELETED":
+                self._pods.pop(node_id, None)
+                self._stopping_node_ids.discard(node_id)
+            else:
+                self._pods[node_id] = _observe_pod(pod)
+                self._held_node_ids |= {node_id} - self._stopping_node_ids
+
+    def _get_pod_name(self, node_id: str) -> str:
+        return f"{self._template_name}-{node_id}"
+
+    def _build_pod(self, template: PodTemplate, node_id: str) -> Pod:
+        assert template.metadata and template.metadata.uid and template.template
+        metadata = template.template.metadata or ObjectMeta()
+        metadata.name = self._get_pod_name(node_id)
+        metadata.labels = {**(metadata.labels or {}), TEMPLATE_LABEL: self._template_name, NODE_ID_LABEL: node_id}
+        # Kubernetes deletes the pods with their template, and `kubectl drain` refuses a pod without a controller.
+        metadata.ownerReferences = [
+            OwnerReference(
+                apiVersion="v1",
+                kind="PodTemplate",
+                name=self._template_name,
+                uid=template.metadata.uid,
+                controller=True,
+            )
+        ]
+        return Pod(metadata=metadata, spec=template.template.spec)
+
+
+@contextmanager
+def _translate_errors(action: str, accepted_status: HTTPStatus) -> Iterator[None]:
+    try:
+        yield
+    except httpx2.HTTPError as error:
+        if not (isinstance(error, ApiError) and error.status.code == accepted_status):
+            raise ProviderError(f"cannot {action}: {type(error).__name__}: {error}") from error
+
+
+def _get_node_id(pod: Pod) -> str:
+    assert pod.metadata and pod.metadata.labels
+    return str(pod.metadata.labels[NODE_ID_LABEL])
+
+
+def _observe_pod(pod: Pod) -> _PodObservation:
+    status = pod.status or PodStatus()
+    problems = [
+        (status.reason, status.message),
+        *((each.reason, each.message) for each in status.conditions or () if each.type == "PodScheduled"),
+        *(
+            (each.state.waiting.reason, each.state.waiting.message)
+            for each in status.containerStatuses or ()
+            if each.state and each.state.waiting
+        ),
+    ]
+    text = "; ".join(f"{reason}: {message}" for reason, message in problems if message)
+    return _PodObservation(status.phase in ("Succeeded", "Failed"), text)
