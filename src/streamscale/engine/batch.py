@@ -4,20 +4,18 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, cast
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
-Array = NDArray[Any]
+from streamscale.engine.columns import Array as Array
+from streamscale.engine.columns import build_column, concatenate_columns, list_values
+from streamscale.engine.columns import build_object_array as build_object_array
+
 Key = int | str
 # Returns a column when it is first read. The data that it copies must not change until then.
 ColumnLoader = Callable[[], Array]
 
-# The only column of a batch of Python records.
+# The column of Python records. In a batch of dictionaries, any other columns add or replace fields.
 RECORD_COLUMN = "record"
-
-
-def build_object_array(values: Sequence[Any]) -> Array:
-    """Return a one-dimensional object array, even if the values are sequences."""
-    return np.fromiter(values, object, len(values))
 
 
 def build_keys(keys: Iterable[Key] | Array) -> Array:
@@ -26,18 +24,12 @@ def build_keys(keys: Iterable[Key] | Array) -> Array:
         return keys.astype(np.int64, copy=False)
     values = keys.tolist() if isinstance(keys, np.ndarray) else list(keys)
     key_types = set(map(type, values))
+    if any(issubclass(key_type, np.integer | np.str_) for key_type in key_types):
+        return build_keys([key.item() if isinstance(key, np.generic) else key for key in values])
     if not key_types <= {int, str}:
         invalid_key = next(key for key in values if type(key) not in (int, str))
         raise TypeError(f"key {invalid_key!r} has type {type(invalid_key).__name__}; expected int or str")
     return build_object_array(values) if str in key_types else np.array(values, np.int64)
-
-
-def build_column(values: ArrayLike) -> Array:
-    """Return an array of fixed-width values, or an object array for text and bytes."""
-    if isinstance(values, list) and values and isinstance(values[0], str | bytes):
-        return build_object_array(values)
-    column = np.asarray(values)
-    return column.astype(object) if column.dtype.kind in "UT" else column
 
 
 class Batch:
@@ -96,12 +88,14 @@ class Batch:
             self.lazy_columns[name] = self[name]
 
     def to_records(self) -> list[Any]:
-        """Return the Python records or, for other columns, one dictionary per record."""
-        if len(self.columns) == 1 and RECORD_COLUMN in self.columns:
-            return list(self.columns[RECORD_COLUMN].tolist())
-        records: list[dict[str, Any]] = [{} for _ in range(len(self))]
-        for name, column in self.columns.items():
-            for record, value in zip(records, column.tolist(), strict=True):
+        """Return the Python records. With other columns, return one dictionary of all fields for each."""
+        columns = {name: list_values(column) for name, column in self.columns.items()}
+        if columns.keys() == {RECORD_COLUMN}:
+            return columns[RECORD_COLUMN]
+        originals = columns.pop(RECORD_COLUMN, None) or [{}] * len(self)
+        records = [dict(each) if isinstance(each, dict) else {RECORD_COLUMN: each} for each in originals]
+        for name, values in columns.items():
+            for record, value in zip(records, values, strict=True):
                 record[name] = value
         return records
 
@@ -147,5 +141,5 @@ def concatenate_batches(batches: Sequence[Batch]) -> Batch:
     return Batch(
         np.concatenate([batch.keys for batch in batches]),
         np.concatenate([batch.times_ms for batch in batches]),
-        {name: np.concatenate([batch.columns[name] for batch in batches]) for name in first.columns},
+        {name: concatenate_columns([batch.columns[name] for batch in batches]) for name in first.columns},
     )

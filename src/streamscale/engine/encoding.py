@@ -1,16 +1,29 @@
-"""Serialization of columns, for the network and for stored output."""
+"""Serialization of columns, for the network and for stored output.
 
-from collections.abc import Sequence
+Objects travel between a job's workers as pickles, which keep the job's own classes. Stored output is read without
+the job's code, and never contains a pickle.
+"""
+
+import io
+import math
+import pickle
+from collections.abc import Callable, Sequence
 from functools import lru_cache
+from itertools import chain
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from streamscale.engine.batch import Array, Batch, build_object_array
+from streamscale.engine.batch import Batch
+from streamscale.engine.columns import Array, MixedNumbers, build_object_array, list_values
+from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
 
-OUTPUT_FORMAT_VERSION = 1
+# Version 1 has no extension types, and is otherwise the same.
+OUTPUT_FORMAT_VERSION = 2
 _OBJECT_DTYPE = np.dtype(object).str
+_MIXED_NUMBERS_DTYPE = "numbers"
+_JSON_ENCODER = msgspec.json.Encoder()
 
 
 class ColumnType(msgspec.Struct, frozen=True, array_like=True):
@@ -30,13 +43,35 @@ class _StoredBatch(msgspec.Struct):
 def _convert_numpy_value(value: Any) -> Any:
     if isinstance(value, np.generic | np.ndarray):
         return value.tolist()
-    raise TypeError(f"cannot serialize {value!r} of type {type(value).__name__}")
+    raise TypeError(f"cannot serialize a value of type {type(value).__name__}")
 
 
 encode_value = msgspec.msgpack.Encoder(enc_hook=_convert_numpy_value).encode
 
 
+def copy_value(value: Any) -> Any:
+    """Return a copy that shares no mutable part with value."""
+    value_type = type(value)
+    if value_type is dict and SCALAR_TYPES.issuperset(map(type, value.values())):
+        return value.copy()
+    return value if value_type in SCALAR_TYPES else pickle.loads(_pickle_value(value))
+
+
+def _pickle_value(value: Any) -> bytes:
+    stream = io.BytesIO()
+    pickler = pickle.Pickler(stream, pickle.HIGHEST_PROTOCOL)
+    # With the memo, records that share an object would still share it if, and only if, one worker receives both.
+    pickler.fast = True
+    try:
+        pickler.dump(value)
+    except (pickle.PicklingError, AttributeError, TypeError, ValueError) as error:
+        raise TypeError(f"cannot pass a record to the next operator: {error}") from error
+    return stream.getvalue()
+
+
 def get_column_type(column: Array) -> ColumnType:
+    if type(column) is MixedNumbers:
+        return ColumnType(_MIXED_NUMBERS_DTYPE, column.shape[1:])
     return _build_column_type(column.dtype, column.shape[1:])
 
 
@@ -47,20 +82,28 @@ def _build_column_type(dtype: np.dtype[Any], row_shape: tuple[int, ...]) -> Colu
     return ColumnType(dtype.str, row_shape)
 
 
-def encode_column_ranges(column: Array, ranges: Sequence[tuple[int, int]]) -> list[memoryview]:
+def encode_column_ranges(
+    column: Array, ranges: Sequence[tuple[int, int]], encode_objects: Callable[[Any], bytes] = _pickle_value
+) -> list[memoryview]:
     """Return one buffer for each (start, end) range of rows."""
     if column.dtype == object:
         values = column.tolist()
-        return [memoryview(encode_value(values[start:end])) for start, end in ranges]
+        return [memoryview(encode_objects(values[start:end])) for start, end in ranges]
     data = np.ascontiguousarray(column).reshape(-1).view(np.uint8).data
     row_bytes = len(data) // max(len(column), 1)
     return [data[start * row_bytes : end * row_bytes] for start, end in ranges]
 
 
-def decode_column(column_type: ColumnType, buffers: Sequence[memoryview]) -> Array:
+def decode_column(
+    column_type: ColumnType, buffers: Sequence[memoryview], decode_objects: Callable[[memoryview], Any] = pickle.loads
+) -> Array:
     """Return the concatenation of the rows in buffers, as a new writable array."""
-    if column_type.dtype == _OBJECT_DTYPE:
-        return build_object_array([value for buffer in buffers for value in msgspec.msgpack.decode(buffer)])
+    if column_type.dtype in (_OBJECT_DTYPE, _MIXED_NUMBERS_DTYPE):
+        values = list(map(decode_objects, buffers))
+        for _ in range(1 + len(column_type.row_shape)):
+            values = list(chain.from_iterable(values))
+        column = build_object_array(values).reshape(-1, *column_type.row_shape)
+        return column if column_type.dtype == _OBJECT_DTYPE else column.view(MixedNumbers)
     return np.frombuffer(bytearray().join(buffers), column_type.dtype).reshape(-1, *column_type.row_shape)
 
 
@@ -71,7 +114,10 @@ def list_columns(batch: Batch) -> list[Array]:
 def encode_batch(batch: Batch) -> bytes:
     """Return the content of an output part."""
     columns = list_columns(batch)
-    buffers = [encode_column_ranges(column, [(0, len(batch))])[0] for column in columns]
+    for column in columns:
+        if column.dtype.kind in "mM":
+            list_values(column)  # refuses, before the commit, a value that no reader could convert
+    buffers = [encode_column_ranges(column, [(0, len(batch))], encode_tagged)[0] for column in columns]
     types = [get_column_type(column) for column in columns]
     return encode_value(_StoredBatch(OUTPUT_FORMAT_VERSION, list(batch.columns), types, buffers))
 
@@ -79,7 +125,37 @@ def encode_batch(batch: Batch) -> bytes:
 def decode_batch(content: bytes | memoryview) -> Batch:
     """Return the records of an output part, in source order."""
     stored = msgspec.msgpack.decode(content, type=_StoredBatch)
-    if stored.version != OUTPUT_FORMAT_VERSION:
-        raise ValueError(f"output part has format version {stored.version}; expected {OUTPUT_FORMAT_VERSION}")
-    columns = [decode_column(type_, [buffer]) for type_, buffer in zip(stored.types, stored.buffers, strict=True)]
+    if not 1 <= stored.version <= OUTPUT_FORMAT_VERSION:
+        raise ValueError(f"output part has format version {stored.version}; expected 1 to {OUTPUT_FORMAT_VERSION}")
+    columns = [
+        decode_column(type_, [buffer], decode_tagged)
+        for type_, buffer in zip(stored.types, stored.buffers, strict=True)
+    ]
     return Batch(columns[0], columns[1], dict(zip(stored.names, columns[2:], strict=True)))
+
+
+def encode_json_lines(records: list[Any]) -> bytes:
+    """Encode output records. JSON has no NaN or infinity, so they become "NaN", "Infinity" and "-Infinity"."""
+    try:
+        # msgspec writes them as null.
+        if b"null" not in (content := _JSON_ENCODER.encode_lines(records)):
+            return content
+    except TypeError:
+        pass  # a dictionary key needs conversion
+    return _JSON_ENCODER.encode_lines(list(map(_convert_for_json, records)))
+
+
+def _convert_for_json(value: Any) -> Any:
+    if isinstance(value, float) and not math.isfinite(value):
+        return "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"
+    if isinstance(value, dict):
+        return {_convert_json_key(key): _convert_for_json(element) for key, element in value.items()}
+    if isinstance(value, list | tuple | set | frozenset):
+        return list(map(_convert_for_json, value))
+    return value
+
+
+def _convert_json_key(key: Any) -> Any:
+    if key is None or isinstance(key, bool | tuple | frozenset):
+        return _JSON_ENCODER.encode(_convert_for_json(key)).decode()
+    return key

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from streamscale.engine.batch import Array, build_keys
+from streamscale.engine.columns import convert_exactly
 from streamscale.engine.encoding import encode_value
 from streamscale.engine.grouping import Grouping, group_identities
 from streamscale.errors import InvalidInputError
@@ -82,7 +83,11 @@ class BatchState:
         if len(rows) == 0:
             return
         if self._schema[name] != BYTES_TYPE:
-            self._store.write(name, rows, values)
+            self._store.write(
+                name, rows, convert_exactly(values, np.dtype(self._schema[name]), f"state column {name!r}")
+            )
+        elif other_types := set(map(type, values)) - {bytes, bytearray, np.bytes_}:
+            raise TypeError(f"state column {name!r} has type bytes, which cannot hold a {other_types.pop().__name__}")
         elif len(values) == len(rows):
             self._store.write_bytes(name, rows, values)
         else:

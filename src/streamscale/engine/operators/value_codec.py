@@ -1,33 +1,104 @@
-"""Typed per-key values of the per-record operators."""
+"""Typed per-key values of the per-record operators. A value reads back as it was written, or is refused.
 
+A stored value is msgspec's MessagePack if decoding that by the state type reproduces it, and otherwise tagged.
+It starts with _HEADER if it is tagged, or if any of the operator's fields had been dropped when it was written.
+"""
+
+import struct
 from typing import Any
 
 import msgspec
+from msgspec import inspect
 
+from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_value
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState
+from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
+from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged, list_nested_types
 
 _VALUE_COLUMN = "value"
 VALUE_SCHEMA = {_VALUE_COLUMN: BYTES_TYPE}
 
+# _MARKER, whether the value is tagged, and the length of JobProgram.dropped_state.
+_HEADER = struct.Struct("<c?H")
+_MARKER = b"\xc1"  # the one byte with which no MessagePack value starts
+
 
 class ValueCodec:
-    def __init__(self, state_type: Any) -> None:
+    def __init__(self, state_type: Any, operator: str = "state") -> None:
         self._decode = msgspec.msgpack.Decoder(state_type).decode
+        self._type_info = inspect.type_info(state_type)
+        self._scalar_types = {state_type, type(None)} if state_type in tuple(SCALAR_TYPES) else set()
+        self._operator = operator
+        self._dropped_paths = get_context().dropped_state
+        has_dropped_fields = any(path.startswith((f"{operator}.", f"{operator}[")) for path in self._dropped_paths)
+        self._prefix = _HEADER.pack(_MARKER, False, len(self._dropped_paths)) if has_dropped_fields else b""
 
     def read_values(self, state: BatchState) -> list[Any]:
         """Return the value of each key; None if it has none."""
-        return self._decode_all(state[_VALUE_COLUMN])
+        return self.decode_values(state[_VALUE_COLUMN])
 
     def write_values(self, state: BatchState, values: list[Any]) -> None:
-        encoded = [b"" if value is None else encode_value(value) for value in values]
-        # A value of the wrong type must fail now: once committed, it would fail every later read.
-        self._decode_all(encoded)
-        state[_VALUE_COLUMN] = encoded
+        state[_VALUE_COLUMN] = self.encode_values(values)
 
-    def _decode_all(self, encoded: list[bytes]) -> list[Any]:
+    def decode_values(self, contents: list[bytes]) -> list[Any]:
+        decode, prefix, values = self._decode, self._prefix, []
+        for content in contents:
+            value = None
+            if content:
+                try:
+                    value = decode(content.removeprefix(prefix))
+                    # msgspec skips unknown fields, so a value is complete only if it encodes to the same bytes.
+                    is_complete = prefix + encode_value(value) == content
+                except msgspec.DecodeError:
+                    is_complete = False
+                if not is_complete:
+                    value = self._decode_checked(content)
+            values.append(value)
+        return values
+
+    def encode_values(self, values: list[Any]) -> list[bytes]:
+        try:
+            contents = [b"" if value is None else encode_value(value) for value in values]
+        except OverflowError as error:
+            raise TypeError("a key's state has an int of more than 64 bits") from error
+        prefixed = [content and self._prefix + content for content in contents] if self._prefix else contents
+        if self._scalar_types.issuperset(map(type, values)):
+            return prefixed
+        # A value of the wrong type must fail now: once committed, it would fail every later read.
+        decoded = self._decode_typed(contents)
+        if not _are_identical(values, decoded):
+            for index, value in enumerate(values):
+                if not _are_identical([value], [decoded[index]]):
+                    prefixed[index] = self._encode_checked(value)
+        return prefixed
+
+    def _encode_checked(self, value: Any) -> bytes:
+        content = _HEADER.pack(_MARKER, True, len(self._dropped_paths)) + encode_tagged(value)
+        if difference := find_difference(value, self._decode_checked(content), self._operator):
+            raise TypeError(f"cannot store a key's state: {difference}")
+        return content
+
+    def _decode_checked(self, content: bytes) -> Any:
+        is_tagged, applied_drop_count = False, 0
+        if content.startswith(_MARKER):
+            _, is_tagged, applied_drop_count = _HEADER.unpack_from(content)
+            content = content[_HEADER.size :]
+        builder = ValueBuilder(self._dropped_paths[applied_drop_count:], builds_classes=is_tagged)
+        if is_tagged:
+            value = builder.build_value(decode_tagged(content), self._type_info, self._operator)
+            self._decode_typed([encode_value(value)])
+            return value
+        untyped = builder.build_value(msgspec.msgpack.decode(content), self._type_info, self._operator)
+        return self._decode_typed([encode_value(untyped)])[0]
+
+    def _decode_typed(self, contents: list[bytes]) -> list[Any]:
         decode = self._decode
         try:
-            return [decode(value) if value else None for value in encoded]
+            return [decode(content) if content else None for content in contents]
         except msgspec.ValidationError as error:
             raise TypeError(f"a key's state does not match the operator's state type: {error}") from error
+
+
+def _are_identical(written: list[Any], decoded: list[Any]) -> bool:
+    return list_nested_types(written) == list_nested_types(decoded) and written == decoded

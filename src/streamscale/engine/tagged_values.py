@@ -1,0 +1,201 @@
+"""MessagePack with extension types for Python's standard value types. Decoding needs no job code.
+
+An instance of the job's own classes is encoded as its fields, and a NumPy value as the equal Python value.
+"""
+
+import dataclasses
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable, Iterable
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+from enum import Enum
+from functools import cache, cached_property
+from itertools import chain
+from typing import Any, NamedTuple
+from uuid import UUID
+from zoneinfo import ZoneInfo
+
+import msgspec
+import numpy as np
+
+SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+_PLAIN_TYPES = SCALAR_TYPES | {list, dict}
+_DEFAULT_FACTORIES: dict[Any, Any] = {each.__name__: each for each in (bool, int, float, str, list, set, dict, Counter)}
+
+_encode_plain = msgspec.msgpack.Encoder().encode
+
+
+class _Extension(NamedTuple):
+    code: int  # stored, so it must never change
+    get_content: Callable[[Any], Any]
+    build_value: Callable[[Any], Any]
+
+
+def _list_items(mapping: dict[Any, Any]) -> list[list[Any]]:
+    return list(map(list, mapping.items()))
+
+
+def _build_datetime(content: list[Any]) -> datetime:
+    text, zone, fold = content
+    value = datetime.fromisoformat(text)
+    return value.replace(tzinfo=ZoneInfo(zone) if zone else value.tzinfo, fold=fold)
+
+
+_EXTENSIONS: dict[type, _Extension] = {
+    tuple: _Extension(1, list, tuple),
+    set: _Extension(2, list, set),
+    frozenset: _Extension(3, list, frozenset),
+    dict: _Extension(4, _list_items, dict),  # only if a key is not a string
+    int: _Extension(5, hex, lambda text: int(text, 16)),  # only beyond 64 bits
+    bytearray: _Extension(6, bytes, bytearray),
+    Decimal: _Extension(7, str, Decimal),
+    UUID: _Extension(8, str, UUID),
+    date: _Extension(9, date.isoformat, date.fromisoformat),
+    time: _Extension(10, time.isoformat, time.fromisoformat),
+    datetime: _Extension(
+        11, lambda value: [value.isoformat(), getattr(value.tzinfo, "key", None), value.fold], _build_datetime
+    ),
+    timedelta: _Extension(
+        12, lambda value: [value.days, value.seconds, value.microseconds], lambda content: timedelta(*content)
+    ),
+    Counter: _Extension(13, dict, Counter),
+    OrderedDict: _Extension(14, dict, OrderedDict),
+    defaultdict: _Extension(
+        15,
+        lambda value: [value.default_factory.__name__, dict(value)],
+        lambda content: defaultdict(_DEFAULT_FACTORIES[content[0]], content[1]),
+    ),
+}
+_BUILDERS = {extension.code: extension.build_value for extension in _EXTENSIONS.values()}
+
+
+def _decode_extension(code: int, content: memoryview) -> Any:
+    return _BUILDERS[code](decode_tagged(content))
+
+
+decode_tagged = msgspec.msgpack.Decoder(ext_hook=_decode_extension).decode
+
+
+def encode_tagged(value: Any) -> bytes:
+    """Raise TypeError, naming the type, if a part of value has no encoding."""
+    try:
+        content = _encode_plain(value)  # this also refuses a cycle, on which list_nested_types would not end
+        if all(map(_PLAIN_TYPES.issuperset, list_nested_types([value]))):
+            return content
+    except (TypeError, OverflowError):
+        pass
+    return _encode_plain(_tag_value(value))
+
+
+def list_nested_types(values: list[Any]) -> list[list[type]]:
+    """Return the types of acyclic values, those of their elements, and so on. No Python code runs per scalar."""
+    levels = []
+    while values:
+        levels.append(types := list(map(type, values)))
+        distinct_types = set(types)
+        elements: list[Any] = []
+        for value_type in sorted(distinct_types - SCALAR_TYPES, key=id):
+            containers = values if len(distinct_types) == 1 else [each for each in values if type(each) is value_type]
+            for get_elements in _find_element_getters(value_type):
+                elements += chain.from_iterable(map(get_elements, containers))
+        values = elements
+    return levels
+
+
+def get_attributes(instance: Any) -> dict[str, Any] | None:
+    """Return the fields and undeclared attributes of a Struct, dataclass or attrs instance, or None for others."""
+    instance_type: type = type(instance)
+    if (names := _find_field_names(instance_type)) is None:
+        return None
+    return {
+        name: getattr(instance, name)
+        for name in (*names, *getattr(instance, "__dict__", ()))
+        if not isinstance(getattr(instance_type, name, None), cached_property) and hasattr(instance, name)
+    }
+
+
+@cache
+def _find_field_names(value_type: Any) -> tuple[str, ...] | None:
+    if dataclasses.is_dataclass(value_type):
+        return tuple(field.name for field in dataclasses.fields(value_type))
+    if hasattr(value_type, "__attrs_attrs__"):
+        return tuple(field.name for field in value_type.__attrs_attrs__)
+    return getattr(value_type, "__struct_fields__", None)
+
+
+@cache
+def _find_element_getters(value_type: Any) -> list[Callable[[Any], Iterable[Any]]]:
+    if issubclass(value_type, dict):
+        return [iter, dict.values]
+    if issubclass(value_type, list | tuple | set | frozenset):
+        return [iter]
+    if issubclass(value_type, datetime):
+        return [lambda value: () if value.tzinfo is UTC else (value.tzinfo,)]
+    if _find_field_names(value_type) is None:
+        return []
+    if issubclass(value_type, msgspec.Struct):
+        if not value_type.__struct_config__.dict:
+            return [msgspec.structs.astuple]
+    elif not hasattr(value_type, "__slots__"):
+        return [lambda value: value.__dict__.values()]
+    return [lambda value: (get_attributes(value) or {}).values()]
+
+
+def _tag_value(value: Any) -> Any:
+    """Return value with an extension in place of each part that MessagePack would change."""
+    value_type = type(value)
+    if value_type in SCALAR_TYPES and (value_type is not int or -(2**63) <= value < 2**64):
+        return value
+    if value_type is list:
+        return [_tag_value(element) for element in value]
+    if value_type is dict and all(type(key) is str for key in value):
+        return {key: _tag_value(element) for key, element in value.items()}
+    extension = _EXTENSIONS.get(value_type)
+    if extension is None or (value_type is defaultdict and value.default_factory not in _DEFAULT_FACTORIES.values()):
+        return _tag_value(_convert_to_standard_type(value))
+    if value_type in (set, frozenset, dict) and (instance := _find_instance(value)) is not None:
+        # The dictionary of an instance's fields is not hashable.
+        if value_type is dict:
+            raise TypeError(f"cannot serialize a dictionary key of type {type(instance).__name__}; use a tuple")
+        return _tag_value(list(value))
+    return msgspec.msgpack.Ext(extension.code, _encode_plain(_tag_value(extension.get_content(value))))
+
+
+def _find_instance(keys: Iterable[Any]) -> Any:
+    """Return the first Struct, dataclass or attrs instance in or among hashable keys, or None."""
+    for key in keys:
+        key_type: type = type(key)
+        if _find_field_names(key_type) is not None:
+            return key
+        if isinstance(key, tuple | frozenset) and (instance := _find_instance(key)) is not None:
+            return instance
+    return None
+
+
+def _convert_to_standard_type(value: Any) -> Any:
+    value_type: type = type(value)
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if isinstance(value, Enum):
+        return value.value
+    if isinstance(value, memoryview):
+        return bytes(value)
+    if isinstance(value, msgspec.Struct):
+        return _convert_struct(value)
+    if (names := _find_field_names(value_type)) is not None:
+        fields = {name: getattr(value, name, msgspec.UNSET) for name in names}
+        return {name: field for name, field in fields.items() if field is not msgspec.UNSET}
+    for base_type in (dict, list, tuple, set, frozenset):
+        if isinstance(value, base_type):
+            return base_type(value)
+    raise TypeError(f"cannot serialize a value of type {value_type.__name__}")
+
+
+def _convert_struct(value: Any) -> Any:
+    config = value.__struct_config__
+    fields = {config.tag_field: config.tag} if config.tag_field else {}
+    fields.update(zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True))
+    if config.array_like:
+        return list(fields.values())
+    # msgspec decides which fields omit_defaults and UNSET leave out.
+    return {name: fields[name] for name in msgspec.to_builtins(value, enc_hook=lambda _: None)}

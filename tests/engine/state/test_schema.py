@@ -1,0 +1,117 @@
+from dataclasses import dataclass, field, make_dataclass
+from enum import Enum
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+import pytest
+
+from streamscale.engine.context import get_context
+from streamscale.engine.operators.value_codec import ValueCodec
+from streamscale.engine.state.schema import encode_schema, find_state_changes
+from streamscale.errors import InvalidInputError
+from streamscale.graph.spec import OperatorSpec
+
+
+def define_class(**types):
+    return make_dataclass("State", [(name, type_ | None, None) for name, type_ in types.items()])
+
+
+def define_tuple(*names):
+    return NamedTuple("State", [(name, int) for name in names])
+
+
+@dataclass
+class OldTree:
+    label: str = ""
+    children: "list[OldTree]" = field(default_factory=list)
+
+
+@dataclass
+class NewTree:
+    children: "list[NewTree]" = field(default_factory=list)
+
+
+def compare_types(*state_types):
+    return find_state_changes(*(OperatorSpec("sum", "keyed", state_schema=encode_schema(each)) for each in state_types))
+
+
+@pytest.fixture
+def create_codec(monkeypatch):
+    def create_codec(state_type, *dropped_paths):
+        monkeypatch.setattr(get_context(), "dropped_state", dropped_paths)
+        return ValueCodec(state_type, "sum")
+
+    return create_codec
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_paths"),
+    [
+        (int, float, []),
+        (int | None, int, []),
+        (list, list[str], []),
+        (set[int], list[int | str], []),
+        (Literal["a"], Literal["a", "b"], []),
+        (Enum("Kind", {"A": "a"}), str, []),
+        (define_class(a=int), Any, []),
+        (define_class(a=int), define_class(b=str, a=int), []),
+        (define_class(a=int), msgspec.defstruct("Renamed", [("a", int | None)]), []),
+        (define_tuple("a", "b"), define_tuple("a", "c"), []),
+        (define_class(a=int), define_class(b=int), ["sum.a"]),
+        (define_class(a=float), define_class(a=int), ["sum.a"]),
+        (define_class(a=list[int]), define_class(a=set[int]), ["sum.a"]),
+        (dict[str, list[define_class(a=int, b=int)]], dict[str, list[define_class(b=int)]], ["sum[][].a"]),
+        (define_class(a=OldTree, b=OldTree), define_class(a=NewTree, b=NewTree), ["sum.a.label", "sum.b.label"]),
+        (float, int, [""]),
+        (dict, define_class(a=int), [""]),
+        (list, list[define_class(a=int) | None], [""]),
+        (define_class(), make_dataclass("State", [("a", int)]), [""]),
+        (define_tuple("a", "b"), define_tuple("b", "a"), [""]),
+        (tuple[int, int], tuple[int], [""]),
+        (Enum("Kind", ["A", "B"]), Enum("Kind", ["C", "A", "B"]), [""]),
+        (msgspec.defstruct("A", [], tag=True), msgspec.defstruct("B", [], tag=True), [""]),
+    ],
+)
+def test_changes_that_drop_stored_data_are_found(old, new, expected_paths):
+    assert [change.path for change in compare_types(old, new)] == expected_paths
+
+
+def test_rename_to_a_field_without_a_default_names_the_stored_field():
+    (change,) = compare_types(*(make_dataclass("State", [(name, int)]) for name in ("total", "balance")))
+    assert "sum.total" in change.description and "balance" in change.description
+
+
+def test_unsupported_state_type_is_refused():
+    with pytest.raises(InvalidInputError, match="complex is not a dataclass"):
+        encode_schema(list[complex])
+
+
+@pytest.mark.parametrize(
+    ("stored", "state_type", "message"),
+    [
+        ({"total": 1000}, define_class(other=int), r"sum\.total"),
+        ([{"a": {"total": 1}}], list[define_class(a=define_class())], r"sum\[\]\.a\.total"),
+        ([1, 1], set[int], "duplicates"),
+        ([1, 2], msgspec.defstruct("State", [("a", int)], array_like=True), "more fields"),
+        (2**53 + 1, float, "cannot hold"),
+    ],
+)
+def test_value_stored_without_a_schema_is_not_read_in_part(create_codec, stored, state_type, message):
+    with pytest.raises(TypeError, match=message):
+        create_codec(state_type).decode_values([msgspec.msgpack.encode(stored)])
+
+
+def test_field_of_a_recursive_class_is_dropped_at_every_depth(create_codec):
+    stored = create_codec(OldTree).encode_values([OldTree("a", [OldTree("b", [OldTree("c")])])])
+    (change,) = compare_types(OldTree, NewTree)
+    assert create_codec(NewTree, change.path).decode_values(stored) == [NewTree([NewTree([NewTree()])])]
+
+
+@pytest.mark.parametrize("kept", [1.5, 1], ids=["typed", "tagged"])
+def test_dropped_field_does_not_return_and_its_name_can_be_reused(create_codec, kept):
+    old, new = define_class(a=int, kept=float), define_class(a=str, kept=float)
+    stored = create_codec(old).encode_values([old(1000, kept)])
+    assert create_codec(old, "sum.a").decode_values(stored) == [old(None, kept)]
+    codec = create_codec(new, "sum.a")
+    stored += codec.encode_values([new("text", kept)])
+    assert repr(codec.decode_values(stored)) == repr([new(None, kept), new("text", kept)])
