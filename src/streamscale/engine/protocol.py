@@ -213,6 +213,12 @@ class Stalled(Message):
     reason: str
 
 
+class PeerUnreachable(Message):
+    """Packets to the worker at address are lost, and a probe has confirmed it. It applies to every attempt."""
+
+    address: str
+
+
 class Failed(Message):
     """The attempt cannot continue. The agent also sends it when a worker exits, hangs or exhausts memory."""
 
@@ -220,6 +226,18 @@ class Failed(Message):
     # True if a retry is likely to fail again (user code, a corrupt segment, a full disk): back off.
     is_persistent: bool = False
     unreachable_address: str = ""  # of the worker to which a connection failed
+    is_node_fault: bool = False  # the worker was stopped from outside
 
 
-WorkerEvent = EpochDone | SourceBacklog | Prefetched | Published | MetricsReport | Progress | Printed | Stalled | Failed
+WorkerEvent = (
+    EpochDone
+    | SourceBacklog
+    | Prefetched
+    | Published
+    | MetricsReport
+    | Progress
+    | Printed
+    | Stalled
+    | PeerUnreachable
+    | Failed
+)

@@ -30,6 +30,7 @@ class CheckpointDraft:
     cut_time_s: float = 0.0
     records_read: int = 0
     unread_count: int = 0  # at cut_time_s
+    due_since_s: float | None = None  # when the oldest window or timer that has not fired became due
     cuts: list[EpochCut] = field(default_factory=list)
     new_partitions: PartitionNames = field(default_factory=dict)
     segments: list[SegmentRef] = field(default_factory=list)
@@ -58,6 +59,9 @@ class EpochTracker:
 
     def get_oldest_epoch(self) -> OpenEpoch | None:
         return next(iter(self._open.values()), None)
+
+    def record_progress(self, now_s: float) -> None:
+        self.progress_at_s = now_s
 
     def admit_partitions(self) -> PartitionNames:
         """Give the discovered partitions their indexes, and return them for the next StartEpoch."""
