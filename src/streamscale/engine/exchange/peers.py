@@ -1,9 +1,11 @@
 """Connections to the job's other workers. Everything here runs on the worker's I/O thread."""
 
 import asyncio
+import errno
 import random
 import secrets
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -26,12 +28,17 @@ from streamscale.transport.addresses import format_address
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import connect, listen
+from streamscale.transport.reachability import is_reachable, is_retransmitting
 
 # A message is a sequence of frames of exactly this size, ended by a shorter one.
 _FRAGMENT_BYTES = 64 << 20
 _MAX_FRAGMENT_COUNT = 64
 # The coordinator usually learns the cause of a lost connection first, and then it needs no report.
 _LOSS_REPORT_DELAY_S = 0.5
+# A link is checked for lost packets at this interval after it was used, a few times. TCP first retransmits after
+# 0.2 s, or after twice that if it has sent a tail loss probe.
+_CHECK_INTERVAL_S = 0.25
+_CHECK_COUNT = 3
 
 _decode_message: Callable[[bytearray], PeerMessage] = msgspec.msgpack.Decoder(PeerMessage).decode
 
@@ -51,13 +58,17 @@ class _Link:
     connect_task: asyncio.Task[None] | None = None
     queued: list[OutgoingMessage] = field(default_factory=list)
     latest_sent: tuple[int, int] = (0, 0)
+    probe_task: asyncio.Task[None] | None = None
 
 
 class PeerNetwork:
     """A worker's address is HOST:PORT/ID. A connection starts with the ID, since another worker may reuse a port."""
 
     def __init__(
-        self, credentials: Credentials, deliver: Callable[[OperatorInput | StateCopy | MessagesLost], None]
+        self,
+        credentials: Credentials,
+        deliver: Callable[[OperatorInput | StateCopy | MessagesLost], None],
+        report_unreachable: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.address = ""
         self._id = secrets.token_hex(8)
@@ -65,10 +76,22 @@ class PeerNetwork:
         self._deliver = deliver
         self._links: dict[str, _Link] = {}
         self._relay = Relay()
+        self._report_unreachable = report_unreachable
+        self._remaining_check_counts: dict[str, int] = {}  # by address; a timer runs unless it is empty
 
-    async def start(self, bind_host: str, advertise_host: str) -> None:
-        listener = await listen(self._credentials, self._verify_id, lambda _: None, host=bind_host)
-        self.address = f"{format_address(advertise_host, listener.port)}/{self._id}"
+    async def start(self, bind_host: str, advertise_host: str, ports: tuple[int, int] | None = None) -> None:
+        """Listen on the first free port of the inclusive range ports, or on any free port."""
+        first_port, last_port = ports or (0, 0)
+        for port in range(first_port, last_port + 1):
+            try:
+                listener = await listen(self._credentials, self._verify_id, lambda _: None, host=bind_host, port=port)
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            else:
+                self.address = f"{format_address(advertise_host, listener.port)}/{self._id}"
+                return
+        raise OSError(errno.EADDRINUSE, f"every port of --worker-ports {first_port}-{last_port} is in use")
 
     async def open_links(self, addresses: Collection[str], duration_s: float = 0.0) -> None:
         """Open the missing connections at random times within duration_s. Return once each is open or has failed."""
@@ -107,7 +130,29 @@ class PeerNetwork:
         if (link := self._links.get(address)) is None:
             link = self._links[address] = _Link()
             link.connect_task = asyncio.create_task(self._connect_link(address, link))
+        if not self._remaining_check_counts:
+            asyncio.get_running_loop().call_later(_CHECK_INTERVAL_S, self._check_links)
+        self._remaining_check_counts[address] = _CHECK_COUNT
         return link
+
+    def _check_links(self) -> None:
+        counts = self._remaining_check_counts
+        for address in counts.keys() & self._links.keys():
+            link = self._links[address]
+            if link.probe_task is None and _is_unanswered(link):
+                link.probe_task = asyncio.create_task(self._probe_peer(address, link))
+        self._remaining_check_counts = {address: count - 1 for address, count in counts.items() if count > 1}
+        if self._remaining_check_counts:
+            asyncio.get_running_loop().call_later(_CHECK_INTERVAL_S, self._check_links)
+
+    async def _probe_peer(self, address: str, link: _Link) -> None:
+        with suppress(OSError):
+            if not await is_reachable(address.rpartition("/")[0]) and _is_unanswered(link):
+                self._report_unreachable(address)
+                # TCP's back-off would otherwise block a later attempt long after the packets pass again.
+                if link.connection:
+                    link.connection.abort("its packets are lost")
+        link.probe_task = None
 
     async def _connect_link(self, address: str, link: _Link) -> None:
         endpoint, _, worker_id = address.rpartition("/")
@@ -120,6 +165,7 @@ class PeerNetwork:
             )
         except OSError as error:
             self._drop_link(address, str(error))
+            await self._probe_peer(address, link)
             return
         link.connection.send([worker_id.encode()])
         for message in link.queued:
@@ -152,6 +198,10 @@ class PeerNetwork:
             self.send_messages(self._relay.add_message(message))
         else:
             self._deliver(message)
+
+
+def _is_unanswered(link: _Link) -> bool:
+    return link.connection is None or is_retransmitting(link.connection)
 
 
 def _write_message(connection: Connection, message: OutgoingMessage) -> None:
