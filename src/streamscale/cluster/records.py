@@ -73,6 +73,7 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     new_bounds: Bounds = {}
     shares: Shares = {}  # each subtask's fraction of its group's load
     node_speeds: dict[str, float] = {}  # of the placement's nodes whose speed is not 1; a later recovery uses them
+    is_withdrawn: bool = False  # a more urgent rescale is needed; aborts this one unless its switch has begun
 
 
 class CodeVersion(msgspec.Struct, frozen=True):

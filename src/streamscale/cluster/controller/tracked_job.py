@@ -37,6 +37,7 @@ class SummaryHeader(msgspec.Struct, gc=False):
     reason: str = ""
     freshness_s: float | None = None
     lost_nodes: tuple[str, ...] = ()
+    failed_nodes: tuple[str, ...] = ()
     last_rescale: msgspec.Raw = msgspec.Raw()
 
 
@@ -254,7 +255,14 @@ class TrackedJob:
 
 
 def _get_control_fields(summary: JobSummary) -> tuple[object, ...]:
-    return summary.state, summary.generation, bool(summary.placement), summary.lost_nodes, summary.last_rescale
+    return (
+        summary.state,
+        summary.generation,
+        bool(summary.placement),
+        summary.lost_nodes,
+        summary.failed_nodes,
+        summary.last_rescale,
+    )
 
 
 def _compute_arrival_rate(previous: JobMetrics, current: JobMetrics, source: str) -> float | None:
