@@ -42,6 +42,7 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     max_backlog_partition: str = ""  # the partition that has max_partition_backlog
     age_s: float = 0.0  # age of the oldest covered measurement at JobMetrics.time_s
     window_s: float = 0.0  # the size of a window operator's windows
+    source_warning: str = ""  # of any covered subtask: names a partition that is unhealthy, and why
     # The minimum over the covered subtasks: event time from the input watermark to the earliest open window's end.
     next_firing_in_s: float | None = None
 
@@ -80,6 +81,7 @@ def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_
     total.max_busy_fraction = max(total.max_busy_fraction, part.max_busy_fraction)
     total.age_s = max(total.age_s, part.age_s + extra_age_s)
     total.window_s = max(total.window_s, part.window_s)
+    total.source_warning = total.source_warning or part.source_warning
     if part.next_firing_in_s is not None and (
         total.next_firing_in_s is None or part.next_firing_in_s < total.next_firing_in_s
     ):

@@ -2,13 +2,14 @@
 
 import numpy as np
 
+from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.demand import DemandSeries
 from streamscale.scenario.events import get_breakpoints
 from streamscale.scenario.keys import Integers
 from streamscale.scenario.model import Scenario, ScenarioJob
 from streamscale.scenario.settings import get_target_utilization
-from streamscale.scheduler.demand import DISK_FILL_LIMIT, GroupDemand, JobDemand, NodeCapacity
+from streamscale.scheduler.demand import GroupDemand, JobDemand, NodeCapacity
 from streamscale.scheduler.packing import count_required_nodes
 
 # The ideal sizing is packed at 100 to 1,000 instants: as many as fit in this number of placed subtasks.
