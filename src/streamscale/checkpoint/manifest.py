@@ -70,6 +70,10 @@ class Checkpoint(msgspec.Struct, frozen=True, omit_defaults=True):
     outputs: list[OutputRef] = []  # ordered by (sink, part_index)
     segments: list[SegmentRef] = []  # dropped when the entry is folded into history
     state_bytes: dict[str, int] = {}  # by forward group, as last reported
+    # Source name -> partition index -> the source's own state, where it changed. Dropped like segments.
+    partition_states: dict[str, dict[int, bytes]] = {}
+    # Every source event that arrived before this Unix time was in published output when the checkpoint was submitted.
+    covered_until_s: float = 0.0
 
 
 class Deployment(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -30,6 +30,7 @@ class Savepoint(msgspec.Struct, frozen=True):
     watermarks: Watermarks
     partitions: dict[str, list[str]]
     offsets: dict[str, dict[int, int]]
+    partition_states: dict[str, dict[int, bytes]]
     state_bytes: dict[str, int]
     output_counts: dict[str, int]
     segments: list[SegmentRef]
@@ -58,6 +59,8 @@ class CommittedJob(msgspec.Struct):
     watermarks: Watermarks = {}
     partitions: dict[str, list[str]] = {}
     offsets: dict[str, dict[int, int]] = {}
+    partition_states: dict[str, dict[int, bytes]] = {}
+    covered_until_s: float = 0.0
     state_bytes: dict[str, int] = {}
     # Slots that joined the assignment after it. What a worker there has on disk may be out of date.
     cold_slots: set[Slot] = set()
@@ -86,7 +89,10 @@ class CommittedJob(msgspec.Struct):
     def _apply_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.epoch = checkpoint.epoch
         self.state_bytes = checkpoint.state_bytes
+        self.covered_until_s = checkpoint.covered_until_s or checkpoint.cut_time_s
         self.cold_slots.clear()
+        for source, states in checkpoint.partition_states.items():
+            self.partition_states.setdefault(source, {}).update(states)
         for source, names in checkpoint.new_partitions.items():
             self.partitions.setdefault(source, []).extend(names)
         for cut in checkpoint.cuts:
