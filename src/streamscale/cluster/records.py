@@ -162,6 +162,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     placement: Placement  # the committed one
     reason: str = ""
     bounds: Bounds = {}  # committed with placement; the job record can be ahead of them or behind
+    shares: Shares = {}  # of placement
     metrics: JobMetrics | None = None
     state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
     committed_epoch: int = 0
