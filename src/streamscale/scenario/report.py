@@ -53,6 +53,8 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
         "seed": table.seed,
         "duration_s": table.duration_s,
         "warmup_s": table.warmup_s,
+        "time_scale": table.time_scale,
+        "curve_start_s": next(iter(scenario.jobs[0].sources.values())).table.curve_start_s,
         "node_seconds": node_seconds,
         "peak_node_count": int(
             _count_nodes(starts_s, ends_s, measured_starts_s[measured_starts_s < table.duration_s]).max(initial=0)

@@ -111,8 +111,11 @@ class Kubelet:
     def _sync_pods(self):
         while not self._stopped.wait(SYNC_INTERVAL_S):
             for pod in self._client.list(Pod, fields={"spec.nodeName": NODE_NAME}):
-                with suppress(ApiError):  # The pod was deleted meanwhile.
+                try:
                     self._sync_pod(pod)
+                except ApiError as error:
+                    if error.status.message != f'pods "{pod.metadata.name}" not found':
+                        raise
 
     def _sync_pod(self, pod):
         name = pod.metadata.name
