@@ -23,6 +23,8 @@ KEEPALIVE_INTERVAL_S = 4.0
 COORDINATOR_SILENCE_TIMEOUT_S = 10.0
 # The slot index of the events that the agent merges over a job's workers: EpochDone, SourceBacklog and MetricsReport.
 ALL_SLOTS = -1
+# JobSummary.attempt of a job whose log cannot be read. Only the summary's state and reason are valid.
+UNKNOWN_ATTEMPT = -1
 
 _command_decoder: msgspec.msgpack.Decoder[Deploy | Prefetch] = msgspec.msgpack.Decoder(Deploy | Prefetch)
 

@@ -14,7 +14,7 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.job import JobMachine
 from streamscale.cluster.coordinator.nodes import NodeTable
-from streamscale.cluster.node_protocol import NodeReport, NodeStatus, WorkersSet
+from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT, NodeReport, NodeStatus, WorkersSet
 from streamscale.cluster.records import JobRecord, JobSummary
 from streamscale.engine.protocol import MetricsReport
 from streamscale.graph.assignment import Slot
@@ -30,6 +30,7 @@ class CoordinatorCore:
         self.job_names: dict[str, list[str]] = {}  # of all shards, by shard
         self.jobs: dict[str, JobMachine] = {}
         self.store_errors: dict[str, str] = {}  # by shard: why its log cannot be written
+        self.log_errors: dict[str, str] = {}  # by shard: why its log cannot be taken over by any coordinator
         self._shards: dict[str, ShardState] = {}
         self._due_jobs: dict[str, None] = {}  # an ordered set
         self._timers: list[tuple[float, str]] = []  # a heap; an item counts only if it matches _timer_times_s
@@ -47,6 +48,13 @@ class CoordinatorCore:
         elif record.shard in self._shards:
             self._add_job(record.name, now_s)
 
+    def remove_job(self, name: str) -> None:
+        """Forget a job whose record was deleted."""
+        if name in self.records:
+            record, _ = self.records.pop(name)
+            self.job_names[record.shard].remove(name)
+            self.jobs.pop(name, None)
+
     def find_stale_records(self, state: ShardState) -> list[str]:
         """Return the jobs whose previous coordinator saw a later record. Read those again before add_shard."""
         jobs = state.jobs.items()
@@ -62,6 +70,7 @@ class CoordinatorCore:
         """Forget a shard. Its workers keep their state for the next coordinator."""
         self._shards.pop(shard, None)
         self.store_errors.pop(shard, None)
+        self.log_errors.pop(shard, None)
         self.instructions.commits.pop(shard, None)
         for name in self.job_names.get(shard, ()):
             self.jobs.pop(name, None)
@@ -69,8 +78,9 @@ class CoordinatorCore:
     def handle_entry(self, entry: Manifest) -> None:
         """The log has committed entry, and it has been applied to the shard's state."""
         for commit in entry.commits:
-            self.jobs[commit.job].handle_commit(commit)
-            self._due_jobs[commit.job] = None
+            if job := self.jobs.get(commit.job):
+                job.handle_commit(commit)
+                self._due_jobs[commit.job] = None
 
     def add_node(self, node_id: str, status: NodeStatus, now_s: float) -> None:
         self.nodes.add_node(node_id, status, now_s)
@@ -123,8 +133,13 @@ class CoordinatorCore:
         return self._timers[0][0] if self._timers else math.inf
 
     def build_summaries(self, names: Iterable[str], now_s: float) -> list[JobSummary]:
-        jobs = (self.jobs[name] for name in names if name in self.jobs)
-        return [job.build_summary(self.store_errors.get(job.context.record.shard, ""), now_s) for job in jobs]
+        summaries = []
+        for name in names:
+            if job := self.jobs.get(name):
+                summaries.append(job.build_summary(self.store_errors.get(job.context.record.shard, ""), now_s))
+            elif name in self.records and (reason := self.log_errors.get(self.records[name][0].shard)):
+                summaries.append(JobSummary(name, now_s, "stalled", UNKNOWN_ATTEMPT, 0, {}, reason))
+        return summaries
 
     def has_lagging_job(self, shard: str, now_s: float) -> bool:
         return any(self.jobs[name].is_lagging(now_s) for name in self.job_names[shard] if name in self.jobs)

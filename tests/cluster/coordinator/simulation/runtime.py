@@ -84,6 +84,8 @@ class Channel:
 class MemoryStore(ObjectStore):
     """While the scheduler has faults, a conditional write can time out, and apply never, at once or much later."""
 
+    read_thread_count = 1
+
     def __init__(self, scheduler):
         super().__init__("memory")
         self._scheduler = scheduler
