@@ -15,13 +15,25 @@ class PublicationQueue:
     def __init__(self) -> None:
         self.published_epoch = 0
         self._holders: dict[int, set[Slot]] = {}  # by epoch, oldest first
+        self._max_checkpoint_count = MAX_UNPUBLISHED_CHECKPOINT_COUNT
 
     def __len__(self) -> int:
         return len(self._holders)
 
+    def is_full(self) -> bool:
+        """Return whether the next epoch must wait for a sink."""
+        return len(self._holders) > self._max_checkpoint_count
+
+    def allow_checkpoint(self) -> None:
+        """Admit one more checkpoint, for the dead letters that a sink must commit before it publishes."""
+        self._max_checkpoint_count = max(self._max_checkpoint_count, len(self._holders))
+
     def add_parts(self, parts: Iterable[tuple[Slot, OutputRef]]) -> None:
         for slot, output in parts:
             self._holders.setdefault(output.info.epoch, set()).add(slot)
+
+    def get_oldest_epoch(self) -> int | None:
+        return next(iter(self._holders), None)
 
     def get_publish_epoch(self, committed_epoch: int) -> int:
         return next(iter(self._holders), committed_epoch)
@@ -31,13 +43,13 @@ class PublicationQueue:
 
     def record_published(self, slot: Slot, epoch: int) -> bool:
         """Return whether that completes the oldest checkpoint."""
-        if epoch != next(iter(self._holders), None):
+        if epoch != self.get_oldest_epoch():
             return False
         self._holders[epoch].discard(slot)
         if self._holders[epoch]:
             return False
         del self._holders[epoch]
-        self.published_epoch = epoch
+        self.published_epoch, self._max_checkpoint_count = epoch, MAX_UNPUBLISHED_CHECKPOINT_COUNT
         return True
 
 
