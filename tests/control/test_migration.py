@@ -9,8 +9,14 @@ from streamscale.autoscaler.settings import JobSettings
 from streamscale.control.loop import ControlLoop
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.graph.spec import JobGraph, OperatorSpec
-from streamscale.scheduler.demand import GroupDemand, NodeCapacity, get_total_slots, get_worker_slots
-from streamscale.scheduler.overcommit import compute_peak_worker_load
+from streamscale.scheduler.demand import (
+    GroupDemand,
+    NodeCapacity,
+    WeightedPlacement,
+    compute_peak_worker_load,
+    get_total_slots,
+    get_worker_slots,
+)
 
 CAPACITY = NodeCapacity(slot_count=4, memory_bytes=2**32, disk_bytes=2**32)
 GRAPH = JobGraph(tuple(OperatorSpec(f"source{index}", "source") for index in range(12)), 1024)
@@ -21,16 +27,16 @@ def create_demand(generator):
     return {name: GroupDemand(count, 0.14 * count) for name, count in counts.items()}
 
 
-def plan_placement(node_count, demand, placement=None):
+def plan_placement(node_count, demand, current=None):
     """Return the placement that a job with demand has after two cycles."""
     loop = ControlLoop(ClusterSettings(CAPACITY, node_count))
-    loop.update_job(JobView("job", GRAPH, JobSettings(), placement, initial_demand=demand), 0)
+    loop.update_job(JobView("job", GRAPH, JobSettings(), current and current.placement, initial_demand=demand), 0)
     for now_s in (0, 60):
         plan = loop.plan_cycle([NodeView(f"n{index}", CAPACITY, True) for index in range(node_count)], now_s)
         assert not plan.errors
         if actions := plan.starts + plan.rescales:
-            return actions[0].placement
-    return placement
+            return WeightedPlacement(actions[0].placement, actions[0].shares)
+    return current
 
 
 @pytest.mark.parametrize("seed", range(3))

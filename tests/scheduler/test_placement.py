@@ -9,6 +9,7 @@ from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     GroupDemand,
     NodeCapacity,
+    WeightedPlacement,
     get_footprints,
     get_worker_slots,
 )
@@ -29,7 +30,7 @@ def create_ledger(node_count):
 def apply_placement(ledger, job, demand, current=None, **options):
     placement = place_job(ledger, job, demand, current, PlacementOptions(**options))
     if placement:
-        ledger.set_footprints(job, get_footprints(placement, placement, demand))
+        ledger.set_footprints(job, get_footprints(WeightedPlacement(placement), WeightedPlacement(placement), demand))
     return placement
 
 
@@ -130,11 +131,13 @@ def test_random_rescales_never_exceed_a_worker_or_a_node(seed):
         if placement is None:
             continue
         assert {name: len(slots) for name, slots in placement.items()} == counts
-        assert max(get_worker_slots(placement, demand).values()) <= 1 + 1e-6
-        ledger.set_footprints(job, get_footprints(placements.get(job, placement), placement, demand))
+        assert max(get_worker_slots(WeightedPlacement(placement), demand).values()) <= 1 + 1e-6
+        ledger.set_footprints(
+            job, get_footprints(WeightedPlacement(placements.get(job, placement)), WeightedPlacement(placement), demand)
+        )
         assert max(node.total.state_bytes for node in ledger.nodes.values()) <= CAPACITY.disk_bytes * DISK_FILL_LIMIT
         placements[job] = placement
-        ledger.set_footprints(job, get_footprints(placement, placement, demand))
+        ledger.set_footprints(job, get_footprints(WeightedPlacement(placement), WeightedPlacement(placement), demand))
         assert min(node.free_slots for node in ledger.nodes.values()) >= -1e-6
         assert max(node.total.worker_count for node in ledger.nodes.values()) <= 8
     assert outcomes[True] > 100

@@ -1,8 +1,51 @@
-from streamscale.graph.assignment import Slot
-from streamscale.scheduler.demand import GroupDemand
-from streamscale.scheduler.recovery import NodeHeadroom, find_state_overflow, place_lost_subtasks
+import numpy as np
+import pytest
+
+from streamscale.graph.assignment import Slot, get_node_ids
+from streamscale.scheduler import recovery
+from streamscale.scheduler.demand import (
+    GroupDemand,
+    NodeHeadroom,
+    WeightedPlacement,
+    compute_peak_worker_load,
+    get_footprints,
+    get_total_slots,
+)
+from streamscale.scheduler.recovery import find_state_overflow
+from tests.scheduler.deep_job import create_deep_job
 
 MEMORY_BYTES = 2**30
+
+
+def place_lost_subtasks(placement, demand, nodes):
+    result = recover_placement(WeightedPlacement(placement), demand, nodes)
+    return result and result.placement
+
+
+def recover_placement(current, demand, nodes):
+    lost_slots = {slot for slots in current.placement.values() for slot in slots if slot.node_id not in nodes}
+    return recovery.place_lost_subtasks(current, lost_slots, demand, nodes)
+
+
+@pytest.mark.parametrize(("scale", "max_imbalance"), [(1, 1.1), (6, 1.08), (200, 1.04)])
+def test_busiest_survivor_stays_near_the_mean(scale, max_imbalance):
+    _, reserved, current = create_deep_job(scale)
+    demand = {name: GroupDemand(group.parallelism, 0.75 * group.reserved_slots) for name, group in reserved.items()}
+    footprints = get_footprints(current, current, demand)
+    for lost_id in list(footprints)[:: len(footprints) // 10 + 1]:
+        nodes = {key: NodeHeadroom(2, 2 - each.reserved_slots, MEMORY_BYTES, 1000) for key, each in footprints.items()}
+        del nodes[lost_id]
+        result = recover_placement(current, demand, nodes)
+        assert get_node_ids(result.placement) <= nodes.keys()
+        mean_load = get_total_slots(demand) / (2 * len(nodes))
+        assert all(np.isclose(sum(shares), 1, atol=1e-3) for shares in result.shares.values())
+        assert compute_peak_worker_load(result, demand) <= max_imbalance * max(mean_load, recovery.MIN_LOAD_LIMIT)
+
+
+def test_small_job_restarts_on_one_worker():
+    placement, demand = dict.fromkeys("abc", (Slot("lost", 0),)), dict.fromkeys("abc", GroupDemand(1, 0.1))
+    nodes = {"full": NodeHeadroom(2, 0.1, MEMORY_BYTES, 1000), "free": NodeHeadroom(2, 1.0, MEMORY_BYTES, 1000)}
+    assert place_lost_subtasks(placement, demand, nodes) == dict.fromkeys("abc", (Slot("free", 0),))
 
 
 def test_lost_subtask_takes_an_idle_slot_and_survivors_stay():
@@ -12,13 +55,14 @@ def test_lost_subtask_takes_an_idle_slot_and_survivors_stay():
     assert result == {"a": (Slot("n0", 0), Slot("n1", 0), Slot("n0", 1))}
 
 
-def test_without_an_idle_slot_a_wide_group_absorbs_its_lost_subtask():
+def test_without_an_idle_slot_every_survivor_takes_a_part_of_the_lost_subtask():
     survivors = tuple(Slot(f"n{index}", 0) for index in range(9))
     placement = {"wide": (*survivors, Slot("lost", 0)), "other": (Slot("n9", 0),)}
     nodes = {f"n{index}": NodeHeadroom(1, 0.3, MEMORY_BYTES, 1000) for index in range(10)}
-    result = place_lost_subtasks(placement, {"wide": GroupDemand(10, 7.0), "other": GroupDemand(1, 0.6)}, nodes)
-    assert len(result["wide"]) == 10
-    assert set(result["wide"]) == set(survivors)
+    demand = {"wide": GroupDemand(10, 7.0), "other": GroupDemand(1, 0.6)}
+    result = recover_placement(WeightedPlacement(placement), demand, nodes)
+    assert len(result.placement["wide"]) == 10
+    assert compute_peak_worker_load(result, demand) == pytest.approx(0.76, abs=0.005)
 
 
 def test_large_state_is_restored_by_many_nodes_instead_of_one_idle_slot():

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from streamscale.autoscaler.decision import Action, Decision, DeferralReason, RefusalReason
-from streamscale.graph.assignment import Placement
+from streamscale.graph.assignment import Placement, Shares
 from streamscale.scheduler.demand import JobDemand
 
 Cause = Literal["start", "policy", "manual", "overload", "consolidation", "drain"]
@@ -22,6 +22,8 @@ class PlacementAction(msgspec.Struct, frozen=True):
     demand: JobDemand
     subtask_loads: dict[str, float]  # by forward group: the expected busy fraction of one subtask
     rebalance_groups: tuple[str, ...] = ()
+    shares: Shares = {}
+    node_speeds: dict[str, float] = {}  # of the nodes of placement, unless 1
 
 
 class Outcome(msgspec.Struct, frozen=True):

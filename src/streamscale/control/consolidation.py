@@ -55,7 +55,7 @@ class Consolidator:
         if cycle.now_s < self._retry_at_s.get(job, cycle.now_s) or job.view.settings.policy == "static":
             return False
         accepted = cycle.accepted.get(job.view.name)
-        if accepted and accepted[1] != job.view.placement:  # it moves anyway
+        if accepted and accepted[1] != job.current:  # it moves anyway
             return bool(job.view.placement)
         cooldown_s = SMALL_JOB_COOLDOWN_S if job.fits_one_slot else LARGE_JOB_COOLDOWN_S
         return (

@@ -1,24 +1,30 @@
 """The working state of one planning cycle."""
 
+import math
 import traceback
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 import msgspec
+from msgspec.structs import replace
 
 from streamscale.control.actions import Cause, PlacementAction
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import ClusterSettings
-from streamscale.graph.assignment import Placement, get_node_ids
-from streamscale.scheduler.demand import JobDemand, get_footprints, get_total_slots
+from streamscale.graph.assignment import get_node_ids
+from streamscale.scheduler.demand import (
+    JobDemand,
+    WeightedPlacement,
+    compute_peak_worker_load,
+    get_footprints,
+    get_total_slots,
+)
 from streamscale.scheduler.ledger import Ledger, LedgerNode
-from streamscale.scheduler.overcommit import compute_peak_worker_load, overcommit_job
-from streamscale.scheduler.placement import PlacementOptions, place_job
+from streamscale.scheduler.placement import PlacementOptions
+from streamscale.scheduler.weighted_placement import overcommit_job, place_weighted_job
 
 # Consolidation leaves this much of a shared thread free, so that noise does not split its subtasks again.
 MERGE_MARGIN = 0.1
-# On a full cluster, overloaded workers migrate only if that lowers the load of the busiest one by this fraction.
-MIN_LOAD_GAIN = 0.05
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -29,10 +35,12 @@ class Move(msgspec.Struct, frozen=True):
     demand: JobDemand
     node_limits: Mapping[str, float] = {}  # see PlacementOptions
     rebalance_groups: tuple[str, ...] = ()
+    min_node_count: int = 0  # unless equal shares fit on fewer
+    max_peak_load: float = math.inf  # a placement whose busiest worker has more is rejected
 
     @property
     def evacuates_nodes(self) -> bool:
-        """An overloaded job keeps its workers: packing the others more tightly would move more state, for no relief."""
+        """An overloaded job keeps its workers: packing the others more tightly would move more state, for no gain."""
         return self.cause != "overload"
 
 
@@ -62,7 +70,7 @@ class Cycle:
         max_start_count: float,
     ) -> None:
         self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
-        self.accepted: dict[str, tuple[Move, Placement]] = {}
+        self.accepted: dict[str, tuple[Move, WeightedPlacement]] = {}
         self.pending_jobs: set[str] = set()
         self.underprovisioned_jobs: set[str] = set()  # they lack what they need to stay fresh, even with new nodes
         self.remaining_start_count = max_start_count
@@ -77,29 +85,29 @@ class Cycle:
         """Return a move of job off node_id, merged with the move that was accepted for it in this cycle."""
         accepted = self.accepted.get(job.view.name)
         move = accepted[0] if accepted else Move(cause, reason, job.demand)
-        return msgspec.structs.replace(move, node_limits={**move.node_limits, node_id: limit_slots})
+        return replace(move, node_limits={**move.node_limits, node_id: limit_slots})
 
     def find_placement(
         self, job: ManagedJob, move: Move, fill_limit: float = 1.0, use_empty_nodes: bool = True
-    ) -> Placement | None:
+    ) -> WeightedPlacement | None:
         """Return a placement of move on ready nodes, or None."""
         margin = MERGE_MARGIN if move.cause == "consolidation" and not job.fits_one_slot else 0.0
-        options = PlacementOptions(
-            move.node_limits, fill_limit, margin, job.keep_limit, use_empty_nodes, evacuates_nodes=move.evacuates_nodes
+        options = replace(
+            self._build_options(job, move), fill_limit=fill_limit, worker_margin=margin, use_empty_nodes=use_empty_nodes
         )
-        return place_job(self.ledger, job.view.name, move.demand, job.view.placement, options)
+        return self._place_move(job, move, options)
 
-    def accept_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:
+    def accept_move(self, job: ManagedJob, move: Move, placement: WeightedPlacement) -> None:
         self.accepted[job.view.name] = (move, placement)
         self._set_footprints(job, move, placement)
 
-    def restore_move(self, job: ManagedJob, previous: tuple[Move, Placement] | None) -> None:
+    def restore_move(self, job: ManagedJob, previous: tuple[Move, WeightedPlacement] | None) -> None:
         """Undo accept_move. previous is the job's entry of accepted before that call."""
         if previous:
             self.accept_move(job, *previous)
         else:
             del self.accepted[job.view.name]
-            self.ledger.set_footprints(job.view.name, job.get_footprints())
+            self.ledger.set_footprints(job.view.name, job.get_footprints(self.ledger.speeds))
 
     def try_move(self, job: ManagedJob, move: Move, fill_limit: float = 1.0, use_empty_nodes: bool = True) -> bool:
         placement = self.find_placement(job, move, fill_limit, use_empty_nodes)
@@ -107,43 +115,41 @@ class Cycle:
             self.accept_move(job, move, placement)
         return placement is not None
 
-    def find_future_placement(self, job: ManagedJob, move: Move, may_overcommit: bool = False) -> Placement | None:
+    def find_future_placement(self, job: ManagedJob, move: Move) -> WeightedPlacement | None:
         """Return a placement of move on ready, starting and new nodes, or None if max_nodes is too low."""
-        # A job that does not run is not made to wait for a node that cannot be requested yet.
-        may_wait = not (move.cause == "start" and self.settings.is_growth_blocked)
-        options = PlacementOptions(
-            move.node_limits,
-            keep_limit=job.keep_limit,
-            use_starting_nodes=may_wait,
-            evacuates_nodes=move.evacuates_nodes,
-            add_node=self._add_node if may_wait else None,
-        )
-        place = overcommit_job if may_overcommit else place_job
-        return place(self.ledger, job.view.name, move.demand, job.view.placement, options)
+        return self._place_move(job, move, self._build_options(job, move, may_wait=True))
 
     def reserve_move(self, job: ManagedJob, move: Move) -> bool:
         placement = self.find_future_placement(job, move)
         if placement:
-            self._add_pending_move(job, move, placement)
+            self._add_move(job, move, placement)
         return placement is not None
 
     def request_nodes(self, job: ManagedJob, move: Move) -> None:
         """Request, or keep, the nodes that move needs, although the job makes a smaller move in the meantime."""
-        self._requested_node_ids |= get_node_ids(self.find_future_placement(job, move) or {})
+        if future := self.find_future_placement(job, move):
+            self._requested_node_ids |= get_node_ids(future.placement)
 
     def overcommit_move(self, job: ManagedJob, move: Move) -> bool:
-        """Accept or book move on fewer slots than it reserves."""
-        placement = self.find_future_placement(job, move, may_overcommit=True)
-        if placement is None:
+        """Accept or reserve move on fewer slots than it needs."""
+        options = self._build_options(job, move, may_wait=True)
+        if result := overcommit_job(self.ledger, job.view.name, move.demand, job.current, options):
+            self._add_move(job, move, result.weighted)
+        return result is not None
+
+    def level_on_ready_nodes(self, job: ManagedJob, move: Move, max_load: float) -> bool:
+        """Accept move on fewer slots than it needs, if no worker then has more than max_load.
+
+        It replaces the job's pending move, whose nodes are still requested if a worker remains overloaded.
+        """
+        name = job.view.name
+        result = overcommit_job(self.ledger, name, move.demand, job.current, self._build_options(job, move))
+        if result is None or result.peak_load > max_load:
             return False
-        if move.cause == "overload" and job.view.placement:
-            current_load = compute_peak_worker_load(job.view.placement, move.demand)
-            if compute_peak_worker_load(placement, move.demand) >= current_load * (1 - MIN_LOAD_GAIN):
-                return False
-        if all(self.ledger.nodes[slot.node_id].is_ready for slots in placement.values() for slot in slots):
-            self.accept_move(job, move, placement)
-        else:
-            self._add_pending_move(job, move, placement)
+        if name in self.pending_jobs and result.peak_load > job.overload_limit:
+            self._requested_node_ids.update(self.ledger.get_footprints(name))
+        self.pending_jobs.discard(name)
+        self.accept_move(job, move, result.weighted)
         return True
 
     def estimate_deferred_node_count(self) -> int:
@@ -160,7 +166,7 @@ class Cycle:
         used_node_ids = {node_id for name in self.pending_jobs for node_id in self.ledger.get_footprints(name)}
         used_node_ids |= self._requested_node_ids
         for name in self.pending_jobs:
-            self.ledger.set_footprints(name, self.jobs[name].get_footprints())
+            self.ledger.set_footprints(name, self.jobs[name].get_footprints(self.ledger.speeds))
         for node_id in self._new_node_ids:
             self.ledger.remove_node(node_id)
         existing_ids = used_node_ids & self.ledger.nodes.keys()
@@ -168,29 +174,69 @@ class Cycle:
         return empty_ids, len(used_node_ids.intersection(self._new_node_ids))
 
     def discard_moves(self) -> None:
-        """Remove this cycle's accepted moves and bookings from the ledger."""
+        """Remove this cycle's accepted and pending moves from the ledger."""
         for name in list(self.accepted):
             self.restore_move(self.jobs[name], None)
         self.release_pending_moves()
 
     def build_actions(self) -> Iterator[PlacementAction]:
-        for name, (move, placement) in self.accepted.items():
-            view = self.jobs[name].view
-            if placement != view.placement or move.rebalance_groups or move.cause == "manual":
-                utilization = self.jobs[name].target_utilization
-                loads = {group: demand.subtask_slots * utilization for group, demand in move.demand.items()}
+        for name, (move, weighted) in self.accepted.items():
+            job = self.jobs[name]
+            if weighted != job.current or move.rebalance_groups or move.cause == "manual":
+                loads = {group: each.subtask_slots * job.target_utilization for group, each in move.demand.items()}
+                speeds = {
+                    key: self.ledger.speeds[key]
+                    for key in sorted(self.ledger.speeds.keys() & get_node_ids(weighted.placement))
+                }
                 yield PlacementAction(
-                    name, move.cause, move.reason, view.generation, placement, move.demand, loads, move.rebalance_groups
+                    name,
+                    move.cause,
+                    move.reason,
+                    job.view.generation,
+                    weighted.placement,
+                    move.demand,
+                    loads,
+                    move.rebalance_groups,
+                    weighted.shares,
+                    speeds,
                 )
 
-    def _add_pending_move(self, job: ManagedJob, move: Move, placement: Placement) -> None:
-        self.accepted.pop(job.view.name, None)  # move includes it
-        self.pending_jobs.add(job.view.name)
-        self._set_footprints(job, move, placement)
+    def _build_options(self, job: ManagedJob, move: Move, may_wait: bool = False) -> PlacementOptions:
+        # A job that does not run is not made to wait for a node that cannot be requested yet.
+        may_wait &= not (move.cause == "start" and self.settings.is_growth_blocked)
+        # Unequal shares rely on measured loads, and a user who sets the parallelism expects equal ones.
+        packs_by_shares = job.is_measured and move.cause not in ("start", "manual")
+        return PlacementOptions(
+            move.node_limits,
+            keep_limit=job.keep_limit,
+            use_starting_nodes=may_wait,
+            evacuates_nodes=move.evacuates_nodes,
+            packs_by_shares=packs_by_shares,
+            degraded_limit=job.overload_limit if packs_by_shares and not job.fits_one_slot else math.inf,
+            min_node_count=move.min_node_count,
+            add_node=self._add_node if may_wait else None,
+        )
 
-    def _set_footprints(self, job: ManagedJob, move: Move, placement: Placement) -> None:
-        footprints = get_footprints(job.view.placement or placement, placement, move.demand)
-        self.ledger.set_footprints(job.view.name, footprints)
+    def _place_move(self, job: ManagedJob, move: Move, options: PlacementOptions) -> WeightedPlacement | None:
+        weighted = place_weighted_job(self.ledger, job.view.name, move.demand, job.current, options)
+        if weighted is None or move.max_peak_load == math.inf:
+            return weighted
+        peak_load = compute_peak_worker_load(weighted, move.demand, self.ledger.speeds)
+        return weighted if peak_load <= move.max_peak_load else None
+
+    def _add_move(self, job: ManagedJob, move: Move, weighted: WeightedPlacement) -> None:
+        """Accept move if the job and the nodes are ready, and else make it pending."""
+        is_ready = all(self.ledger.nodes[node_id].is_ready for node_id in get_node_ids(weighted.placement))
+        if is_ready and (move.cause == "start" or job.can_rescale(self.now_s)):
+            self.accept_move(job, move, weighted)
+        else:
+            self.accepted.pop(job.view.name, None)  # move includes it
+            self.pending_jobs.add(job.view.name)
+            self._set_footprints(job, move, weighted)
+
+    def _set_footprints(self, job: ManagedJob, move: Move, weighted: WeightedPlacement) -> None:
+        current = job.current if job.view.placement else weighted
+        self.ledger.set_footprints(job.view.name, get_footprints(current, weighted, move.demand, self.ledger.speeds))
 
     def _add_node(self) -> LedgerNode | None:
         if len(self.ledger.nodes) >= self.settings.max_nodes:

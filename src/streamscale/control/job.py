@@ -1,6 +1,7 @@
 """What the control loop remembers about one job."""
 
 import math
+from collections.abc import Mapping
 
 import msgspec
 
@@ -8,13 +9,16 @@ from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Decision, Environment, Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
+from streamscale.control.actions import PlacementAction
 from streamscale.control.views import ClusterSettings, JobView
-from streamscale.graph.assignment import Placement, get_parallelism
-from streamscale.graph.fitting import count_subtasks_for_state
+from streamscale.control.work_comparison import WorkComparison
+from streamscale.graph.assignment import get_parallelism, has_repeated_slot
+from streamscale.graph.fitting import MAX_DIVISIBLE_KEY_GROUP_LOAD, count_subtasks_for_state
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
     JobDemand,
+    WeightedPlacement,
     get_footprints,
     get_total_slots,
     resize_demand,
@@ -36,6 +40,7 @@ class ManagedJob:
     def __init__(self, view: JobView, environment: Environment, saved_state: bytes | None) -> None:
         self.view = view
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
+        self.work = WorkComparison(view.graph)
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.
         self.is_decision_current = False
@@ -47,6 +52,11 @@ class ManagedJob:
         self.moved_at_s = -math.inf
         self._held_until_s = self._retry_at_s = -math.inf
         self._failure_count = 0
+
+    @property
+    def current(self) -> WeightedPlacement:
+        """Empty until the job has been placed."""
+        return WeightedPlacement(self.view.placement or {}, self.view.shares)
 
     @property
     def parallelism(self) -> Parallelism:
@@ -63,13 +73,12 @@ class ManagedJob:
 
     @property
     def keep_limit(self) -> float:
-        """A rescale also relieves what is halfway to the overload limit."""
+        """A rescale also moves load off what is halfway to the overload limit."""
         return (1 + self.overload_limit) / 2
 
     @property
     def is_overcommitted(self) -> bool:
-        """Whether subtasks of one group share a slot, as they may after a recovery or on a full cluster."""
-        return any(len(set(slots)) < len(slots) for slots in (self.view.placement or {}).values())
+        return has_repeated_slot(self.view.placement or {})
 
     @property
     def fits_one_slot(self) -> bool:
@@ -95,22 +104,22 @@ class ManagedJob:
             self._retry_at_s = now_s + min(2.0**self._failure_count - 1, MAX_RETRY_DELAY_S)
         if not view.placement:
             self.demand = self._estimate_demand()
-        if (view.placement, view.pending_placement) == (previous.placement, previous.pending_placement):
+        if all(getattr(view, name) == getattr(previous, name) for name in ("placement", "shares", "pending_placement")):
             return False
         self.is_decision_current = False
         if view.placement:
             self.demand = resize_demand(self.demand, view.placement)
         return True
 
-    def begin_move(self, target: Placement, demand: JobDemand, now_s: float) -> None:
+    def begin_move(self, action: PlacementAction, now_s: float) -> None:
         """Assume that an action is applied, until the next view says otherwise."""
-        current = self.view.placement
+        current, target = self.view.placement, action.placement
         if current:
-            self.view = msgspec.structs.replace(self.view, pending_placement=target)
+            self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)
             self.moved_at_s = now_s
         else:
-            self.view = msgspec.structs.replace(self.view, placement=target, is_running=False)
-        self.demand, self._measured_slots = resize_demand(demand, current or target), {}
+            self.view = msgspec.structs.replace(self.view, placement=target, shares=action.shares, is_running=False)
+        self.demand, self._measured_slots = resize_demand(action.demand, current or target), {}
         self.is_decision_current = False
 
     def make_decision(self, metrics: JobMetrics | None, now_s: float, cluster: ClusterSettings) -> bool:
@@ -132,11 +141,14 @@ class ManagedJob:
         for name, group in decision.groups.items():
             previous = self.demand[name]
             slots = max(group.reserved_slots, previous.reserved_slots if now_s < self._held_until_s else 0.0)
-            demand[name] = GroupDemand(previous.parallelism, slots, group.state_bytes)
+            demand[name] = GroupDemand(
+                previous.parallelism, slots, group.state_bytes, self._is_divisible(name, metrics)
+            )
             if not _are_slots_close(slots, group.reserved_slots):
                 self._measured_slots[name] = group.reserved_slots
             is_changed |= not (
                 _are_slots_close(slots, previous.reserved_slots)
+                and demand[name].is_divisible == previous.is_divisible
                 and math.isclose(group.state_bytes, previous.state_bytes, rel_tol=DEMAND_RESOLUTION)
             )
         if is_changed:
@@ -154,9 +166,18 @@ class ManagedJob:
         self._measured_slots = {}
         return True
 
-    def get_footprints(self) -> dict[str, Footprint]:
-        current = self.view.placement
-        return get_footprints(current, self.view.pending_placement or current, self.demand) if current else {}
+    def get_footprints(self, speeds: Mapping[str, float]) -> dict[str, Footprint]:
+        view, current = self.view, self.current
+        target = WeightedPlacement(view.pending_placement, view.pending_shares) if view.pending_placement else current
+        return get_footprints(current, target, self.demand, speeds) if view.placement else {}
+
+    def _is_divisible(self, group: str, metrics: JobMetrics | None) -> bool:
+        if metrics is None:
+            return self.demand[group].is_divisible
+        names = metrics.operators.keys() & self.view.graph.groups[group].operators
+        return (
+            sum(metrics.operators[name].max_key_group_busy_fraction for name in names) <= MAX_DIVISIBLE_KEY_GROUP_LOAD
+        )
 
     def _estimate_demand(self) -> JobDemand:
         """Return the demand before a measurement. Without a placement, it is within the bounds and holds the state."""

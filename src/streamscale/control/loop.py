@@ -10,10 +10,13 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.control.actions import Outcome, Plan
 from streamscale.control.consolidation import Consolidator
 from streamscale.control.cycle import Cycle, isolate_errors
+from streamscale.control.eviction import SlowNodeReplacer, plan_evictions
 from streamscale.control.job import ManagedJob
-from streamscale.control.migration import OverloadMigrator, plan_evictions, reserve_replacement
+from streamscale.control.migration import OverloadMigrator, reserve_replacement
+from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.resizing import Resizer, has_catch_up_subtasks, needs_resizing
+from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint
 from streamscale.scheduler.ledger import Ledger
@@ -38,7 +41,10 @@ class ControlLoop:
         self._ledger = Ledger()
         self._consolidator = Consolidator(settings)
         self._resizer = Resizer()
-        self._migrator = OverloadMigrator()
+        self._migrator = OverloadMigrator(self._ledger)
+        self._node_speeds = NodeSpeeds()
+        self._replacer = SlowNodeReplacer()
+        self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
         self._plan = Plan()
         self._changed_jobs: set[str] = set()  # their footprints in the ledger are out of date
@@ -64,6 +70,10 @@ class ControlLoop:
         outcome = self._outcomes.get(name)
         return outcome if outcome and outcome.decision is decision else Outcome.from_decision(decision)
 
+    def get_node_speed(self, node_id: str) -> float:
+        """Return the node's measured speed, relative to the median node in use."""
+        return self._ledger.speeds.get(node_id, 1.0)
+
     def get_node_footprints(self, node_id: str) -> dict[str, Footprint]:
         """Return what each job reserves on the node. During a cycle this includes pending moves."""
         node = self._ledger.nodes.get(node_id)
@@ -76,8 +86,10 @@ class ControlLoop:
             if job is None or job.view.graph != view.graph:
                 self.jobs[view.name] = job = self._create_job(view, saved_state)
                 self._changed_jobs.add(view.name)
-            elif job.update_view(view, now_s):
-                self._changed_jobs.add(view.name)
+            else:
+                self._migrator.detect_recovery(job.view, view)
+                if job.update_view(view, now_s):
+                    self._changed_jobs.add(view.name)
             if needs_resizing(job):
                 self._resizing_jobs.add(view.name)
 
@@ -97,6 +109,8 @@ class ControlLoop:
         if job is None or not job.view.placement:
             return
         with isolate_errors(name, self._plan.errors):
+            if metrics is not None and metrics.generation == job.view.generation:
+                metrics = self._normalize_metrics(job, metrics, now_s)
             if job.make_decision(metrics, now_s, self.settings):
                 self._changed_jobs.add(name)
             if needs_resizing(job):
@@ -130,6 +144,18 @@ class ControlLoop:
         self._plan = Plan()
         return plan
 
+    def _normalize_metrics(self, job: ManagedJob, metrics: JobMetrics, now_s: float) -> JobMetrics:
+        """Update the node speeds from metrics, and return them as they would be at normal speed and equal shares."""
+        job.work.add_sample(metrics, self._get_workers_per_slot)
+        if metrics.work and not job.view.pending_placement:  # a prefetch slows the nodes that receive state
+            self._node_speeds.add_observations(job.view.name, job.work.observe_speeds(self._node_speeds.speeds), now_s)
+        speeds = self._node_speeds.get_provisional_speeds({work.slot.node_id for work in metrics.work})
+        return job.work.normalize_metrics(metrics, job.current, speeds)
+
+    def _get_workers_per_slot(self, node_id: str) -> float:
+        node = self._ledger.nodes.get(node_id)
+        return node.total.worker_count / node.capacity.slot_count if node else 1.0
+
     def _create_job(self, view: JobView, saved_state: bytes | None) -> ManagedJob:
         """A saved state can be learned again, so one that cannot be loaded is reported and ignored."""
         environment = self._build_environment(view)
@@ -139,7 +165,11 @@ class ControlLoop:
 
     def _build_environment(self, view: JobView) -> Environment:
         settings, capacity = self.settings, self.settings.node_capacity
-        environment = Environment(settings.time_scale, settings.node_startup_s, disk_per_node_bytes=capacity.disk_bytes)
+        environment = Environment(
+            timing=build_timing(settings.time_scale),
+            node_startup_s=settings.node_startup_s,
+            disk_per_node_bytes=capacity.disk_bytes,
+        )
         if view.restarts_to_rescale:
             return msgspec.structs.replace(environment, rescale_pause_s=RESTART_PAUSE_S)
         return environment
@@ -157,10 +187,15 @@ class ControlLoop:
                 self._changed_jobs |= self._jobs_on_unknown_nodes
                 if not view.is_ready:
                     self.provisioner.retain_node(view.node_id, self.settings, view.requested_at_s)
-            ledger.update_node(node, view.capacity, view.is_ready, view.is_draining)
+            ledger.update_node(node, view.capacity, view.is_ready, view.is_draining or view.is_terminating)
         for node_id in absent_ids:
             self._jobs_on_unknown_nodes.update(ledger.nodes[node_id].footprints)
             ledger.remove_node(node_id)
+        self._terminating_node_ids = {view.node_id for view in nodes if view.is_terminating}
+        self._node_speeds.update_nodes(
+            ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
+        )
+        self._changed_jobs |= ledger.set_speeds(self._node_speeds.speeds)
         self._update_footprints(now_s)
 
     def _update_footprints(self, now_s: float) -> None:
@@ -169,11 +204,11 @@ class ControlLoop:
         for name in sorted(self._changed_jobs):
             with isolate_errors(name, self._plan.errors):
                 job = self.jobs[name]
-                footprints = job.get_footprints()
+                footprints = job.get_footprints(ledger.speeds)
                 ledger.set_footprints(name, footprints)
                 if not footprints.keys() <= ledger.nodes.keys():
                     self._jobs_on_unknown_nodes.add(name)
-                self._migrator.update_job(job, now_s)
+                self._migrator.update_load(job, now_s)
         self._changed_jobs.clear()
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
@@ -199,7 +234,8 @@ class ControlLoop:
         for name in sorted(self._jobs_on_unknown_nodes):
             with isolate_errors(name, cycle.errors):
                 reserve_replacement(cycle, self.jobs[name])
-        plan_evictions(cycle)
+        plan_evictions(cycle, self._terminating_node_ids)
+        self._replacer.plan_replacements(cycle)
         resize_jobs(is_catching_up=True)
         end_s = cycle.now_s + self.settings.compress_duration(*SHORTAGE_HOLD_S)
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)
@@ -229,9 +265,9 @@ class ControlLoop:
             if action.cause == "policy" and (outcome := self.get_outcome(action.job)):
                 self._plan.decisions.append((action.job, outcome))
             self._resizer.end_wait(job)
-            job.begin_move(action.placement, action.demand, cycle.now_s)
+            job.begin_move(action, cycle.now_s)
         for name in cycle.accepted:
-            self._ledger.set_footprints(name, self.jobs[name].get_footprints())
+            self._ledger.set_footprints(name, self.jobs[name].get_footprints(self._ledger.speeds))
 
     def _record_outcome(self, name: str, outcome: Outcome) -> None:
         """Add a deferral, refusal or recommendation to the plan, unless it repeats the job's previous one."""

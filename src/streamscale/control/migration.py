@@ -1,141 +1,104 @@
-"""Moves subtasks off overloaded workers, overloaded nodes and draining nodes, at unchanged parallelism."""
+"""Moves load off a job's overloaded workers, and replaces its lost nodes, at unchanged parallelism."""
 
+import math
 from weakref import WeakKeyDictionary
 
 from streamscale.control.cycle import Cycle, Move, isolate_errors
 from streamscale.control.job import ManagedJob
-from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
-from streamscale.scheduler.demand import get_worker_slots
-from streamscale.scheduler.ledger import LedgerNode
+from streamscale.control.views import JobView
+from streamscale.graph.assignment import get_node_ids
+from streamscale.scheduler.demand import compute_peak_worker_load
+from streamscale.scheduler.ledger import Ledger
 
-# An overloaded node is relieved to this reserved fraction, and its subtasks fill other nodes up to it.
+# An overloaded node is lowered to this reserved fraction, and moved subtasks fill other nodes up to it.
 MIGRATION_FILL_LIMIT = 0.97
-OVERCOMMIT_BACK_OFF_S = (120.0, 5.0)  # see ClusterSettings.compress_duration
 # After a step in traffic the policy scales up within this time. A migration in flight would delay that.
-MIGRATION_DELAY_S = (10.0, 4.0)
+MIGRATION_DELAY_S = (10.0, 4.0)  # see ClusterSettings.compress_duration
+# A worker that is busier than this cannot catch up after a stall. Its load moves at once, to the nodes that are ready.
+URGENT_BUSY_FRACTION = 0.9
+# A migration that leaves workers overloaded must lower the load of the busiest one by this fraction.
+MIN_LOAD_GAIN = 0.05
+LEVELLING_BACK_OFF_S = 10.0  # unless the busiest worker's load rises by MIN_LOAD_GAIN
 
 
-def has_overloaded_worker(job: ManagedJob) -> bool:
-    """Return whether subtasks that share a thread have outgrown it, or belong to one group."""
-    placement = job.view.placement
-    if not (placement and (job.is_measured or job.view.initial_demand)):
-        return False
-    return job.is_overcommitted or max(get_worker_slots(placement, job.demand).values()) > job.overload_limit
-
-
-class OverloadMigrator:
-    """Migrates the jobs that have an overloaded worker."""
-
-    def __init__(self) -> None:
-        self._overloaded_since_s: dict[str, float] = {}  # by job name
-        self._retry_at_s = WeakKeyDictionary[ManagedJob, float]()
-
-    def update_job(self, job: ManagedJob, now_s: float) -> None:
-        """Call it when the job's footprints have changed."""
-        if has_overloaded_worker(job):
-            self._overloaded_since_s.setdefault(job.view.name, now_s)
-        else:
-            self.remove_job(job.view.name)
-
-    def remove_job(self, name: str) -> None:
-        self._overloaded_since_s.pop(name, None)
-
-    def end_back_off(self, job: ManagedJob) -> None:
-        self._retry_at_s.pop(job, None)
-
-    def plan_migrations(self, cycle: Cycle) -> None:
-        delay_s = cycle.settings.compress_duration(*MIGRATION_DELAY_S)
-        for name, since_s in sorted(self._overloaded_since_s.items()):
-            job = cycle.jobs[name]
-            is_due = cycle.now_s >= max(since_s + delay_s, self._retry_at_s.get(job, since_s))
-            if is_due and not job.lacks_metrics and name not in cycle.accepted and cycle.is_movable(job):
-                with isolate_errors(name, cycle.errors):
-                    self._plan_migration(cycle, job)
-
-    def _plan_migration(self, cycle: Cycle, job: ManagedJob) -> None:
-        move = Move("overload", "Subtasks that share a slot need more than one.", job.demand)
-        if not _accept_or_reserve(cycle, job, move):
-            cycle.overcommit_move(job, move)
-            self._retry_at_s[job] = cycle.now_s + cycle.settings.compress_duration(*OVERCOMMIT_BACK_OFF_S)
+def try_migration(cycle: Cycle, job: ManagedJob, move: Move) -> bool:
+    return cycle.try_move(job, move, MIGRATION_FILL_LIMIT) or cycle.try_move(job, move)
 
 
 def reserve_replacement(cycle: Cycle, job: ManagedJob) -> None:
-    """Request nodes for subtasks on lost nodes. The coordinator moves them, and may find no room elsewhere."""
+    """Request nodes for subtasks on lost nodes. The coordinator moves them, and may find no capacity elsewhere."""
     if job.view.placement and not job.view.is_running:
-        cycle.reserve_move(job, Move("overload", "A node was lost.", job.demand))
+        node_count = len(get_node_ids(job.view.placement))
+        cycle.reserve_move(job, Move("overload", "A node was lost.", job.demand, min_node_count=node_count))
 
 
-def plan_evictions(cycle: Cycle) -> None:
-    for node in list(cycle.ledger.nodes.values()):
-        if node.is_cordoned:
-            for name in list(node.footprints):
-                job = cycle.jobs[name]
-                if cycle.is_movable(job):
-                    reason = f"Node {node.node_id} is being drained."
-                    _accept_or_reserve(cycle, job, cycle.build_eviction(job, "drain", reason, node.node_id, 0.0))
-        elif node.total.final_slots > node.capacity.slot_count and len(node.footprints) > 1:
-            _evict_excess_load(cycle, node)
-        elif node.total.state_bytes > node.capacity.disk_bytes * DISK_OVERLOAD_LIMIT:
-            _evict_excess_state(cycle, node)
+class OverloadMigrator:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._overloads: dict[str, tuple[float, float]] = {}  # by job name: (start time, load of the busiest worker)
+        self._node_counts_before_loss: dict[str, int] = {}  # by job name, until its lost nodes are replaced
+        self._failed_levellings = WeakKeyDictionary[ManagedJob, tuple[float, float]]()  # (time, load of the busiest)
 
+    def update_load(self, job: ManagedJob, now_s: float) -> None:
+        """Call it when the job's footprints have changed."""
+        since_s, _ = self._overloads.pop(job.view.name, (now_s, 0.0))
+        if job.view.placement and (job.is_measured or job.view.initial_demand):
+            peak_load = compute_peak_worker_load(job.current, job.demand, self._ledger.speeds)
+            if peak_load > job.overload_limit or job.is_overcommitted:
+                self._overloads[job.view.name] = since_s, peak_load
 
-def _accept_or_reserve(cycle: Cycle, job: ManagedJob, move: Move) -> bool:
-    with isolate_errors(job.view.name, cycle.errors):
-        if (
-            cycle.try_move(job, move, MIGRATION_FILL_LIMIT)
-            or cycle.try_move(job, move)
-            or cycle.reserve_move(job, move)
-        ):
-            return True
-        cycle.underprovisioned_jobs.add(job.view.name)
-    return False
+    def detect_recovery(self, previous: JobView, view: JobView) -> None:
+        """Note a job that its coordinator has moved to fewer nodes."""
+        if previous.placement and view.placement not in (None, previous.placement, previous.pending_placement):
+            node_count = len(get_node_ids(previous.placement))
+            if len(get_node_ids(view.placement or {})) < node_count:
+                self._node_counts_before_loss.setdefault(view.name, node_count)
 
+    def remove_job(self, name: str) -> None:
+        self._overloads.pop(name, None)
+        self._node_counts_before_loss.pop(name, None)
 
-def _awaits_first_scale_up(cycle: Cycle, job: ManagedJob) -> bool:
-    """A reservation follows the first sample, but the policy rescales only after a few more."""
-    is_new = cycle.now_s - job.first_measured_at_s < cycle.settings.compress_duration(*MIGRATION_DELAY_S)
-    return is_new and job.decision is not None and any(group.utilization > 1 for group in job.decision.groups.values())
+    def end_back_off(self, job: ManagedJob) -> None:
+        self._failed_levellings.pop(job, None)
 
+    def plan_migrations(self, cycle: Cycle) -> None:
+        for name in sorted(self._overloads.keys() | self._node_counts_before_loss.keys()):
+            if name in cycle.accepted:
+                self._node_counts_before_loss.pop(name, None)
+            elif cycle.jobs[name].view.placement and not cycle.jobs[name].view.pending_placement:
+                with isolate_errors(name, cycle.errors):
+                    self._plan_migration(cycle, cycle.jobs[name])
 
-def _evict_excess_load(cycle: Cycle, node: LedgerNode) -> None:
-    slot_count = node.capacity.slot_count
-    jobs = [cycle.jobs[name] for name in node.footprints if cycle.jobs[name].is_measured]
-    job_slots = {job.view.name: node.footprints[job.view.name].final_slots for job in jobs}
-    if not jobs or sum(job_slots.values()) <= slot_count * min(job.overload_limit for job in jobs):
-        return
-    target_slots = slot_count * MIGRATION_FILL_LIMIT
-    reason = f"Node {node.node_id} has {node.total.final_slots:.2f} of {slot_count} slots reserved."
-    candidates = [
-        job
-        for job in jobs
-        if cycle.is_movable(job)
-        and job_slots[job.view.name] > 0
-        and not (job.lacks_metrics or _awaits_first_scale_up(cycle, job))
-    ]
-
-    def get_cost(job: ManagedJob) -> tuple[bool, bool, float]:
-        """Prefer a job that runs only on this node, and whose reservation is closest to the excess."""
-        mismatch = job_slots[job.view.name] / (node.total.final_slots - target_slots)
-        is_distributed = len(cycle.ledger.get_footprints(job.view.name)) > 1
-        return job.view.restarts_to_rescale, is_distributed, max(mismatch, 1 / mismatch)
-
-    while candidates and node.total.final_slots > slot_count:
-        job = min(candidates, key=get_cost)
-        candidates.remove(job)
-        limit_slots = 0.0 if node.footprints[job.view.name].final_worker_count == 1 else target_slots
-        _accept_or_reserve(cycle, job, cycle.build_eviction(job, "overload", reason, node.node_id, limit_slots))
-
-
-def _evict_excess_state(cycle: Cycle, node: LedgerNode) -> None:
-    """Move one worker off a node whose state has grown. A single subtask that outgrows a disk is the policy's."""
-    jobs = [cycle.jobs[name] for name in node.footprints]
-    is_changing = any(job.view.pending_placement or job.view.name in cycle.accepted for job in jobs)
-    candidates = [job for job in jobs if cycle.is_movable(job) and node.footprints[job.view.name].state_bytes]
-    if is_changing or node.total.worker_count < 2:
-        return
-    reason = f"State fills more than {DISK_OVERLOAD_LIMIT:.0%} of the disk of node {node.node_id}."
-    excess_bytes = node.total.state_bytes - node.capacity.disk_bytes * DISK_FILL_LIMIT
-    for job in sorted(candidates, key=lambda job: abs(node.footprints[job.view.name].state_bytes - excess_bytes)):
-        limit_slots = node.total.final_slots / 2 if len(jobs) == 1 else 0.0
-        if _accept_or_reserve(cycle, job, cycle.build_eviction(job, "overload", reason, node.node_id, limit_slots)):
+    def _plan_migration(self, cycle: Cycle, job: ManagedJob) -> None:
+        name, now_s, ledger = job.view.name, cycle.now_s, self._ledger
+        since_s, peak_load = self._overloads.get(name, (now_s, 0.0))
+        node_count = self._node_counts_before_loss.get(name, 0)
+        slow_ids = sorted(
+            key for key in ledger.speeds.keys() & ledger.get_footprints(name) if ledger.nodes[key].is_slow
+        )
+        reason = "A lost node is replaced." if node_count else "A worker's subtasks need more than its slot."
+        if slow_ids:
+            reason = f"Node {slow_ids[0]} runs at {ledger.speeds[slow_ids[0]]:.0%} of normal speed."
+        max_load = math.inf if node_count or job.is_overcommitted else job.overload_limit
+        move = Move("overload", reason, job.demand, min_node_count=node_count, max_peak_load=max_load)
+        if job.lacks_metrics or not job.can_rescale(now_s):
+            if node_count:
+                cycle.request_nodes(job, move)
             return
+        is_urgent = peak_load * job.target_utilization > URGENT_BUSY_FRACTION
+        if not (is_urgent or node_count or now_s - since_s >= cycle.settings.compress_duration(*MIGRATION_DELAY_S)):
+            return
+        if name not in cycle.pending_jobs:
+            if not (try_migration(cycle, job, move) or cycle.reserve_move(job, move)) and peak_load:
+                cycle.underprovisioned_jobs.add(name)
+            if name not in cycle.pending_jobs:
+                self._node_counts_before_loss.pop(name, None)
+        if peak_load and name not in cycle.accepted and (is_urgent or name not in cycle.pending_jobs):
+            self._level_job(cycle, job, move, peak_load)
+
+    def _level_job(self, cycle: Cycle, job: ManagedJob, move: Move, peak_load: float) -> None:
+        failed_at_s, failed_load = self._failed_levellings.get(job, (-math.inf, 0.0))
+        max_load = peak_load * (1 - MIN_LOAD_GAIN)
+        is_due = cycle.now_s >= failed_at_s + LEVELLING_BACK_OFF_S or max_load > failed_load
+        if is_due and not cycle.level_on_ready_nodes(job, move, max_load):
+            self._failed_levellings[job] = cycle.now_s, peak_load

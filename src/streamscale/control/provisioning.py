@@ -70,7 +70,7 @@ class Provisioner:
                 and node_id not in self._retained_until_s
                 and (not node.spare_slots or sum(spare_slots.values()) - node.spare_slots >= pool.target_slots)
             )
-            if is_surplus or node.is_cordoned:
+            if is_surplus or not node.accepts_subtasks:
                 plan.released_node_ids.append(node_id)
                 surplus_count -= 1
                 spare_slots[node.is_ready] -= node.spare_slots

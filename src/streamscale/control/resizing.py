@@ -12,9 +12,8 @@ from streamscale.autoscaler.decision import Decision, RefusalReason
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.cycle import Cycle, Move
 from streamscale.control.job import ManagedJob
-from streamscale.graph.assignment import Placement
 from streamscale.graph.fitting import iterate_bottleneck_first
-from streamscale.scheduler.demand import GroupDemand, get_total_slots
+from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_total_slots
 
 # A change that does not fit is reduced in steps of one part in this many.
 PARTIAL_STEP_COUNT = 64
@@ -108,7 +107,7 @@ def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
 
 
 def _find_partial_move(
-    job: ManagedJob, move: Move, find_placement: Callable[[ManagedJob, Move], Placement | None]
+    job: ManagedJob, move: Move, find_placement: Callable[[ManagedJob, Move], WeightedPlacement | None]
 ) -> Move | None:
     moves = _get_partial_moves(job, move)
     index = bisect.bisect_left(moves, True, key=lambda partial: find_placement(job, partial) is not None)
@@ -155,13 +154,14 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
         return None
     demand = {}
     for name, group in decision.groups.items():
+        current = job.demand[name]
         if not decision.is_measured:
-            demand[name] = msgspec.structs.replace(job.demand[name], parallelism=group.parallelism)
+            demand[name] = msgspec.structs.replace(current, parallelism=group.parallelism)
         elif is_reclaimed:
             steady_slots = group.reserved_slots - group.drain_slots
-            demand[name] = GroupDemand(group.steady_parallelism, steady_slots, group.state_bytes)
+            demand[name] = GroupDemand(group.steady_parallelism, steady_slots, group.state_bytes, current.is_divisible)
         else:
-            demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes)
+            demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes, current.is_divisible)
     if is_reclaimed and all(
         math.isclose(demand[name].parallelism, count, rel_tol=RECLAIM_TOLERANCE)
         for name, count in job.parallelism.items()

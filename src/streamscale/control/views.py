@@ -4,8 +4,8 @@ import msgspec
 
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings
-from streamscale.autoscaler.timing import compress_duration
-from streamscale.graph.assignment import Placement
+from streamscale.control.time_compression import compress_duration
+from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
 
@@ -20,6 +20,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     # True while nodes that have no NodeView, and cannot be released yet, keep the cluster at max_nodes.
     is_growth_blocked: bool = False
     min_spare_slots: int = 0
+    can_replace_nodes: bool = True  # False if a new node is unlikely to be better than a slow one
 
     def compress_duration(self, curve_s: float, minimum_s: float) -> float:
         return compress_duration(curve_s, minimum_s, self.time_scale)
@@ -33,6 +34,7 @@ class NodeView(msgspec.Struct, frozen=True):
     is_ready: bool
     requested_at_s: float = 0.0
     is_draining: bool = False  # everything must move off the node
+    is_terminating: bool = False  # it drains, and may stop before a replacement is ready
 
 
 class JobView(msgspec.Struct, frozen=True):
@@ -51,3 +53,5 @@ class JobView(msgspec.Struct, frozen=True):
     # Used until the first measurement. It can be that of an earlier graph or other bounds.
     initial_demand: JobDemand | None = None
     state_bytes: dict[str, int] = {}  # by forward group, as last committed
+    shares: Shares = {}  # of placement
+    pending_shares: Shares = {}  # of pending_placement

@@ -28,11 +28,28 @@ def get_parallelism(placement: Placement) -> dict[str, int]:
     return {group: len(slots) for group, slots in placement.items()}
 
 
-class Assignment(msgspec.Struct, frozen=True):
+def has_repeated_slot(placement: Placement) -> bool:
+    """Return whether subtasks of one group share a slot, as they may after a recovery or on a full cluster."""
+    return any(len(set(slots)) < len(slots) for slots in placement.values())
+
+
+def get_slot_shares(slots: tuple[Slot, ...], shares: tuple[float, ...] | None) -> dict[Slot, float]:
+    """Return each distinct slot's fraction of one forward group. Subtasks on one slot share its thread."""
+    slot_shares = dict.fromkeys(slots, 0.0)
+    if shares is None:
+        return dict.fromkeys(slot_shares, 1 / max(1, len(slot_shares)))
+    for slot, share in zip(slots, shares, strict=True):
+        slot_shares[slot] += share
+    return slot_shares
+
+
+class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     generation: int
     placement: Placement
     # Forward group name -> little-endian uint16 subtask index of each key group.
     owners: dict[str, bytes]
+    shares: Shares = {}  # that owners were balanced for
+    node_speeds: dict[str, float] = {}  # that shares were computed for, by node ID, unless 1
 
     def get_owners(self, group: str) -> NDArray[np.uint16]:
         return np.frombuffer(self.owners[group], "<u2")

@@ -1,13 +1,14 @@
 """Assigns key groups to subtasks by measured load and size, moving little state. Deterministic, no I/O."""
 
 import heapq
+from collections import Counter
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.graph.assignment import Assignment, KeyGroupMask, Placement, Slot
+from streamscale.graph.assignment import Assignment, KeyGroupMask, Placement, Shares, Slot, get_slot_shares
 from streamscale.graph.key_groups import mix_integers
 
 # A changed placement moves at most this multiple of the bytes that an even distribution requires.
@@ -22,6 +23,7 @@ MIN_SIZE_GAIN = 0.15
 _UNASSIGNED = -1
 _LOAD_PRIORITY = 30.0  # the weight of load relative to size
 _MAX_SWAP_CANDIDATE_COUNT = 48
+_MIN_HOT_OWNER_SHARE = 0.9  # of the largest share: a subtask with less is on a slow or shared worker
 # Each pair of an old and a new owner costs a connection and store requests. If there could be more pairs than this,
 # key groups below this fraction of a subtask move in runs from one old owner (journal/many-machines.md).
 _MAX_SCATTERED_PAIR_COUNT = 256
@@ -39,6 +41,8 @@ class KeyGroupStats(NamedTuple):
     state_bytes: NDArray[Any]
     # If balancing load would put more bytes than this on a slot, only bytes are balanced.
     max_subtask_bytes: float = float("inf")
+    # If True, each new owner gets consecutive key groups of few old owners, which it reads with few store requests.
+    moves_in_runs: bool = False
 
 
 def build_assignment(
@@ -47,22 +51,57 @@ def build_assignment(
     key_group_count: int,
     previous: Assignment | None = None,
     stats: Mapping[str, KeyGroupStats] | None = None,
+    shares: Shares | None = None,
 ) -> Assignment:
     """Return an assignment for placement. A forward group absent from stats has uniform key groups."""
-    owners = {}
+    owners, shares = {}, shares or {}
     for group, subtask_slots in placement.items():
         # Subtasks on one slot share its thread, so they are balanced as one.
-        slots = {slot: index for index, slot in enumerate(dict.fromkeys(subtask_slots))}
+        slot_shares = get_slot_shares(subtask_slots, shares.get(group))
+        slots = {slot: index for index, slot in enumerate(slot_shares)}
+        targets = np.array(list(slot_shares.values()))
         if previous is None or group not in previous.placement or len(slots) == 1:
-            slot_indexes = np.arange(key_group_count) % len(slots)
+            slot_indexes = _interleave_owners(targets, key_group_count)
         else:
             uniform = np.ones(key_group_count)
             group_stats = (stats or {}).get(group, KeyGroupStats(uniform, uniform))
-            is_unchanged = set(previous.placement[group]) == slots.keys()
+            held = get_slot_shares(previous.placement[group], previous.shares.get(group))
+            gained_fraction = sum(max(0.0, share - held.get(slot, 0.0)) for slot, share in slot_shares.items())
             inherited = _get_slot_indexes(previous, group, slots)
-            slot_indexes = _assign_group(inherited, previous.get_owners(group), len(slots), group_stats, is_unchanged)
+            slot_indexes = _assign_group(
+                inherited,
+                previous.get_owners(group),
+                targets,
+                group_stats,
+                held.keys() == slots.keys(),
+                gained_fraction,
+            )
         owners[group] = _split_among_subtasks(slot_indexes, [slots[slot] for slot in subtask_slots]).tobytes()
-    return Assignment(generation, placement, owners)
+    return Assignment(generation, placement, owners, shares)
+
+
+def build_recovery_assignment(
+    generation: int, placement: Placement, shares: Shares, previous: Assignment, stats: Mapping[str, KeyGroupStats]
+) -> Assignment:
+    """Like build_assignment, but a group keeps its owners if each of its subtasks keeps its share."""
+
+    def list_shares(slots: tuple[Slot, ...], group_shares: tuple[float, ...] | None) -> list[float]:
+        slot_shares, counts = get_slot_shares(slots, group_shares), Counter(slots)
+        return [slot_shares[slot] / counts[slot] for slot in slots]
+
+    changed = {
+        group: slots
+        for group, slots in placement.items()
+        if not np.allclose(
+            list_shares(slots, shares.get(group)),
+            list_shares(previous.placement[group], previous.shares.get(group)),
+            rtol=LOAD_TOLERANCE,
+        )
+    }
+    key_group_count = len(previous.get_owners(next(iter(placement))))
+    stats = {group: each._replace(moves_in_runs=True) for group, each in stats.items()}
+    owners = build_assignment(generation, changed, key_group_count, previous, stats, shares).owners
+    return Assignment(generation, placement, previous.owners | owners, shares)
 
 
 def find_moved_key_groups(previous: Assignment, current: Assignment, group: str) -> KeyGroupMask:
@@ -79,6 +118,16 @@ def _get_slot_indexes(assignment: Assignment, group: str, slots: dict[Slot, int]
     ]
 
 
+def _interleave_owners(targets: Weights, key_group_count: int) -> Owners:
+    """Return a weighted round-robin: every prefix of the key groups is divided in proportion to targets."""
+    if not np.ptp(targets):
+        return np.arange(key_group_count) % len(targets)
+    counts = np.ceil(targets / targets.sum() * key_group_count).astype(np.int64)
+    owners = np.repeat(np.arange(len(targets)), counts)
+    ranks = np.arange(len(owners)) - (np.cumsum(counts) - counts)[owners]
+    return owners[np.argsort((ranks + 0.5) / targets[owners], kind="stable")[:key_group_count]]
+
+
 def _split_among_subtasks(slot_indexes: Owners, subtask_slot_indexes: list[int]) -> NDArray[np.uint16]:
     _, first_subtasks, subtask_counts = np.unique(subtask_slot_indexes, return_index=True, return_counts=True)
     owners = first_subtasks[slot_indexes].astype("<u2")
@@ -89,20 +138,26 @@ def _split_among_subtasks(slot_indexes: Owners, subtask_slot_indexes: list[int])
 
 
 def _assign_group(
-    inherited: Owners, senders: Senders, subtask_count: int, stats: KeyGroupStats, is_unchanged: bool
+    inherited: Owners,
+    senders: Senders,
+    targets: Weights,
+    stats: KeyGroupStats,
+    is_unchanged: bool,
+    gained_fraction: float,
 ) -> Owners:
+    """targets are the subtasks' shares, and gained_fraction is the part of the group that they require to move."""
     sizes = stats.state_bytes.astype(np.float64)
     loads = stats.loads.astype(np.float64) if stats.loads.any() else sizes
 
     def get_maximum(owners: Owners, weights: Weights) -> float:
-        return float(_sum_by_subtask(owners, weights, subtask_count).max())
+        return float(_sum_with_offsets(owners, weights, targets).max())
 
-    empty_fraction = np.mean(np.bincount(inherited + 1, minlength=subtask_count + 1)[1:] == 0)
-    minimum_bytes = max(sizes[inherited == _UNASSIGNED].sum(), empty_fraction * sizes.sum())
+    empty_fraction = targets[np.bincount(inherited + 1, minlength=len(targets) + 1)[1:] == 0].sum()
+    minimum_bytes = max(sizes[inherited == _UNASSIGNED].sum(), max(empty_fraction, gained_fraction) * sizes.sum())
     budget_bytes = np.inf if is_unchanged else MAX_MOVEMENT_RATIO * float(minimum_bytes)
-    owners = _balance_group(inherited, senders, subtask_count, loads, sizes, budget_bytes)
+    owners = _balance_group(inherited, senders, targets, loads, sizes, budget_bytes, stats.moves_in_runs)
     if get_maximum(owners, sizes) > stats.max_subtask_bytes:
-        owners = _balance_group(inherited, senders, subtask_count, sizes, sizes, budget_bytes)
+        owners = _balance_group(inherited, senders, targets, sizes, sizes, budget_bytes, stats.moves_in_runs)
     if is_unchanged and get_maximum(inherited, sizes) <= stats.max_subtask_bytes:
         improves_load = get_maximum(owners, loads) < (1 - MIN_LOAD_GAIN) * get_maximum(inherited, loads)
         improves_size = get_maximum(owners, sizes) < (1 - MIN_SIZE_GAIN) * get_maximum(inherited, sizes)
@@ -112,12 +167,18 @@ def _assign_group(
 
 
 def _balance_group(
-    inherited: Owners, senders: Senders, subtask_count: int, loads: Weights, sizes: Weights, budget_bytes: float
+    inherited: Owners,
+    senders: Senders,
+    targets: Weights,
+    loads: Weights,
+    sizes: Weights,
+    budget_bytes: float,
+    moves_in_runs: bool,
 ) -> Owners:
-    hot_owners = _isolate_hot_key_groups(inherited, subtask_count, loads, sizes)
+    subtask_count, hot_owners = len(targets), _isolate_hot_key_groups(inherited, targets, loads, sizes)
     shared_subtasks = np.array([subtask for subtask in range(subtask_count) if subtask not in hot_owners])
     # Empty key groups are round-robin, so that source partitions discovered later are spread evenly.
-    owners: Owners = shared_subtasks[np.arange(len(inherited)) % len(shared_subtasks)]
+    owners: Owners = shared_subtasks[_interleave_owners(targets[shared_subtasks], len(inherited))]
     is_shared = (loads > 0) | (sizes > 0)
     for subtask, key_group in hot_owners.items():
         owners[key_group], is_shared[key_group] = subtask, False
@@ -126,32 +187,44 @@ def _balance_group(
         shared_indexes = np.full(subtask_count + 1, _UNASSIGNED)  # the last element maps _UNASSIGNED to itself
         shared_indexes[shared_subtasks] = np.arange(len(shared_subtasks))
         balancer = _Balancer(
-            shared_indexes[inherited[is_shared]], len(shared_subtasks), loads[is_shared], sizes[is_shared], budget_bytes
+            shared_indexes[inherited[is_shared]],
+            targets[shared_subtasks],
+            loads[is_shared],
+            sizes[is_shared],
+            budget_bytes,
         )
-        owners[is_shared] = shared_subtasks[balancer.compute_owners(senders[is_shared])]
+        owners[is_shared] = shared_subtasks[balancer.compute_owners(senders[is_shared], moves_in_runs)]
     return owners
 
 
-def _isolate_hot_key_groups(inherited: Owners, subtask_count: int, loads: Weights, sizes: Weights) -> dict[int, int]:
-    """Return subtask -> key group, for each key group whose load exceeds an even share of the remainder."""
+def _isolate_hot_key_groups(inherited: Owners, targets: Weights, loads: Weights, sizes: Weights) -> dict[int, int]:
+    """Return subtask -> key group, for each key group whose load exceeds the largest share of the remainder."""
     hot_owners: dict[int, int] = {}
-    remaining_load = loads.sum()
+    subtask_count, remaining_load, remaining_targets = len(targets), loads.sum(), targets.copy()
     subtask_sizes = _sum_by_subtask(inherited, sizes, subtask_count)
     for key_group in np.argsort(-loads, kind="stable")[: subtask_count - 1].tolist():
-        if loads[key_group] <= max(0.0, remaining_load) / (subtask_count - len(hot_owners)):
+        if loads[key_group] <= max(0.0, remaining_load) / (remaining_targets / remaining_targets.max()).sum():
             break
         remaining_load -= loads[key_group]
         # Either the current owner's other key groups move, or this one and those of the smallest subtask do.
-        owner, smallest, size = int(inherited[key_group]), int(subtask_sizes.argmin()), sizes[key_group]
-        if owner == _UNASSIGNED or subtask_sizes[owner] - size > subtask_sizes[smallest] + size:
+        candidate_sizes = np.where(
+            remaining_targets >= _MIN_HOT_OWNER_SHARE * remaining_targets.max(), subtask_sizes, np.inf
+        )
+        owner, smallest, size = int(inherited[key_group]), int(candidate_sizes.argmin()), sizes[key_group]
+        if owner == _UNASSIGNED or candidate_sizes[owner] - size > candidate_sizes[smallest] + size:
             owner = smallest
-        hot_owners[owner] = key_group
-        subtask_sizes[owner] = np.inf
+        hot_owners[owner], remaining_targets[owner] = key_group, 0.0
     return hot_owners
 
 
 def _sum_by_subtask(owners: Owners, weights: Weights, subtask_count: int) -> Weights:
     return np.bincount(owners + 1, weights, subtask_count + 1)[1:].astype(np.float64)
+
+
+def _sum_with_offsets(owners: Owners, weights: Weights, targets: Weights) -> Weights:
+    """Return each subtask's total, offset so that all are equal when each has its share in targets."""
+    offsets: Weights = (targets.mean() - targets) * (weights.sum() / targets.sum() if np.ptp(targets) else 0.0)
+    return _sum_by_subtask(owners, weights, len(targets)) + offsets
 
 
 def _compute_penalty(loads: Weights, sizes: Weights) -> Weights:
@@ -166,8 +239,9 @@ class _Balancer:
     """Unassigns each subtask's excess, assigns it largest first, then refines by single moves and swaps."""
 
     def __init__(
-        self, inherited: Owners, subtask_count: int, loads: Weights, sizes: Weights, budget_bytes: float
+        self, inherited: Owners, targets: Weights, loads: Weights, sizes: Weights, budget_bytes: float
     ) -> None:
+        self._targets, subtask_count = targets, len(targets)
         size_scale = subtask_count / (sizes.sum() or 1.0)
         self._inherited = inherited
         self._owners = inherited.copy()
@@ -177,10 +251,11 @@ class _Balancer:
         self._weights = self._loads + self._sizes / _LOAD_PRIORITY
         self._budget = max(0.0, budget_bytes * size_scale)
 
-    def compute_owners(self, senders: Senders) -> Owners:
+    def compute_owners(self, senders: Senders, moves_in_runs: bool) -> Owners:
         self._unassign_excess()
         moved_senders = senders[self._owners == _UNASSIGNED]
-        if min(len(moved_senders), len(np.unique(moved_senders)) * self._subtask_count) > _MAX_SCATTERED_PAIR_COUNT:
+        pair_count = min(len(moved_senders), len(np.unique(moved_senders)) * self._subtask_count)
+        if moves_in_runs or pair_count > _MAX_SCATTERED_PAIR_COUNT:
             self._assign_largest_first(_MAX_RUN_ELEMENT_WEIGHT)
             self._assign_runs(senders)
         self._assign_largest_first(0.0)
@@ -188,7 +263,7 @@ class _Balancer:
         return self._owners
 
     def _sum_weights(self, weights: Weights) -> Weights:
-        return _sum_by_subtask(self._owners, weights, self._subtask_count)
+        return _sum_with_offsets(self._owners, weights, self._targets)
 
     def _get_remaining_budget(self) -> float:
         return max(0.0, float(self._budget - self._sizes[self._owners != self._inherited].sum()))

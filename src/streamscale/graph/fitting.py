@@ -8,6 +8,8 @@ from collections.abc import Iterator, Mapping
 DISK_FILL_LIMIT = 0.85
 # State that has grown to this fraction of a disk is moved or split.
 DISK_OVERLOAD_LIMIT = 0.92
+# A group whose busiest key group takes more of a slot than this cannot be divided into chosen shares.
+MAX_DIVISIBLE_KEY_GROUP_LOAD = 0.15
 
 
 def count_subtasks_for_state(state_bytes: float, disk_bytes: float, limit: float = DISK_FILL_LIMIT) -> int:

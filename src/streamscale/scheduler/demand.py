@@ -1,11 +1,12 @@
 """What a job needs, what a node offers, and what a placement takes from each node."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 
 import msgspec
 
-from streamscale.graph.assignment import Placement, Slot
+from streamscale.graph.assignment import Placement, Shares, Slot, get_slot_shares
 from streamscale.graph.fitting import DISK_FILL_LIMIT as DISK_FILL_LIMIT
 
 WORKER_MEMORY_BYTES = 64 * 2**20
@@ -17,12 +18,29 @@ class NodeCapacity(msgspec.Struct, frozen=True):
     disk_bytes: int
 
 
+class NodeHeadroom(msgspec.Struct):
+    """A live node's unused resources."""
+
+    slot_count: int
+    free_slots: float
+    free_memory_bytes: int
+    free_disk_bytes: int
+    speed: float = 1.0
+    is_accepting: bool = True  # False if it only keeps the subtasks that it has
+
+
+class WeightedPlacement(msgspec.Struct, frozen=True):
+    placement: Placement
+    shares: Shares = {}
+
+
 class GroupDemand(msgspec.Struct, frozen=True):
-    """The size of one forward group. Its subtasks take equal shares of reserved_slots and state_bytes."""
+    """The size of one forward group. The values for one subtask are those of an equal share."""
 
     parallelism: int
-    reserved_slots: float  # busy seconds per second, divided by the target utilization
+    reserved_slots: float  # busy seconds per second at normal speed, divided by the target utilization
     state_bytes: int = 0
+    is_divisible: bool = True  # False if a key group is too large for its subtasks to get chosen shares
 
     @property
     def subtask_slots(self) -> float:
@@ -55,42 +73,50 @@ def get_total_slots(demand: JobDemand) -> float:
 
 def resize_demand(demand: JobDemand, placement: Placement) -> JobDemand:
     """Return the same load and state, divided among the subtasks of placement."""
-    return {
-        name: GroupDemand(len(slots), demand[name].reserved_slots, demand[name].state_bytes)
-        for name, slots in placement.items()
-    }
+    return {name: msgspec.structs.replace(demand[name], parallelism=len(slots)) for name, slots in placement.items()}
 
 
-def get_worker_slots(placement: Placement, demand: JobDemand, max_share: float = 1.0) -> dict[Slot, float]:
-    """Return the reserved slots of each worker. Balancing gives each slot of a group an equal share."""
+def get_worker_slots(
+    weighted: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}, max_subtask_slots: float = 1.0
+) -> dict[Slot, float]:
+    """Return the fraction of its slot that each worker reserves. speeds is by node ID, and defaults to 1."""
     reserved: dict[Slot, float] = defaultdict(float)
-    for name, slots in placement.items():
-        distinct_slots = dict.fromkeys(slots)
-        share = min(max_share, demand[name].reserved_slots / len(distinct_slots))
-        for slot in distinct_slots:
-            reserved[slot] += share
+    for name, slots in weighted.placement.items():
+        # Only more subtasks help a group that needs more than a slot for each.
+        group_slots = min(demand[name].reserved_slots, len(slots))
+        for slot, share in get_slot_shares(slots, weighted.shares.get(name)).items():
+            reserved[slot] += min(max_subtask_slots, group_slots * share / speeds.get(slot.node_id, 1.0))
     return reserved
 
 
-def get_transit_bytes(current: Placement, target: Placement, state_bytes: Mapping[str, int]) -> dict[str, int]:
+def compute_peak_worker_load(weighted: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}) -> float:
+    """Return the slots that the busiest worker would need."""
+    return max(get_worker_slots(weighted, demand, speeds, math.inf).values())
+
+
+def get_transit_bytes(
+    current: WeightedPlacement, target: WeightedPlacement, state_bytes: Mapping[str, int]
+) -> dict[str, int]:
     """Return each node's state while a job moves from current to target: old copies stay until the commit."""
     node_bytes: dict[str, int] = defaultdict(int)
     for name, group_bytes in state_bytes.items():
         slot_bytes: dict[Slot, int] = {}
-        for placement in (current,) if target is current else (current, target):
-            distinct_slots = dict.fromkeys(placement.get(name, ()) if group_bytes else ())
-            for slot in distinct_slots:
-                slot_bytes[slot] = max(slot_bytes.get(slot, 0), group_bytes // len(distinct_slots))
+        for weighted in (current,) if target is current else (current, target):
+            if group_bytes:
+                for slot, share in get_slot_shares(weighted.placement.get(name, ()), weighted.shares.get(name)).items():
+                    slot_bytes[slot] = max(slot_bytes.get(slot, 0), int(group_bytes * share))
         for slot, held_bytes in slot_bytes.items():
             node_bytes[slot.node_id] += held_bytes
     return node_bytes
 
 
-def get_footprints(current: Placement, target: Placement, demand: JobDemand) -> dict[str, Footprint]:
+def get_footprints(
+    current: WeightedPlacement, target: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}
+) -> dict[str, Footprint]:
     """Return a job's footprint by node ID. target is current unless a rescale is in flight."""
     footprints: dict[str, Footprint] = defaultdict(Footprint)
-    target_workers = get_worker_slots(target, demand)
-    current_workers = target_workers if target is current else get_worker_slots(current, demand)
+    target_workers = get_worker_slots(target, demand, speeds)
+    current_workers = target_workers if target is current else get_worker_slots(current, demand, speeds)
     for slot, reserved_slots in current_workers.items():
         footprint = footprints[slot.node_id]
         footprint.reserved_slots += reserved_slots

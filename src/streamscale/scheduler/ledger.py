@@ -3,12 +3,15 @@
 import bisect
 import heapq
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, Footprint, NodeCapacity
+
+# A node below this speed gets new subtasks only if no other node can take them, and is replaced if it stays there.
+SLOW_NODE_SPEED = 0.7
 
 
 class _IndexKey(NamedTuple):
@@ -24,10 +27,19 @@ class LedgerNode:
     capacity: NodeCapacity
     sequence_number: int
     is_ready: bool = True
-    is_cordoned: bool = False  # accepts no new subtask
+    is_cordoned: bool = False  # every subtask must leave it
+    speed: float = 1.0
     is_hypothetical: bool = False  # not requested yet
     total: Footprint = field(default_factory=Footprint)
     footprints: dict[str, Footprint] = field(default_factory=dict)  # by job name
+
+    @property
+    def is_slow(self) -> bool:
+        return self.speed < SLOW_NODE_SPEED
+
+    @property
+    def accepts_subtasks(self) -> bool:
+        return not self.is_cordoned and not self.is_slow
 
     @property
     def free_slots(self) -> float:
@@ -36,7 +48,7 @@ class LedgerNode:
     @property
     def spare_slots(self) -> int:
         """The whole slots that any job could take once the rescales in flight have completed."""
-        if self.is_cordoned:
+        if not self.accepts_subtasks:
             return 0
         total = self.total
         # A job has one worker per slot, so it cannot use what its own workers leave free.
@@ -72,6 +84,7 @@ class Ledger:
 
     def __init__(self) -> None:
         self.nodes: dict[str, LedgerNode] = {}
+        self.speeds: dict[str, float] = {}  # by node ID, unless 1
         self._job_footprints: dict[str, dict[str, Footprint]] = {}
         self._sequence_numbers = itertools.count()
         self._indexes: dict[bool, list[_IndexKey]] = {True: [], False: []}  # by LedgerNode.is_ready
@@ -88,7 +101,18 @@ class Ledger:
             node.capacity, node.is_ready, node.is_cordoned = capacity, is_ready, is_cordoned
             self._changed_node_ids.add(node.node_id)
 
+    def set_speeds(self, speeds: Mapping[str, float]) -> set[str]:
+        """Replace speeds, which must name known nodes. Return the jobs whose footprints are out of date."""
+        jobs: set[str] = set()
+        for node_id, _ in speeds.items() ^ self.speeds.items():
+            self.nodes[node_id].speed = speeds.get(node_id, 1.0)
+            self._changed_node_ids.add(node_id)
+            jobs.update(self.nodes[node_id].footprints)
+        self.speeds = dict(speeds)
+        return jobs
+
     def remove_node(self, node_id: str) -> None:
+        self.speeds.pop(node_id, None)
         del self.nodes[node_id]
         self._changed_node_ids.add(node_id)
 
@@ -126,7 +150,7 @@ class Ledger:
             if key := self._index_keys.pop(node_id, None):
                 index = self._indexes[key.is_ready]
                 del index[bisect.bisect_left(index, key)]
-            if (node := self.nodes.get(node_id)) and not node.is_cordoned and node.free_worker_count > 0:
+            if (node := self.nodes.get(node_id)) and node.accepts_subtasks and node.free_worker_count > 0:
                 self._index_keys[node_id] = _IndexKey(node.free_slots, node.sequence_number, node_id, node.is_ready)
                 bisect.insort(self._indexes[node.is_ready], self._index_keys[node_id])
         self._changed_node_ids.clear()

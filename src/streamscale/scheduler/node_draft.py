@@ -32,6 +32,10 @@ class NodeDraft:
         self._demand, self._worker_margin = demand, worker_margin
         self._max_worker_count = node.free_worker_count + own.worker_count
 
+    def scale_slots(self, reserved_slots: float) -> float:
+        """Return what a subtask that reserves reserved_slots at normal speed takes here. Only shares use more speed."""
+        return reserved_slots if self.node.speed >= 1 else min(1.0, reserved_slots / self.node.speed)
+
     def add_subtask(self, subtask: Subtask) -> None:
         self.subtasks.append(subtask)
         self._update_totals(subtask, 1)
@@ -44,7 +48,7 @@ class NodeDraft:
         self, reserved_slots: float, state_bytes: int, fill_limit: float, group: str = ""
     ) -> int | None:
         """Return the fullest slot that has room and does not run group yet, or None."""
-        slot_count = len(self.worker_slots)
+        slot_count, reserved_slots = len(self.worker_slots), self.scale_slots(reserved_slots)
         # The margin below a full node applies only to pooled slots: a job can always use one thread per slot.
         node_limit = slot_count * fill_limit if self.is_shared else slot_count
         if self.reserved_slots + reserved_slots > node_limit + EPSILON or (0 < state_bytes > self.free_bytes):
@@ -61,7 +65,7 @@ class NodeDraft:
 
     def _update_totals(self, subtask: Subtask, sign: int) -> None:
         group, index, added_bytes = subtask
-        reserved_slots = sign * self._demand[group].subtask_slots
+        reserved_slots = sign * self.scale_slots(self._demand[group].subtask_slots)
         self.reserved_slots += reserved_slots
         self.worker_slots[index] += reserved_slots
         self.free_bytes -= sign * added_bytes

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from streamscale.errors import InvalidInputError
 from streamscale.graph.fitting import DISK_FILL_LIMIT
-from streamscale.scheduler.demand import JobDemand, NodeCapacity, get_footprints, get_total_slots
+from streamscale.scheduler.demand import JobDemand, NodeCapacity, WeightedPlacement, get_footprints, get_total_slots
 from streamscale.scheduler.ledger import Ledger
 from streamscale.scheduler.placement import PlacementOptions, place_job
 
@@ -21,5 +21,6 @@ def count_required_nodes(demands: Iterable[JobDemand], capacity: NodeCapacity) -
                 f"a subtask of {name!r} has {demand[name].subtask_bytes} bytes of state; expected at most "
                 f"{DISK_FILL_LIMIT:.0%} of a node's disk of {capacity.disk_bytes} bytes"
             )
-        ledger.set_footprints(str(index), get_footprints(placement, placement, demand))
+        weighted = WeightedPlacement(placement)
+        ledger.set_footprints(str(index), get_footprints(weighted, weighted, demand))
     return sum(node.is_in_use for node in ledger.nodes.values())

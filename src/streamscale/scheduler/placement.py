@@ -1,13 +1,14 @@
 """Places one job's subtasks: keeps what can stay, packs the rest best-fit, and empties whole nodes."""
 
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import msgspec
 
 from streamscale.graph.assignment import Placement, Slot
-from streamscale.scheduler.demand import JobDemand, get_transit_bytes
+from streamscale.scheduler.demand import JobDemand, WeightedPlacement, get_transit_bytes
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.node_draft import EPSILON, NodeDraft, Subtask
 
@@ -23,6 +24,10 @@ class PlacementOptions(msgspec.Struct, frozen=True):
     use_empty_nodes: bool = True
     use_starting_nodes: bool = False
     evacuates_nodes: bool = True
+    # These three apply to place_weighted_job.
+    packs_by_shares: bool = False  # unequal shares may save nodes
+    degraded_limit: float = math.inf  # but not so many that the mean load exceeds this after the loss of a node
+    min_node_count: int = 0
     # Adds a node to the ledger when no other has room, or returns None if the cluster cannot grow.
     add_node: Callable[[], LedgerNode | None] | None = None
 
@@ -50,7 +55,10 @@ class _PlacementDraft:
     ) -> None:
         self._ledger, self._job, self._demand, self._current, self._options = ledger, job, demand, current, options
         self._subtask_slots = {name: group.subtask_slots for name, group in demand.items()}
-        self._resident_bytes = get_transit_bytes(current, current, {name: demand[name].state_bytes for name in current})
+        resident = WeightedPlacement(current)
+        self._resident_bytes = get_transit_bytes(
+            resident, resident, {name: demand[name].state_bytes for name in current}
+        )
         self._drafts: dict[str, NodeDraft] = {}
         # Negative for a group that has more subtasks than its demand.
         self._missing = {name: group.parallelism for name, group in demand.items()}
@@ -58,17 +66,14 @@ class _PlacementDraft:
     def keep_subtasks(self) -> None:
         # Groups with the most state come first, so that an overloaded slot evicts what is cheapest to move.
         for name in sorted(self._current, key=lambda name: -self._demand[name].subtask_bytes):
-            group, slots, subtask_slots = (
-                self._demand[name],
-                dict.fromkeys(self._current[name]),
-                self._subtask_slots[name],
-            )
+            group, slots = self._demand[name], dict.fromkeys(self._current[name])
             added_bytes = max(0, group.subtask_bytes - group.state_bytes // len(slots))
             for slot in slots:
                 node = self._ledger.nodes.get(slot.node_id)
                 if node is None or node.is_cordoned or slot.index >= node.capacity.slot_count:
                     continue
                 draft = self._get_draft(node)
+                subtask_slots = draft.scale_slots(self._subtask_slots[name])
                 limit = self._options.node_limits.get(
                     slot.node_id, node.capacity.slot_count * self._options.keep_limit + EPSILON
                 )
@@ -159,7 +164,7 @@ class _PlacementDraft:
 
     def _accepts_subtasks(self, node: LedgerNode) -> bool:
         is_usable = node.is_ready or self._options.use_starting_nodes
-        return is_usable and not node.is_cordoned and node.node_id not in self._options.node_limits
+        return is_usable and node.accepts_subtasks and node.node_id not in self._options.node_limits
 
     def _get_open_drafts(self, drafts: Iterable[NodeDraft]) -> list[NodeDraft]:
         """Return the job's own nodes that have room for its smallest subtask, fullest first."""

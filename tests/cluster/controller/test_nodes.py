@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from streamscale.autoscaler.settings import JobSettings
-from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
 from streamscale.cluster.controller import nodes
 from streamscale.cluster.controller.election import Election, LeadershipLostError
 from streamscale.cluster.metadata.base import ABSENT_REVISION, MetadataUnavailableError
@@ -48,10 +48,15 @@ async def acquire_term(directory):
 
 
 @asynccontextmanager
-async def start_manager(directory, provider, max_nodes=3):
+async def start_manager(directory, provider, max_nodes=3, startup_delay_s=0):
     async with acquire_term(directory) as term, asyncio.TaskGroup() as tasks:
         provider.metadata = term.metadata
-        config = ControllerConfig(access=None, controller_id="controller", max_nodes=max_nodes)
+        config = ControllerConfig(
+            access=None,
+            controller_id="controller",
+            max_nodes=max_nodes,
+            provider=PoolProviderConfig(startup_delay_s=startup_delay_s),
+        )
         manager = nodes.NodeManager(config, term, provider, None, tasks)
         await manager.load_allocations()
         yield manager
@@ -193,69 +198,47 @@ async def test_job_starts_on_ready_nodes_while_an_unreachable_node_blocks_the_ne
         assert start_counts == [0, 1]
 
 
-USED_NODE_IDS = set("abcdefgh")
-
-
 @pytest.fixture
 def start_pool(tmp_path, monkeypatch):
     monkeypatch.setattr(nodes, "request_release", AsyncMock(return_value=True))
     monkeypatch.setattr(nodes, "cancel_release", AsyncMock())
 
     @asynccontextmanager
-    async def start_with_agents(starved_ids, idle_ids="yz", host=None, max_nodes=20):
-        metadata = open_metadata_store(str(tmp_path / "metadata.db"))
-        for node_id in [*USED_NODE_IDS, *idle_ids]:
-            record = NodeRecord(node_id, f"{host or node_id}:1", NodeCapacity(2, 1, 1), node_id in starved_ids)
-            await metadata.put(NODE_PREFIX + node_id, encode_record(record))
-        await metadata.close()
-        async with start_manager(tmp_path, PoolProvider(), max_nodes) as manager:
-            assert not await list_draining_nodes(manager, 0)
+    async def start_with_agents(startup_delay_s=0):
+        """Agent a is in use, and y and z are idle."""
+        async with start_manager(tmp_path, provider := PoolProvider(), 20, startup_delay_s) as manager:
+            for node_id in "yza":
+                await register_agent(provider, node_id)
+            await wait_until_async(lambda: get_states(manager, "a") == {"a": "ready"})
             yield manager
 
     return start_with_agents
 
 
-async def list_draining_nodes(manager, elapsed_s):
-    manager.reconcile_nodes(USED_NODE_IDS, time.time() + elapsed_s)
-    await asyncio.gather(*(node.operation for node in manager.nodes.values() if node.operation))
-    return [view.node_id for view in manager.get_views() if view.is_draining]
-
-
-async def test_starved_nodes_are_drained_one_at_a_time_and_kept_if_that_takes_too_long(start_pool):
-    async with start_pool("ab") as manager:
-        for elapsed_s, expected_ids in [(1000, ["a"]), (1500, ["a"]), (2000, []), (2001, []), (2200, ["b"])]:
-            assert await list_draining_nodes(manager, elapsed_s) == expected_ids
-
-
-@pytest.mark.parametrize(
-    ("starved_ids", "options"),
-    [("", {}), ("abc", {}), ("ayz", {}), ("a", {"idle_ids": ""}), ("a", {"max_nodes": 8}), ("a", {"host": "shared"})],
-)
-async def test_no_node_is_drained_unless_a_better_one_is_likely(start_pool, starved_ids, options):
-    async with start_pool(starved_ids, **options) as manager:
-        assert not await list_draining_nodes(manager, 1000)
-
-
 @pytest.mark.parametrize(("is_drained_by_user", "expected_ids"), [(False, ["y", "z", "a"]), (True, ["y", "z"])])
-async def test_replaced_agent_is_the_last_choice_of_its_pool(start_pool, is_drained_by_user, expected_ids):
-    async with start_pool("a") as manager:
-        await list_draining_nodes(manager, 1000)
+async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(start_pool, is_drained_by_user, expected_ids):
+    async with start_pool() as manager:
+        manager.record_partial_failures(["a"], time.time())
+        assert [view.is_terminating for view in manager.get_views()] == [True]
         if is_drained_by_user:
             await manager.drain_node("a")
         manager.release_nodes(["a"])
-        assert not await list_draining_nodes(manager, 1001)
-        manager.request_nodes(3, (), 1002)
-        assert list(manager.nodes)[len(USED_NODE_IDS) - 1 :] == expected_ids
+        await wait_until_async(lambda: not get_states(manager))
+        manager.request_nodes(3, (), time.time())
+        assert list(manager.nodes) == expected_ids
 
 
-async def test_agent_drained_by_a_user_stays_out_of_the_pool_when_its_starvation_ends(start_pool, tmp_path):
-    async with start_pool("a", idle_ids="") as manager:
-        await manager.drain_node("a")
-        manager.release_nodes(["a"])
-        await list_draining_nodes(manager, 0)
-        metadata = open_metadata_store(str(tmp_path / "metadata.db"))
-        revision = await metadata.put(NODE_PREFIX + "a", encode_record(NodeRecord("a", "a:1", NodeCapacity(2, 1, 1))))
-        await metadata.close()
-        await wait_until_async(lambda: manager.mirror.entries[NODE_PREFIX + "a"].revision == revision)
+async def test_slow_node_is_not_replaced_by_an_agent_that_was_slow_itself(start_pool):
+    async with start_pool() as manager:
+        for node_id, can_replace in (("y", True), ("z", False)):
+            manager.record_unhealthy_nodes([node_id], time.time())
+            assert manager.get_cluster_settings().can_replace_nodes == can_replace
+
+
+async def test_idle_agent_becomes_a_node_after_the_startup_delay(start_pool):
+    async with start_pool(startup_delay_s=3600) as manager:
         manager.request_nodes(1, (), time.time())
-        assert "a" not in manager.nodes
+        for elapsed_s, expected_state in ((0, "starting"), (1800, "starting"), (3600, "ready")):
+            get_states(manager, elapsed_s=elapsed_s)
+            await manager.nodes["y"].operation
+            assert manager.nodes["y"].state == expected_state

@@ -1,9 +1,10 @@
-"""Which slots get the key groups of lost subtasks, when only a few survivors may restore them."""
+"""Which slots get the key groups of lost subtasks."""
 
 from collections import Counter
 
-import pytest
+from msgspec.structs import replace
 
+from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.cluster.coordinator import recovery
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
@@ -19,36 +20,33 @@ from tests.cluster.coordinator.simulation.worker import GRAPH
 KEY_GROUP_BYTES = 100
 
 
-@pytest.fixture
-def recover_job(monkeypatch):
-    def recover_from_lost_node(old_slots, new_slots, max_pair_count=1, disk_bytes=1000):
-        """Node x is lost. Return the node of each key group."""
-        monkeypatch.setattr(recovery, "MAX_RESTORE_PAIR_COUNT", max_pair_count)
-        monkeypatch.setattr(recovery, "MIN_SURVIVORS_PER_LOST_SLOT", 1)
-        monkeypatch.setattr(recovery, "place_lost_subtasks", lambda *_: parse_placement("a0", new_slots))
-        nodes = NodeTable(0.0)
-        for node_id in "abcd":
-            nodes.add_node(node_id, NodeStatus(NodeCapacity(2, 2**30, disk_bytes), {}), 0.0)
-        context = JobContext(
-            JobRecord("job", GRAPH, ProgramRef("program"), "shard"), 1, ShardState(), nodes, Instructions()
-        )
-        assignment = build_assignment(1, parse_placement("a0", old_slots), GRAPH.key_group_count)
-        context.deployment = build_deployment(GRAPH, assignment, {})
-        context.measurements.state_bytes = {"count": KEY_GROUP_BYTES * GRAPH.key_group_count}
-        recovered = recovery.plan_recovery(context, Counter(), set(), 0.0)
-        return "".join(recovered.placement["count"][owner].node_id for owner in recovered.get_owners("count"))
-
-    return recover_from_lost_node
+def recover_job(slots, node_ids, node_speeds=None, disk_bytes=1000):
+    """Node x is lost. Return the node of each key group, or None."""
+    nodes = NodeTable(0.0)
+    for node_id in node_ids:
+        nodes.add_node(node_id, NodeStatus(NodeCapacity(1, 2**30, disk_bytes), {}), 0.0)
+    context = JobContext(
+        JobRecord("job", GRAPH, ProgramRef("program"), "shard"), 1, ShardState(), nodes, Instructions()
+    )
+    assignment = build_assignment(1, parse_placement("a0", slots), GRAPH.key_group_count)
+    context.deployment = build_deployment(GRAPH, replace(assignment, node_speeds=node_speeds or {}), {})
+    context.update_loads({"count": SubtaskLoad(0.6)})
+    context.measurements.state_bytes = {"count": KEY_GROUP_BYTES * GRAPH.key_group_count}
+    recovered = recovery.plan_recovery(context, Counter(), set(), 0.0)
+    return recovered and "".join(recovered.placement["count"][owner].node_id for owner in recovered.get_owners("count"))
 
 
-@pytest.mark.parametrize(("max_pair_count", "expected_nodes"), [(1, "aabcaa"), (3, "cabcba")])
-def test_pair_limit_bounds_the_survivors_that_restore_a_lost_subtask(recover_job, max_pair_count, expected_nodes):
-    assert recover_job("x0 a0 b0 c0", "c0 a0 b0 c0", max_pair_count) == expected_nodes
+def test_spare_slot_gets_exactly_the_lost_key_groups():
+    assert recover_job("x0 a0 b0", "abc") == "cabcab"
 
 
-def test_all_survivors_restore_if_the_state_does_not_fit_on_a_few(recover_job):
-    assert recover_job("x0 a0 b0 c0", "c0 a0 b0 c0", disk_bytes=KEY_GROUP_BYTES) == "cabcba"
+def test_survivors_keep_their_key_groups_and_divide_the_lost_ones():
+    assert recover_job("x0 a0 b0", "ab") == "aabbab"
 
 
-def test_new_slot_of_two_lost_subtasks_gets_key_groups(recover_job):
-    assert recover_job("x0 x1 a0 b0 c0 c1", "d0 d0 a0 b0 c0 c1") == "ddabcc"
+def test_slow_survivor_gets_no_lost_key_group():
+    assert recover_job("x0 a0 b0", "ab", node_speeds={"a": 0.5}) == "babbab"
+
+
+def test_recovery_waits_if_the_state_fits_on_no_disk():
+    assert recover_job("x0 a0 b0", "ab", disk_bytes=KEY_GROUP_BYTES - 1) is None

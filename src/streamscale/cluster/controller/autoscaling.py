@@ -23,6 +23,7 @@ from streamscale.control.cycle import isolate_errors
 from streamscale.control.loop import ControlLoop
 from streamscale.graph.assignment import get_parallelism
 from streamscale.scheduler.demand import get_total_slots
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 # No job is started beyond this many unwritten requests, so that a rescale never waits behind thousands of starts.
 MAX_PENDING_WRITES = 500
@@ -54,6 +55,14 @@ class AutoscalingDriver:
         outcome = self.loop.get_outcome(name)
         return outcome.build_report() if outcome else None
 
+    def get_node_speed(self, node_id: str) -> float:
+        """Return 1 for the median node in use, and 0 for one that cannot reach the store or a peer."""
+        return 0.0 if self._nodes.has_partial_failure(node_id) else self.loop.get_node_speed(node_id)
+
+    def remove_job(self, name: str) -> None:
+        self.loop.remove_job(name)
+        self._job_node_ids.pop(name, None)
+
     def explain_job(self, name: str) -> list[OperatorExplanation]:
         decision = self.get_decision(name)
         return self.loop.jobs[name].autoscaler.explain_decision(decision) if decision else []
@@ -71,6 +80,8 @@ class AutoscalingDriver:
         with isolate_errors(job.name, self._errors):
             if not self._is_view_current(job, now_s):
                 self._update_view(job, now_s)
+            if job.summary and job.summary.failed_nodes:
+                self._nodes.record_partial_failures(job.summary.failed_nodes, now_s)
             metrics = job.consume_metrics()
             if not job.awaits_first_metrics(now_s):
                 self.loop.evaluate_job(job.name, metrics, now_s)
@@ -97,6 +108,8 @@ class AutoscalingDriver:
         async for action in iterate_in_time_slices((*plan.rescales, *plan.starts)):
             with isolate_errors(action.job, self._errors):
                 self._request_placement(self._table.jobs[action.job], action)
+        slow_node_ids = [key for key in plan.released_node_ids if self.loop.get_node_speed(key) < SLOW_NODE_SPEED]
+        self._nodes.record_unhealthy_nodes(slow_node_ids, now_s)
         self._nodes.release_nodes(set(plan.released_node_ids) - used_node_ids)
         self._nodes.request_nodes(plan.node_request_count, used_node_ids, now_s)
         for name, traceback in (plan.errors | self._errors).items():
@@ -126,6 +139,11 @@ class AutoscalingDriver:
             self.loop.remove_job(job.name)
             return
         view = job.build_view(job.summary, self._archive.records[job.name].demand, now_s)
+        requested_shares = job.request.shares if job.request else {}
+        if view.placement is job.summary.placement:
+            view = replace(view, shares=job.summary.shares, pending_shares=requested_shares)
+        elif view.placement:
+            view = replace(view, shares=requested_shares)
         if job.changed_bounds and view.placement and satisfies_bounds(job.graph, get_parallelism(view.placement)):
             # New bounds take effect through a rescale, even one that changes no parallelism.
             view = replace(view, manual_parallelism=view.manual_parallelism or job.parallelism)
@@ -178,6 +196,8 @@ class AutoscalingDriver:
             bounds=get_bounds(record.graph),
             placement=action.placement,
             loads=loads,
+            shares=action.shares,
+            node_speeds=action.node_speeds,
             mode=record.rescale_mode,
             reason=reason,
             requested_at_s=now_s,

@@ -13,9 +13,8 @@ from msgspec.structs import replace
 
 from streamscale.cluster.agent.release import cancel_release, request_release
 from streamscale.cluster.api import NodeLedgerEntry
-from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
 from streamscale.cluster.controller.election import Term
-from streamscale.cluster.controller.starved_nodes import ReplacementSchedule
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataUnavailableError
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
@@ -30,6 +29,10 @@ ALLOCATION_PREFIX = "controller/allocations/"
 LOST_NODE_TIMEOUT_S = 30.0
 # Longer than the lease of an agent's registration, which outlives a failed node.
 SUSPICION_TIMEOUT_S = 8.0
+# A node is drained for this long after a coordinator last reported its partial failure.
+PARTIAL_FAILURE_TIMEOUT_S = 15.0
+# A slow node is not replaced by a pool agent that was itself slow or failed within this time.
+UNHEALTHY_AGENT_TIMEOUT_S = 600.0
 LEDGER_RETENTION_S = 2 * 86400.0
 RELEASE_RETRY_DELAY_S = 0.5
 # A release that takes longer is waiting for an unreachable agent or for the provider.
@@ -50,7 +53,6 @@ class Allocation(msgspec.Struct, frozen=True):
     state: Literal["starting", "ready", "releasing", "released"] = "starting"
     is_draining: bool = False
     released_at_s: float | None = None
-    is_replaced: bool = False  # the controller, not a user, drains it
 
     @property
     def key(self) -> str:
@@ -64,6 +66,7 @@ class HeldNode:
     operation: asyncio.Task[None] | None = None  # at most one write or side effect runs for a node
     lost_since_s: float | None = None
     suspected_until_s: float = 0.0
+    failed_until_s: float = 0.0
     is_release_requested: bool = False
     releasing_since_s: float | None = None
 
@@ -98,13 +101,18 @@ class NodeManager:
         self._stopped_at_s: dict[str, float] = {}  # of released nodes whose agents are still registered
         self._request_permits = asyncio.Semaphore(MAX_CONCURRENT_AGENT_REQUESTS)
         self._is_growth_blocked = False
+        self._used_node_ids: Collection[str] = ()
         self._failure_count = 0
         self._next_request_at_s = 0.0
-        self._replacements = ReplacementSchedule(config.time_scale, config.node_startup_s, time.time())
+        self._unhealthy_at_s: dict[str, float] = {}  # by agent: when it was last released as slow, or reported failed
+        self._startup_delay_s = (
+            config.provider.startup_delay_s if isinstance(config.provider, PoolProviderConfig) else 0.0
+        )
         self._drained_addresses: dict[str, str] = {}  # of the agents that a user has taken out of the pool
 
     async def load_allocations(self) -> None:
         await self.mirror.start()
+        self._tasks.create_task(self._provider.watch_nodes())
         entries = await self._term.metadata.list_entries(ALLOCATION_PREFIX)
         for entry in sorted(entries, key=lambda entry: entry.revision):
             node = HeldNode(decode_record(entry.value, Allocation), entry.revision)
@@ -121,9 +129,14 @@ class NodeManager:
 
     def get_cluster_settings(self) -> ClusterSettings:
         config, next_node_id, max_nodes = self._config, None, self._config.max_nodes
+        can_replace_nodes = not self.provisioning_error
         if self._provider.is_pool and self._agents:
-            next_node_id = min(self._agents.keys() - self.nodes.keys() or self._agents)
+            next_node_id = next(iter(self._list_idle_agents() or self._agents))
             max_nodes = min(max_nodes, len(self._agents))
+            can_replace_nodes &= any(
+                time.time() - self._unhealthy_at_s.get(key, 0.0) > UNHEALTHY_AGENT_TIMEOUT_S
+                for key in self._agents.keys() - self._used_node_ids
+            )
         return ClusterSettings(
             self.get_capacity(next_node_id),
             max_nodes,
@@ -133,6 +146,7 @@ class NodeManager:
             config.time_scale,
             self._is_growth_blocked,
             config.min_spare_slots,
+            can_replace_nodes,
         )
 
     def get_views(self) -> list[NodeView]:
@@ -143,6 +157,7 @@ class NodeManager:
                 node_id in self._agents and (node.allocation.state == "ready" or not self._provider.is_pool),
                 node.allocation.requested_at_s,
                 node.allocation.is_draining,
+                self.has_partial_failure(node_id) or (node_id in self._agents and self._agents[node_id].is_terminating),
             )
             for node_id, node in self.nodes.items()
             if node.state not in ("lost", "releasing")
@@ -165,14 +180,12 @@ class NodeManager:
         available_count = self._config.max_nodes - len(self.nodes)
         if count > available_count:
             self.release_nodes([key for key in self.nodes.keys() - used_node_ids if self.nodes[key].state == "lost"])
-        idle_node_ids = self._agents.keys() - self.nodes.keys()
-        starved_node_ids = {node_id for node_id in idle_node_ids if self._agents[node_id].is_cpu_starved}
-        for _ in range(min(count, available_count)):
-            node_id = self._provider.choose_node_id(idle_node_ids - starved_node_ids or idle_node_ids)
+        idle_node_ids = self._list_idle_agents()
+        for index in range(min(count, available_count)):
+            node_id = self._provider.choose_node_id(idle_node_ids[index:])
             if node_id is None:
                 self.provisioning_error = "the pool has no idle agent; start one with `streamscale agent`"
                 return
-            idle_node_ids.discard(node_id)
             self.nodes[node_id] = node = HeldNode(Allocation(node_id, now_s))
             node.operation = self._tasks.create_task(self._start_node(node))
 
@@ -185,13 +198,26 @@ class NodeManager:
         for node_id in self.nodes.keys() & node_ids:
             self.nodes[node_id].suspected_until_s = now_s + SUSPICION_TIMEOUT_S
 
+    def record_partial_failures(self, node_ids: Collection[str], now_s: float) -> None:
+        """Drain and replace nodes that run, but cannot reach the store or a peer."""
+        self.record_unhealthy_nodes(node_ids, now_s)
+        for node_id in self.nodes.keys() & node_ids:
+            self.nodes[node_id].failed_until_s = now_s + PARTIAL_FAILURE_TIMEOUT_S
+
+    def has_partial_failure(self, node_id: str) -> bool:
+        return node_id in self.nodes and time.time() < self.nodes[node_id].failed_until_s
+
+    def record_unhealthy_nodes(self, node_ids: Collection[str], now_s: float) -> None:
+        """Make their agents the last choice of a pool."""
+        self._unhealthy_at_s.update(dict.fromkeys(self._agents.keys() & node_ids, now_s))
+
     async def drain_node(self, node_id: str) -> None:
         """Have the control loop move everything off the node, and release it."""
         while (node := self.nodes.get(node_id)) and node.operation and not node.operation.done():
             await asyncio.wait([node.operation])
         if node is None:
             raise NotFoundError(f"the cluster holds no node {node_id!r}")
-        node.operation = self._tasks.create_task(self._save_allocation(node, is_draining=True, is_replaced=False))
+        node.operation = self._tasks.create_task(self._save_allocation(node, is_draining=True))
         await asyncio.shield(node.operation)
 
     def reconcile_nodes(self, used_node_ids: Collection[str], now_s: float) -> None:
@@ -204,6 +230,9 @@ class NodeManager:
             if node_id in used_node_ids or not self._provider.is_pool:
                 logger.info("adopting node", node_id=node_id)
                 self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
+        for node_id in set(self._provider.list_node_ids()) - self.nodes.keys():
+            logger.info("adopting machine", node_id=node_id)
+            self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
         for node_id, node in self.nodes.items():
             if node.operation and not node.operation.done():
                 continue
@@ -219,10 +248,14 @@ class NodeManager:
             if node.state == "releasing":
                 node.releasing_since_s = node.releasing_since_s or now_s
                 node.operation = self._tasks.create_task(self._release_node(node))
-            elif node.allocation.state == "starting" and node_id in self._agents:
+            elif node.allocation.state == "starting" and node_id not in self._agents:
+                self.provisioning_error = self._provider.get_start_problem(node_id) or self.provisioning_error
+            elif node.allocation.state == "starting" and (
+                node_id in used_node_ids or abs(now_s - node.allocation.requested_at_s) >= self._startup_delay_s
+            ):
                 self._failure_count, self.provisioning_error = 0, ""
                 node.operation = self._tasks.create_task(self._admit_node(node, self._agents[node_id]))
-        self._replace_starved_node(used_node_ids, now_s)
+        self._used_node_ids = used_node_ids
         self._is_growth_blocked = self._compute_is_growth_blocked(used_node_ids, now_s)
 
     async def prune_ledger(self, now_s: float) -> None:
@@ -233,29 +266,11 @@ class NodeManager:
                 await self._term.metadata.delete(key, node.revision)
                 del self._released[key]
 
-    def _replace_starved_node(self, used_node_ids: Collection[str], now_s: float) -> None:
-        if node := next((node for node in self.nodes.values() if node.allocation.is_replaced), None):
-            if self._replacements.is_drain_overdue(now_s):
-                self._set_replaced(node, False, now_s)
-            return
-        ready_ids = (key for key, node in self.nodes.items() if node.state == "ready" and key in used_node_ids)
-        node_id = self._replacements.select_node([self._agents[key] for key in ready_ids if key in self._agents], now_s)
-        if node_id and self._can_get_healthy_node():
-            self._set_replaced(self.nodes[node_id], True, now_s)
-
-    def _can_get_healthy_node(self) -> bool:
-        if len(self.nodes) >= self._config.max_nodes or self.provisioning_error:
-            return False
-        idle_agents = (self._agents[node_id] for node_id in self._agents.keys() - self.nodes.keys())
-        return not self._provider.is_pool or any(not agent.is_cpu_starved for agent in idle_agents)
-
-    def _set_replaced(self, node: HeldNode, is_replaced: bool, now_s: float) -> None:
-        if node.operation is None or node.operation.done():
-            event = "draining a CPU-starved node" if is_replaced else "a CPU-starved node was not emptied in time"
-            logger.warning(event, node_id=node.allocation.node_id)
-            self._replacements.record_change(node.allocation.node_id, now_s)
-            write = self._save_allocation(node, is_draining=is_replaced, is_replaced=is_replaced)
-            node.operation = self._tasks.create_task(write)
+    def _list_idle_agents(self) -> list[str]:
+        """Return the running agents that are not nodes. Those that were slow or failed come last, in that order."""
+        return sorted(
+            self._agents.keys() - self.nodes.keys(), key=lambda key: (self._unhealthy_at_s.get(key, 0.0), key)
+        )
 
     def _compute_is_growth_blocked(self, used_node_ids: Collection[str], now_s: float) -> bool:
         """Return whether the cluster is at its limit with unusable nodes, none of which is about to be replaced."""
@@ -317,7 +332,7 @@ class NodeManager:
         self._released[node.allocation.key] = node
         # A stopped agent stays registered until its lease expires. Only a later registration is a running agent.
         registration = self.mirror.entries.get(NODE_PREFIX + node.allocation.node_id)
-        is_reusable = self._provider.is_pool and (node.allocation.is_replaced or not node.allocation.is_draining)
+        is_reusable = self._provider.is_pool and not node.allocation.is_draining
         if registration and registration.revision < node.revision and not is_reusable:
             agent = self._agents.pop(node.allocation.node_id, None)
             if not self._provider.is_pool:
@@ -338,5 +353,6 @@ class NodeManager:
         if entry is None:
             self._agents.pop(node_id, None)
             self._drained_addresses.pop(node_id, None)
+            self._unhealthy_at_s.pop(node_id, None)
         elif (agent := decode_record(entry.value, NodeRecord)).address != self._drained_addresses.get(node_id):
             self._agents[node_id] = agent

@@ -20,7 +20,7 @@ def get_balancing_stats(context: JobContext, placement: Placement) -> dict[str, 
     stats = context.measurements.get_key_group_stats(context.record.graph, context.committed.partitions)
     negligible_bytes = min(_NEGLIGIBLE_STATE_BYTES, _NEGLIGIBLE_DISK_FRACTION * context.nodes.get_min_disk_bytes())
     for group, slots in placement.items():
-        share_bytes = float(stats[group].state_bytes.sum()) / len(slots)
+        share_bytes = float(stats[group].state_bytes.sum()) / len(set(slots))
         max_bytes = max(negligible_bytes, _MAX_STATE_SKEW * share_bytes)
         stats[group] = stats[group]._replace(max_subtask_bytes=max_bytes)
     return stats
@@ -32,8 +32,8 @@ class AssignmentPlanner:
         self._request = request
         self._current = context.deployment.assignment
         self._stats = get_balancing_stats(context, request.placement)
-        changes_only_bounds = request.new_bounds and request.placement == self._current.placement
-        self._owners = dict(self._current.owners) if changes_only_bounds else {}
+        is_unchanged = (request.placement, request.shares) == (self._current.placement, self._current.shares)
+        self._owners = dict(self._current.owners) if request.new_bounds and is_unchanged else {}
 
     def is_valid_for(self, request: RescaleRequest) -> bool:
         return request.rescale_id == self._request.rescale_id and self._context.deployment.assignment is self._current
@@ -41,12 +41,13 @@ class AssignmentPlanner:
     def run_step(self) -> Assignment | None:
         """Return None until every forward group is balanced, and the current assignment itself if nothing moves."""
         context, current, placement = self._context, self._current, self._request.placement
-        key_group_count, duration_s = context.record.graph.key_group_count, 0.0
+        key_group_count, shares, duration_s = context.record.graph.key_group_count, self._request.shares, 0.0
         for group in [group for group in placement if group not in self._owners]:
             if duration_s >= STEP_DURATION_S:
                 return None
-            self._owners |= build_assignment(0, {group: placement[group]}, key_group_count, current, self._stats).owners
+            balanced = build_assignment(0, {group: placement[group]}, key_group_count, current, self._stats, shares)
+            self._owners |= balanced.owners
             duration_s += _COST_PER_SUBTASK_S * len(placement[group]) + _COST_PER_KEY_GROUP_S * key_group_count
-        if (placement, self._owners) == (current.placement, current.owners):
+        if (placement, self._owners, shares) == (current.placement, current.owners, current.shares):
             return current
-        return Assignment(context.allocate_generation(), placement, self._owners)
+        return Assignment(context.allocate_generation(), placement, self._owners, shares, self._request.node_speeds)

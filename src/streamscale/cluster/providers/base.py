@@ -2,7 +2,7 @@
 
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 
 class ProviderError(Exception):
@@ -13,8 +13,8 @@ class NodeProvider(ABC):
     # True if agents run independently of the controller, and keep running after their release.
     is_pool = False
 
-    def choose_node_id(self, idle_node_ids: Collection[str]) -> str | None:
-        """Return the ID of the next node, or None if there is none. idle_node_ids are running agents not in use."""
+    def choose_node_id(self, idle_node_ids: Sequence[str]) -> str | None:
+        """Return the ID of the next node, or None. idle_node_ids are the running agents not in use, best first."""
         return f"node-{secrets.token_hex(4)}"
 
     @abstractmethod
@@ -28,3 +28,14 @@ class NodeProvider(ABC):
     def is_node_stopped(self, node_id: str) -> bool:
         """Return True only if the machine is known not to run."""
         return False
+
+    async def watch_nodes(self) -> None:  # noqa: B027
+        """Keep the answers of the other methods current. It runs for the length of the leader's term."""
+
+    def list_node_ids(self) -> Collection[str]:
+        """Return the machines that are known to exist. One without an allocation is adopted."""
+        return ()
+
+    def get_start_problem(self, node_id: str) -> str:
+        """Return why a requested machine does not start, if that is known."""
+        return ""

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from streamscale.cluster.config import CommandProviderConfig
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.redaction import mark_private
 
 MAX_CONCURRENT_COMMANDS = 64
 REPORTED_OUTPUT_BYTES = 1000
@@ -50,4 +51,4 @@ class CommandProvider(NodeProvider):
             if exit_status:
                 output.seek(max(0, output.tell() - REPORTED_OUTPUT_BYTES))
                 text = output.read().decode(errors="replace").strip()
-                raise ProviderError(f"{description} exited with status {exit_status}: {text}")
+                raise ProviderError(f"{description} exited with status {exit_status}: {mark_private(text)}")

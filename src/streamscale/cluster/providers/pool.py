@@ -1,6 +1,6 @@
 """Takes nodes from a pool of agents that are already running."""
 
-from collections.abc import Collection
+from collections.abc import Sequence
 
 from streamscale.cluster.providers.base import NodeProvider
 
@@ -8,8 +8,8 @@ from streamscale.cluster.providers.base import NodeProvider
 class PoolProvider(NodeProvider):
     is_pool = True
 
-    def choose_node_id(self, idle_node_ids: Collection[str]) -> str | None:
-        return min(idle_node_ids, default=None)
+    def choose_node_id(self, idle_node_ids: Sequence[str]) -> str | None:
+        return next(iter(idle_node_ids), None)
 
     async def start_node(self, node_id: str) -> None:
         """The agent is already running."""

@@ -14,6 +14,7 @@ from streamscale.scenario.simulator.coordinator import Coordinator
 from streamscale.scenario.simulator.dataflow import Dataflow
 from streamscale.scenario.simulator.metrics import MetricsCollector
 from streamscale.scenario.simulator.nodes import NodePool
+from streamscale.scenario.simulator.work import WorkCounters
 
 # Above this many evaluations in a run, lightly loaded jobs are evaluated less often than every cycle.
 EVALUATION_BUDGET = 1_000_000
@@ -37,6 +38,8 @@ class Controller:
         self._views = {view.name: view for view in views}
         self._loop = ControlLoop(settings)
         self._collector = MetricsCollector(dataflow)
+        self._work_counters = {view.name: WorkCounters(dataflow) for view in views}
+        self.measures_work = False  # it costs time, and shows nothing unless a node can be slow
         self.deferred: Counter[str] = Counter()
         self.refused: Counter[str] = Counter()
         self.suspended_until_s = -math.inf
@@ -64,7 +67,7 @@ class Controller:
             for _ in range(plan.node_request_count):
                 self._nodes.add_node(is_ready=True)
             for action in plan.starts:
-                self._coordinator.start_job(action.job, action.placement)
+                self._coordinator.start_job(action.job, action.placement, action.shares)
 
     def fail_over(self, now_s: float, resume_s: float) -> None:
         """Replace the control loop by one that knows only the stored records, and suspend it until resume_s."""
@@ -81,7 +84,7 @@ class Controller:
         self._evaluate_jobs(now_s)
         plan = self._plan_cycle(now_s)
         for action in plan.rescales:
-            self._coordinator.begin_rescale(action.job, action.placement)
+            self._coordinator.begin_rescale(action)
         for _ in range(plan.node_request_count):
             self._nodes.request_node()
         if is_measured:
@@ -104,6 +107,8 @@ class Controller:
             generation=job.assignment.generation,
             pending_placement=job.rescale.assignment.placement if job.rescale else None,
             is_running=job.is_running,
+            shares=job.assignment.shares,
+            pending_shares=job.rescale.assignment.shares if job.rescale else {},
         )
 
     def _read_changed_jobs(self, now_s: float) -> None:
@@ -124,9 +129,12 @@ class Controller:
         )
         self._previous_cycle_s = now_s
         self._collector.take_snapshot()
-        for index in np.flatnonzero(counts > previous_counts).tolist():
+        has_backlog = topology.sum_by_job(self._dataflow.queued) >= 1  # a controller evaluates these every second
+        for index in np.flatnonzero((counts > previous_counts) | has_backlog).tolist():
             job = self._coordinator.jobs[topology.jobs[index].name]
             metrics = None
             if job.is_running:
                 metrics = self._collector.get_metrics(index, (job.attempt, job.assignment.generation), now_s)
+                if self.measures_work:
+                    metrics.work = self._work_counters[job.spec.name].list_work(job, metrics)
             self._loop.evaluate_job(job.spec.name, metrics, now_s)

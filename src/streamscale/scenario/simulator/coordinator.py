@@ -5,11 +5,18 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
 
+import msgspec
 import numpy as np
 
-from streamscale.graph.assignment import Assignment, Placement
-from streamscale.graph.balancing import KeyGroupStats, build_assignment, find_moved_key_groups
-from streamscale.graph.fitting import DISK_FILL_LIMIT
+from streamscale.control.actions import PlacementAction
+from streamscale.graph.assignment import Assignment, Placement, Shares
+from streamscale.graph.balancing import (
+    KeyGroupStats,
+    build_assignment,
+    build_recovery_assignment,
+    find_moved_key_groups,
+)
+from streamscale.graph.fitting import DISK_FILL_LIMIT, MAX_DIVISIBLE_KEY_GROUP_LOAD
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.measurements import RescaleMeasurement
@@ -20,8 +27,8 @@ from streamscale.scenario.simulator.dataflow import Dataflow
 from streamscale.scenario.simulator.nodes import NodePool
 from streamscale.scenario.simulator.skew import get_key_group_weights
 from streamscale.scenario.simulator.topology import sum_by_index
-from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity
-from streamscale.scheduler.recovery import NodeHeadroom, place_lost_subtasks
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity, NodeHeadroom, WeightedPlacement
+from streamscale.scheduler.recovery import find_state_overflow, place_lost_subtasks
 
 RECOVERY_RETRY_S = 1.0
 
@@ -71,15 +78,31 @@ class Coordinator:
         self.rescales: list[RescaleMeasurement] = []
         self.rescales_in_flight: dict[str, Rescale] = {}
 
-    def start_job(self, name: str, placement: Placement) -> None:
+    def start_job(self, name: str, placement: Placement, shares: Shares) -> None:
         index = self._dataflow.topology.job_indexes[name]
         spec = self._dataflow.topology.jobs[index]
-        self.jobs[name] = job = RunningJob(index, spec, build_assignment(1, placement, spec.table.key_groups))
+        self.jobs[name] = job = RunningJob(
+            index, spec, build_assignment(1, placement, spec.table.key_groups, shares=shares)
+        )
         self._deploy_assignment(job, job.assignment)
 
-    def begin_rescale(self, name: str, placement: Placement) -> None:
-        job, now_s = self.jobs[name], self._clock.now_s
-        assignment = self._build_next_assignment(job, placement)
+    def begin_rescale(self, action: PlacementAction) -> None:
+        """Start a rescale, unless the coordinator's admission check refuses it."""
+        name, job, now_s = action.job, self.jobs[action.job], self._clock.now_s
+        current, state_bytes = job.assignment, self._sum_state_bytes(job)
+        free_bytes = {node_id: headroom.free_disk_bytes for node_id, headroom in self._measure_headroom().items()}
+        if find_state_overflow(
+            current.placement, action.placement, state_bytes, free_bytes, current.shares, action.shares
+        ):
+            self.rescales.append(RescaleMeasurement(name, now_s, now_s, False, job.get_operator_parallelism(), 0, 0.0))
+            self.changed_jobs.add(name)
+            return
+        job.last_generation += 1
+        key_group_count, stats = job.spec.table.key_groups, self._get_key_group_stats(job)
+        assignment = build_assignment(
+            job.last_generation, action.placement, key_group_count, current, stats, action.shares
+        )
+        assignment = msgspec.structs.replace(assignment, node_speeds=action.node_speeds)
         previous = None if self._restarts_to_rescale else job.assignment
         loaded_bytes = self._sum_by_new_owner(job, previous, assignment, self._dataflow.state_bytes)
         load_s = max(loaded_bytes.values(), default=0.0) / self._bytes_per_s
@@ -120,13 +143,16 @@ class Coordinator:
         job.attempt, job.is_running = job.attempt + 1, False
         assignment, restore_s = job.assignment, 0.0
         if not job.get_node_ids() <= self._nodes.views.keys():
-            placement = self._place_lost_subtasks(job)
-            if placement is None:
+            target = self._place_lost_subtasks(job)
+            if target is None:
                 self._dataflow.pause_job(job.index, now_s + delay_s + RECOVERY_RETRY_S + self._dataflow.step_s)
                 self._clock.call_at(now_s + delay_s + RECOVERY_RETRY_S, partial(self._retry_recovery, job, job.attempt))
                 self.changed_jobs.add(job.spec.name)
                 return
-            assignment = self._build_next_assignment(job, placement)
+            job.last_generation += 1
+            assignment = build_recovery_assignment(
+                job.last_generation, target.placement, target.shares, job.assignment, self._get_key_group_stats(job)
+            )
             loaded_bytes = self._sum_by_new_owner(job, job.assignment, assignment, self._dataflow.state_bytes)
             restore_s = max(loaded_bytes.values(), default=0.0) / self._bytes_per_s
         self._deploy_assignment(job, assignment)
@@ -180,10 +206,10 @@ class Coordinator:
             totals[job.spec.graph.group_names[operator.name]] += value
         return totals
 
-    def _build_next_assignment(self, job: RunningJob, placement: Placement) -> Assignment:
+    def _get_key_group_stats(self, job: RunningJob) -> dict[str, KeyGroupStats]:
         key_group_count = job.spec.table.key_groups
         state_bytes = self._sum_by_group(job, self._dataflow.state_bytes)
-        stats = {
+        return {
             name: KeyGroupStats(
                 weights.get_shares(self._dataflow.hot_key_shares[job.index]),
                 np.full(key_group_count, state_bytes[name] / key_group_count),
@@ -191,8 +217,9 @@ class Coordinator:
             )
             for name, weights in get_key_group_weights(job.spec.table).items()
         }
-        job.last_generation += 1
-        return build_assignment(job.last_generation, placement, key_group_count, job.assignment, stats)
+
+    def _sum_state_bytes(self, job: RunningJob) -> dict[str, int]:
+        return {name: int(size) for name, size in self._sum_by_group(job, self._dataflow.state_bytes).items()}
 
     def _sum_by_new_owner(
         self, job: RunningJob, previous: Assignment | None, assignment: Assignment, operator_values: Floats
@@ -218,13 +245,13 @@ class Coordinator:
         handover_s = min(load_s, remaining_s + change_ratio * self._interval_s)
         return round_count * load_s / constants.PREFETCH_NETWORK_SHARE, constants.SWITCH_PAUSE_S + handover_s
 
-    def _place_lost_subtasks(self, job: RunningJob) -> Placement | None:
+    def _measure_headroom(self) -> dict[str, NodeHeadroom]:
         capacity = self._capacity
         slots, memory_bytes, disk_bytes = self.measure_nodes()
         ready_indexes = {
             node_id: self._nodes.indexes[node_id] for node_id, view in self._nodes.views.items() if view.is_ready
         }
-        headroom = {
+        return {
             node_id: NodeHeadroom(
                 capacity.slot_count,
                 capacity.slot_count - float(slots[index]),
@@ -233,10 +260,15 @@ class Coordinator:
             )
             for node_id, index in ready_indexes.items()
         }
-        loads = self._sum_by_group(job, self._dataflow.loads)
-        state_bytes = self._sum_by_group(job, self._dataflow.state_bytes)
-        demand = {
-            name: GroupDemand(parallelism, loads[name], int(state_bytes[name]))
-            for name, parallelism in job.assignment.get_parallelism().items()
-        }
-        return place_lost_subtasks(job.assignment.placement, demand, headroom)
+
+    def _place_lost_subtasks(self, job: RunningJob) -> WeightedPlacement | None:
+        current, headroom, state_bytes = job.assignment, self._measure_headroom(), self._sum_state_bytes(job)
+        for node_id in headroom.keys() & current.node_speeds:
+            headroom[node_id].speed = current.node_speeds[node_id]
+        loads, stats = self._sum_by_group(job, self._dataflow.loads), self._get_key_group_stats(job)
+        demand = {}
+        for name, parallelism in current.get_parallelism().items():
+            is_divisible = bool(loads[name] * stats[name].loads.max() <= MAX_DIVISIBLE_KEY_GROUP_LOAD)
+            demand[name] = GroupDemand(parallelism, loads[name], state_bytes[name], is_divisible)
+        lost_slots = {slot for slot in current.get_slots() if slot.node_id not in headroom}
+        return place_lost_subtasks(WeightedPlacement(current.placement, current.shares), lost_slots, demand, headroom)

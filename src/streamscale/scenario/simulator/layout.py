@@ -33,7 +33,7 @@ class Layout:
             slots, owners = assignment.placement[name], assignment.get_owners(name).astype(np.int64)
             group_indexes = np.full(len(slots), self._topology.group_indexes[job.name, name])
             worker_indexes = [workers.setdefault(slot, len(workers)) for slot in slots]
-            record_shares = hot_key_shares = np.full(len(slots), 1 / len(slots))
+            record_shares = hot_key_shares = np.array(assignment.shares.get(name) or [1 / len(slots)] * len(slots))
             if not weights.is_round_robin:
                 record_shares = sum_by_index(owners, weights.get_shares(0.0), len(slots))
                 hot_key_shares = sum_by_index(owners, weights.get_shares(1.0), len(slots))

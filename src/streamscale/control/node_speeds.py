@@ -1,0 +1,90 @@
+"""Estimates each node's speed from the observations of all its jobs. See journal/node-speed.md."""
+
+import math
+import statistics
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field
+
+from streamscale.control.work_comparison import MIN_INTERVAL_S, get_median_near_one
+
+SPEED_RANGE = (0.05, 1.5)
+# The parameters of a CUSUM test on the logarithm of the speed. It accepts half speed after 3 samples and a node that
+# is 1.2 times slower after about 15. No single stall, which can span 2 samples, passes it.
+SPEED_TOLERANCE = 0.1
+MAX_SAMPLE_DEVIATION = 0.65
+CHANGE_THRESHOLD = 1.2
+OBSERVATION_LIFETIME_S = 10.0  # longer than the controller takes to evaluate every job
+ESTIMATE_LIFETIME_S = 300.0  # without observations
+
+
+@dataclass(slots=True)
+class _NodeEvidence:
+    observations: dict[str, tuple[float, list[float]]] = field(default_factory=dict)  # by job: (time, speeds)
+    sampled_at_s: float = -math.inf
+    deviating_samples: list[float] = field(default_factory=list)  # since cumulative_deviation was last 0
+    cumulative_deviation: float = 0.0  # negative for a slowdown
+
+
+class NodeSpeeds:
+    """Speeds are relative to the median node in use, which has speed 1."""
+
+    def __init__(self) -> None:
+        self.speeds: dict[str, float] = {}  # by node ID, unless 1
+        self._evidence: dict[str, _NodeEvidence] = {}
+
+    def add_observations(self, job: str, observations: Mapping[str, list[float]], now_s: float) -> None:
+        for node_id, values in observations.items():
+            evidence = self._evidence.get(node_id) or self._evidence.setdefault(node_id, _NodeEvidence())
+            evidence.observations[job] = (now_s, values)
+            if abs(now_s - evidence.sampled_at_s) >= MIN_INTERVAL_S:
+                self._add_sample(node_id, evidence, now_s)
+
+    def get_provisional_speeds(self, node_ids: Iterable[str]) -> dict[str, float]:
+        """Return the speeds other than 1, with unconfirmed changes: those must not be learned as costs meanwhile."""
+        speeds = {}
+        for node_id in node_ids:
+            speed, evidence = self.speeds.get(node_id, 1.0), self._evidence.get(node_id)
+            if evidence and abs(evidence.cumulative_deviation) > SPEED_TOLERANCE:
+                speed = evidence.deviating_samples[-1]
+            if speed != 1:
+                speeds[node_id] = speed
+        return speeds
+
+    def update_nodes(self, node_ids: Collection[str], used_node_ids: Iterable[str], now_s: float) -> None:
+        """Forget absent and unobserved nodes, and rescale the speeds to the median of used_node_ids."""
+        self._evidence = {
+            node_id: evidence
+            for node_id, evidence in self._evidence.items()
+            if node_id in node_ids and now_s - evidence.sampled_at_s < ESTIMATE_LIFETIME_S
+        }
+        self.speeds = {node_id: speed for node_id, speed in self.speeds.items() if node_id in self._evidence}
+        if self.speeds and (median := get_median_near_one([self.speeds.get(key, 1.0) for key in used_node_ids])) != 1:
+            for node_id in self._evidence:
+                self._set_speed(node_id, self.speeds.get(node_id, 1.0) / median)
+
+    def _add_sample(self, node_id: str, evidence: _NodeEvidence, now_s: float) -> None:
+        evidence.sampled_at_s = now_s
+        evidence.observations = {
+            job: entry for job, entry in evidence.observations.items() if now_s - entry[0] < OBSERVATION_LIFETIME_S
+        }
+        values = [value for _, job_values in evidence.observations.values() for value in job_values]
+        speed = self.speeds.get(node_id, 1.0)
+        # It takes two observations to leave normal speed, and one to return to it.
+        sample = get_median_near_one(values if len(values) > 1 else [*values, speed])
+        sample = min(max(sample, SPEED_RANGE[0]), SPEED_RANGE[1])
+        deviation = min(max(math.log(sample / speed), -MAX_SAMPLE_DEVIATION), MAX_SAMPLE_DEVIATION)
+        total = evidence.cumulative_deviation + deviation
+        if total * evidence.cumulative_deviation <= 0:
+            evidence.deviating_samples = []
+        evidence.cumulative_deviation = math.copysign(max(0.0, abs(total) - SPEED_TOLERANCE), total)
+        evidence.deviating_samples.append(sample)
+        if abs(evidence.cumulative_deviation) > CHANGE_THRESHOLD:
+            samples = evidence.deviating_samples
+            self._set_speed(node_id, statistics.median(samples[len(samples) // 2 :]))
+
+    def _set_speed(self, node_id: str, speed: float) -> None:
+        self._evidence[node_id].cumulative_deviation = 0.0
+        if abs(math.log(speed)) > SPEED_TOLERANCE:
+            self.speeds[node_id] = round(speed, 3)
+        else:
+            self.speeds.pop(node_id, None)

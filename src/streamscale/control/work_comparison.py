@@ -1,0 +1,153 @@
+"""Compares the time per record of one job's workers, which is the evidence for the speed of their nodes."""
+
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.work import GroupWork
+from streamscale.graph.assignment import Slot, get_slot_shares
+from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.demand import WeightedPlacement
+
+MIN_INTERVAL_S = 0.5
+# The busy fraction that a subtask is assumed to spend per epoch, not per record. Counting it as a cost per record
+# would make a worker look slower as it sheds load.
+FIXED_LOAD = 0.02
+# A worker that is less busy than this says more about its fixed cost than about its node.
+MIN_OBSERVED_LOAD = 0.15
+# A subtask whose CPU time is less than this fraction of its expected time waits for something other than its node.
+MIN_CPU_FRACTION = 0.4
+# A group's usual cost is the median of this many samples, so the few that precede a detection do not change it.
+COST_HISTORY_LENGTH = 21
+
+
+class _Interval(NamedTuple):
+    """The growth of one GroupWork."""
+
+    slot: Slot
+    elapsed_s: float
+    record_count: int
+    busy_s: float
+    cpu_s: float
+    work_s: float  # busy_s, and the waits for a core that the scheduler's own placement does not explain
+    has_hot_key: bool
+
+    def get_fixed_s(self, speed: float) -> float:
+        return min(FIXED_LOAD * self.elapsed_s, self.work_s * speed / 2)
+
+
+def get_median_near_one(values: Sequence[float]) -> float:
+    """Return the median. Of an even count, that is the value nearest 1 between the middle two."""
+    return statistics.median(values if len(values) % 2 else [*values, 1.0])
+
+
+class WorkComparison:
+    def __init__(self, graph: JobGraph) -> None:
+        self._graph = graph
+        self._execution = (0, 0)  # (attempt, generation)
+        self._counters: dict[tuple[Slot, str], GroupWork] = {}
+        self._intervals: dict[str, list[_Interval]] = {}  # by forward group, of the last sample
+        self._fired_counts: dict[str, int] = {}  # by operator
+        self._firing_groups: set[str] = set()
+        self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
+        self._excess_busy_s: dict[str, float] = {}  # by forward group: above that at normal speed, in this execution
+
+    def add_sample(self, metrics: JobMetrics, get_workers_per_slot: Callable[[str], float]) -> None:
+        if (execution := (metrics.attempt, metrics.generation)) != self._execution:
+            self._execution, self._counters, self._excess_busy_s = execution, {}, {}
+        self._intervals = defaultdict(list)
+        for work in metrics.work:
+            previous = self._counters.setdefault((work.slot, work.group), work)
+            if (elapsed_s := work.elapsed_s - previous.elapsed_s) >= MIN_INTERVAL_S:
+                self._counters[work.slot, work.group] = work
+                busy_s, record_count = work.busy_s - previous.busy_s, work.record_count - previous.record_count
+                contention_s = busy_s * max(0.0, get_workers_per_slot(work.slot.node_id) - 1)
+                work_s = busy_s + max(0.0, work.core_wait_s - previous.core_wait_s - contention_s)
+                cpu_s = work.cpu_s - previous.cpu_s
+                if record_count > 0 and busy_s > 0:
+                    interval = _Interval(work.slot, elapsed_s, record_count, busy_s, cpu_s, work_s, work.has_hot_key)
+                    self._intervals[work.group].append(interval)
+        fired_counts = {name: each.fired_count for name, each in metrics.operators.items() if each.fired_count}
+        changed = fired_counts.items() - self._fired_counts.items()
+        self._fired_counts, self._firing_groups = fired_counts, {self._graph.group_names[name] for name, _ in changed}
+
+    def observe_speeds(self, speeds: Mapping[str, float]) -> dict[str, list[float]]:
+        """Return independent observations of each node's speed in the last sample. speeds are the current estimates.
+
+        An observation is expected over actual time. Whatever a single change of cost could slow together makes
+        one observation: a worker, a group that runs on one node, or a job that runs on one node.
+        """
+        is_single_node = len({slot.node_id for slot, _ in self._counters}) == 1
+        # (node ID, key of the observation) -> (interval, expected time, whether other nodes run its group)
+        samples: dict[tuple[str, int | str], list[tuple[_Interval, float, bool]]] = defaultdict(list)
+        for group, all_intervals in self._intervals.items():
+            intervals = [interval for interval in all_intervals if not interval.has_hot_key]
+            has_peers = len({interval.slot.node_id for interval in intervals}) > 1
+            if not intervals or (group in self._firing_groups and not has_peers):
+                continue
+            cost_s = self._update_cost(group, intervals, speeds)
+            for each in intervals:
+                expected_s = cost_s * each.record_count + each.get_fixed_s(speeds.get(each.slot.node_id, 1.0))
+                if each.cpu_s >= MIN_CPU_FRACTION * min(expected_s, each.work_s):
+                    key = "" if is_single_node else each.slot.index if has_peers or len(intervals) == 1 else group
+                    samples[each.slot.node_id, key].append((each, expected_s, has_peers))
+        observations: dict[str, list[float]] = defaultdict(list)
+        cpu_fractions = {}
+        for (node_id, _), parts in samples.items():
+            work_s = sum(interval.work_s for interval, _, _ in parts)
+            if work_s >= MIN_OBSERVED_LOAD * parts[0][0].elapsed_s:
+                observations[node_id].append(sum(expected_s for _, expected_s, _ in parts) / work_s)
+                if any(has_peers for _, _, has_peers in parts):
+                    cpu_fractions[node_id] = sum(interval.cpu_s for interval, _, _ in parts) / work_s
+        if not is_single_node:  # a change that most of the job's nodes share is a change of its costs
+            changes = [get_median_near_one(values) / speeds.get(key, 1.0) for key, values in observations.items()]
+            common_change = get_median_near_one(changes)
+            observations = {key: [value / common_change for value in each] for key, each in observations.items()}
+        for node_id, cpu_fraction in cpu_fractions.items():
+            if len(observations[node_id]) == 1:  # time off the core tells a throttled worker from a costly key
+                observations[node_id].append(cpu_fraction)
+        return observations
+
+    def normalize_metrics(
+        self, metrics: JobMetrics, current: WeightedPlacement, speeds: Mapping[str, float]
+    ) -> JobMetrics:
+        """Return the last sample as it would be at normal speed and equal shares, which is what the policy sizes."""
+        if not (speeds or current.shares or self._excess_busy_s):
+            return metrics
+        operators = dict(metrics.operators)
+        for name, slots in current.placement.items():
+            for each in self._intervals.get(name, ()):
+                speed = speeds.get(each.slot.node_id, 1.0)
+                normal_s = min(each.busy_s * max(speed, 1.0), each.work_s * speed)
+                if speed != 1 and each.cpu_s >= MIN_CPU_FRACTION * normal_s:
+                    self._excess_busy_s[name] = self._excess_busy_s.get(name, 0.0) + each.busy_s - normal_s
+            shares = get_slot_shares(slots, current.shares.get(name))
+            skew = len(shares) * max(share / speeds.get(slot.node_id, 1.0) for slot, share in shares.items())
+            members = {key: operators[key] for key in self._graph.groups[name].operators if key in operators}
+            busy_s = sum(member.busy_s for member in members.values())
+            factor = max(0.0, 1 - self._excess_busy_s.get(name, 0.0) / busy_s) if busy_s else 1.0
+            for key, member in members.items():
+                operators[key] = msgspec.structs.replace(
+                    member,
+                    busy_s=member.busy_s * factor,
+                    firing_busy_s=member.firing_busy_s * factor,
+                    max_busy_fraction=member.max_busy_fraction / skew,
+                )
+        return msgspec.structs.replace(metrics, operators=operators)
+
+    def _update_cost(self, group: str, intervals: list[_Interval], speeds: Mapping[str, float]) -> float:
+        """Return the group's seconds per record at normal speed: the median of its nodes and its usual cost."""
+        node_costs: dict[str, list[float]] = defaultdict(list)
+        for each in intervals:
+            speed = speeds.get(each.slot.node_id, 1.0)
+            node_costs[each.slot.node_id].append((each.work_s * speed - each.get_fixed_s(speed)) / each.record_count)
+        costs = [sum(values) / len(values) for values in node_costs.values()]
+        history = self._cost_histories.setdefault(group, deque(maxlen=COST_HISTORY_LENGTH))
+        usual_s = statistics.median_low(history or costs)
+        cost_s = statistics.median_low([*costs, usual_s]) if len(costs) > 1 else usual_s
+        history.append(cost_s if len(costs) > 1 else costs[0])
+        return cost_s

@@ -1,0 +1,261 @@
+"""Spreads one job over given nodes so that its busiest worker has the least load. See journal/node-speed.md."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.graph.assignment import Slot, get_slot_shares
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, JobDemand, NodeHeadroom, WeightedPlacement
+from streamscale.scheduler.shares import MIN_RELATIVE_SHARE, Floats, Subtasks, WorkerTable, compute_shares
+
+# A load this far above the limit counts as within it.
+LOAD_TOLERANCE = 0.01
+# Each receiver of a lost subtask's key groups reads its segments, so only as many take part as keep their growth
+# below this fraction. See journal/wide-rescale.md.
+MAX_ABSORBED_GROWTH = 0.03
+# A subtask moves only if that lowers the norm of the excess loads by this many slots.
+_MIN_MOVE_GAIN = 0.005
+_MAX_MOVE_COUNT = 24
+_SOURCE_SUBTASK_COUNT = 12  # of the busiest workers, for which moves are ranked
+_TRIAL_COUNT = 6  # of the best-ranked moves, for which shares are computed
+_STEP_FRACTION = 0.95  # moves are ranked for lowering the peak load to this fraction
+
+
+class LevellingOptions(msgspec.Struct, frozen=True):
+    limit: float = 1.0  # the load up to which a worker is left as it is
+    lost_slots: Collection[Slot] = ()  # their subtasks are placed again, although their nodes are listed
+    absorbing_groups: Collection[str] = ()  # their other subtasks take over the missing ones, even if slots are idle
+
+
+class LevellingResult(NamedTuple):
+    weighted: WeightedPlacement
+    peak_load: float
+
+
+def level_job(
+    current: WeightedPlacement, demand: JobDemand, nodes: Mapping[str, NodeHeadroom], options: LevellingOptions
+) -> LevellingResult | None:
+    """Place demand on nodes, starting from current. Return None only if disk or memory is insufficient.
+
+    NodeHeadroom.free_slots must not count this job's load; its free memory and disk must count this job's use.
+    """
+    if not any(node.slot_count for node in nodes.values()):
+        return None
+    # Unequal shares of state may not fit disks that equal ones do.
+    equal_state = {
+        name: msgspec.structs.replace(group, is_divisible=False) if group.state_bytes else group
+        for name, group in demand.items()
+    }
+    without_absorption = msgspec.structs.replace(options, absorbing_groups=())
+    return (
+        _Leveller(current, demand, nodes, options).compute_result()
+        or _Leveller(current, equal_state, nodes, without_absorption).compute_result()
+    )
+
+
+class _Solution(NamedTuple):
+    subtasks: Subtasks
+    shares: Floats
+    loads: Floats  # by subtask
+    cost: float
+
+
+class _Leveller:
+    """Adds the missing subtasks greedily, then moves and swaps those of the busiest workers while that helps."""
+
+    def __init__(
+        self,
+        current: WeightedPlacement,
+        demand: JobDemand,
+        nodes: Mapping[str, NodeHeadroom],
+        options: LevellingOptions,
+    ) -> None:
+        self._current, self._demand, self._options = current, demand, options
+        headrooms = list(nodes.values())
+        self._slots = [Slot(node_id, index) for node_id, node in nodes.items() for index in range(node.slot_count)]
+        slot_counts = np.array([node.slot_count for node in headrooms])
+        self._nodes = np.repeat(np.arange(len(headrooms)), slot_counts)
+        self._table = WorkerTable(
+            np.array([node.speed for node in headrooms])[self._nodes],
+            self._nodes,
+            slot_counts[self._nodes].astype(np.float64),
+            np.array([max(0.0, node.slot_count - node.free_slots) for node in headrooms])[self._nodes],
+        )
+        self._is_accepting = np.array([node.is_accepting for node in headrooms])[self._nodes]
+        self._free_bytes = np.array([max(0, node.free_disk_bytes) for node in headrooms], np.float64)
+        self._group_loads = np.array([group.subtask_slots * group.parallelism for group in demand.values()])
+        self._group_bytes = np.array([group.state_bytes for group in demand.values()], np.float64)
+        self._is_divisible = np.array([group.is_divisible for group in demand.values()])
+        # By group and worker: the share of the group that the worker holds now.
+        self._held_shares = np.zeros((len(demand), len(self._slots)))
+        workers = {slot: index for index, slot in enumerate(self._slots) if slot not in options.lost_slots}
+        for group, name in enumerate(demand):
+            for slot, share in get_slot_shares(current.placement.get(name, ()), current.shares.get(name)).items():
+                if slot in workers:
+                    self._held_shares[group, workers[slot]] = share
+        self._max_worker_counts = np.bincount(self._nodes, self._held_shares.any(axis=0), len(headrooms)) + np.array(
+            [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in headrooms]
+        )
+
+    def compute_result(self) -> LevellingResult | None:
+        subtasks = self._add_missing_subtasks(self._keep_subtasks())
+        if subtasks is None or not self._fits_on_disks(best := self._solve_shares(subtasks)):
+            return None
+        for _ in range(_MAX_MOVE_COUNT):
+            if not self._needs_moves(best):
+                break
+            trials = map(self._solve_shares, itertools.islice(self._iterate_moves(best), _TRIAL_COUNT))
+            gains = (trial for trial in trials if trial.cost < best.cost - _MIN_MOVE_GAIN)
+            if (better := next(filter(self._fits_on_disks, gains), None)) is None:
+                break
+            best = better
+        return LevellingResult(self._build_placement(best), float(best.loads.max()))
+
+    def _needs_moves(self, solution: _Solution) -> bool:
+        """A job that fits one worker is not split only because its node is full."""
+        single_worker_load = self._group_loads.sum() / self._table.speeds[solution.subtasks.workers].min()
+        return bool(min(single_worker_load, solution.loads.max()) > self._options.limit + LOAD_TOLERANCE)
+
+    def _solve_shares(self, subtasks: Subtasks) -> _Solution:
+        limit, worker_loads = self._options.limit, np.zeros(len(self._slots))
+        shares, loads = compute_shares(self._table, subtasks, self._group_loads, self._is_divisible, limit)
+        worker_loads[subtasks.workers] = loads
+        return _Solution(subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limit, 0), 4)))
+
+    def _keep_subtasks(self) -> Subtasks:
+        """Return the current subtasks. A group with too many gives up those whose workers have the most other load."""
+        work = self._held_shares * self._group_loads[:, None]
+        is_kept = self._held_shares > 0
+        for group, demand in enumerate(self._demand.values()):
+            workers = np.flatnonzero(is_kept[group])
+            if len(workers) > demand.parallelism:
+                capacities = (self._table.speeds - work.sum(axis=0) + work[group])[workers]
+                surplus = workers[np.argsort(-capacities, kind="stable")[demand.parallelism :]]
+                is_kept[group, surplus], work[group, surplus] = False, 0.0
+        groups, workers = np.nonzero(is_kept)
+        return Subtasks(groups, workers, np.ones(len(groups)))
+
+    def _add_missing_subtasks(self, subtasks: Subtasks) -> Subtasks | None:
+        table, limit = self._table, self._options.limit
+        level = max(limit, float(self._group_loads.sum() / table.speeds.sum()))
+        equal_shares = np.array([1 / group.parallelism for group in self._demand.values()])
+        largest_first = sorted(enumerate(self._demand.items()), key=lambda item: -item[1][1].subtask_slots)
+        for group, (name, demand) in largest_first:
+            count = int(np.count_nonzero(subtasks.groups == group))
+            while count < demand.parallelism and not (count and name in self._options.absorbing_groups):
+                shares = equal_shares[subtasks.groups]
+                work = self._group_loads[subtasks.groups] * shares
+                loads = self._predict_loads(table.sum_thread_loads(subtasks.workers, work), demand.subtask_slots)
+                is_allowed = self._find_allowed_workers(subtasks, shares, group, equal_shares[group])
+                is_fitting = is_allowed & (loads <= max(limit, demand.subtask_slots) + LOAD_TOLERANCE)
+                is_wide = demand.is_divisible and demand.parallelism <= count * (1 + MAX_ABSORBED_GROWTH)
+                if not is_allowed.any() or (is_wide and self._options.lost_slots and not is_fitting.any()):
+                    break
+                if not is_fitting.any():
+                    fixed_work = self._estimate_fixed_work(subtasks, work, level)
+                    fixed_loads = table.sum_thread_loads(subtasks.workers, fixed_work)
+                    loads = self._predict_loads(fixed_loads, demand.subtask_slots)
+                # A worker is a process, so an existing one is preferred. A job below one slot never gets a second.
+                is_preferred = np.bincount(subtasks.workers, minlength=len(loads)) > 0
+                is_preferred &= is_allowed if self._group_loads.sum() <= limit else is_fitting
+                worker = np.where(next(filter(np.any, (is_preferred, is_fitting, is_allowed))), loads, np.inf).argmin()
+                subtasks = subtasks.append_subtask(group, int(worker))
+                count += 1
+            if not count:
+                return None
+            receiver_count = math.ceil((demand.parallelism - count) / MAX_ABSORBED_GROWTH)
+            subtasks.weights[np.flatnonzero(subtasks.groups == group)[:receiver_count]] += MAX_ABSORBED_GROWTH
+        return subtasks
+
+    def _iterate_moves(self, solution: _Solution) -> Iterator[Subtasks]:
+        """Yield solution with one subtask of a busy worker moved or swapped, the most promising first."""
+        table, (subtasks, shares, loads, _) = self._table, solution
+        groups, workers, weights = subtasks
+        level = max(self._options.limit, _STEP_FRACTION * float(loads.max()))
+        fixed_work = self._estimate_fixed_work(subtasks, self._group_loads[groups] * shares, level)
+        fixed_loads, speeds = table.sum_thread_loads(workers, fixed_work), table.speeds[workers]
+        # Shares equalize a group's workers. Among those, the slow and the shared ones cause its load.
+        priorities = loads + LOAD_TOLERANCE * ((np.bincount(workers)[workers] > 1) - 4 * speeds)
+        moves: list[tuple[float, list[int], list[int]]] = []  # (predicted change of load, subtasks, their new workers)
+        for source in np.argsort(-priorities, kind="stable")[:_SOURCE_SUBTASK_COUNT].tolist():
+            if loads[source] <= self._options.limit:
+                continue
+            group, worker, work = groups[source], workers[source], fixed_work[source]
+            is_allowed = self._find_allowed_workers(subtasks, shares, group, shares[source])
+            move_loads = np.where(is_allowed, self._predict_loads(fixed_loads, work), np.inf)
+            target = int(move_loads.argmin())
+            remaining_load = fixed_loads[worker] - work / speeds[source]
+            moves.append((max(move_loads[target], remaining_load) - loads[source], [source], [target]))
+            can_swap = self._is_accepting[worker] & is_allowed[workers] & ~np.isin(groups, groups[workers == worker])
+            swap_loads = np.maximum(
+                remaining_load + fixed_work / speeds[source], fixed_loads[workers] + (work - fixed_work) / speeds
+            )
+            other = int((swap_loads := np.where(can_swap, swap_loads, np.inf)).argmin())
+            moves.append(
+                (swap_loads[other] + LOAD_TOLERANCE - loads[source], [source, other], [workers[other], worker])
+            )
+        for change, moved, targets in sorted(moves):
+            if change < math.inf:
+                changed_workers = workers.copy()
+                changed_workers[moved] = targets
+                yield Subtasks(groups, changed_workers, weights)
+
+    def _estimate_fixed_work(self, subtasks: Subtasks, work: Floats, level: float) -> Floats:
+        """Return the part of each subtask's work that its group's other workers cannot take without exceeding level."""
+        table, (groups, workers, _) = self._table, subtasks
+        slack = (np.maximum(level - table.sum_thread_loads(workers, work), 0) * table.speeds)[workers]
+        movable = (np.bincount(groups, slack)[groups] - slack) * self._is_divisible[groups]
+        fixed_work: Floats = np.maximum(work - movable, MIN_RELATIVE_SHARE * work)
+        return fixed_work
+
+    def _predict_loads(self, thread_loads: Floats, added_work: float) -> Floats:
+        """Return the load of each worker, or of its node if that is higher, were added_work placed on it."""
+        table = self._table
+        added_loads = added_work / table.speeds
+        node_loads = table.sum_node_loads(thread_loads) + added_loads / table.node_slot_counts
+        return np.maximum(thread_loads + added_loads, node_loads) + 1e-6 * node_loads
+
+    def _find_allowed_workers(self, subtasks: Subtasks, shares: Floats, group: int, share: float) -> NDArray[np.bool_]:
+        """Return which workers do not run group yet, and have the memory and the disk for share of it."""
+        is_running = np.bincount(subtasks.workers, minlength=len(self._slots)) > 0
+        has_memory = np.bincount(self._nodes, is_running, len(self._free_bytes)) < self._max_worker_counts
+        free_bytes = np.maximum(self._free_bytes - self._sum_added_bytes(subtasks, shares), 0)
+        has_disk = free_bytes + 0.5 >= self._group_bytes[group] * share
+        is_allowed: NDArray[np.bool_] = self._is_accepting & (is_running | has_memory[self._nodes])
+        is_allowed &= has_disk[self._nodes]
+        is_allowed[subtasks.workers[subtasks.groups == group]] = False
+        return is_allowed
+
+    def _sum_added_bytes(self, subtasks: Subtasks, shares: Floats) -> Floats:
+        """Return the state that each node receives. What leaves it stays on its disk until the commit."""
+        groups, workers, _ = subtasks
+        added_bytes = np.maximum(shares - self._held_shares[groups, workers], 0) * self._group_bytes[groups]
+        return np.bincount(self._nodes[workers], added_bytes, len(self._free_bytes)).astype(np.float64)
+
+    def _fits_on_disks(self, solution: _Solution) -> bool:
+        return bool((self._sum_added_bytes(solution.subtasks, solution.shares) <= self._free_bytes + 0.5).all())
+
+    def _build_placement(self, solution: _Solution) -> WeightedPlacement:
+        """A subtask that stays keeps its index. One that has no worker of its own joins another of its group."""
+        result = WeightedPlacement({}, {})
+        for group, (name, demand) in enumerate(self._demand.items()):
+            members = np.flatnonzero(solution.subtasks.groups == group)
+            workers, shares = solution.subtasks.workers[members].tolist(), solution.shares[members]
+            slot_shares = {self._slots[worker]: share for worker, share in zip(workers, shares.tolist(), strict=True)}
+            slots = self._current.placement.get(name, ())[: demand.parallelism]
+            if len(slots) < demand.parallelism or set(slots) != slot_shares.keys():
+                kept = {slot: index for index, slot in enumerate(slots) if slot in slot_shares}
+                by_index = {index: slot for slot, index in kept.items()}
+                others = itertools.chain((s for s in slot_shares if s not in kept), itertools.cycle(slot_shares))
+                slots = tuple(by_index.get(index) or next(others) for index in range(demand.parallelism))
+            result.placement[name] = slots
+            if np.ptp(shares) * len(shares) > LOAD_TOLERANCE:
+                counts = Counter(slots)
+                result.shares[name] = tuple(round(slot_shares[slot] / counts[slot], 6) for slot in slots)
+        return result

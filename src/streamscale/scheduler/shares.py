@@ -1,0 +1,71 @@
+"""Divides each forward group's load among its workers so that none exceeds a limit, or else the busiest is least."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Indexes = NDArray[np.int64]
+
+# A subtask keeps about this fraction of an equal share: below it, its fixed cost per epoch outweighs its work.
+MIN_RELATIVE_SHARE = 0.15
+_MAX_ITERATION_COUNT = 60
+_STEP_EXPONENT = 1.5  # 2 and above oscillate
+_LOAD_RESOLUTION = 3e-4
+
+
+class WorkerTable(NamedTuple):
+    """The slots that a job may use. A load is the fraction of a slot's time, so a slower slot has a higher one."""
+
+    speeds: Floats
+    node_indexes: Indexes
+    node_slot_counts: Floats  # by worker
+    foreign_loads: Floats  # by worker: the total load of other jobs on its node
+
+    def sum_thread_loads(self, workers: Indexes, work: Floats) -> Floats:
+        """Return each worker's load. work has the slots that each subtask takes at normal speed."""
+        return np.bincount(workers, work, len(self.speeds)) / self.speeds
+
+    def sum_node_loads(self, thread_loads: Floats) -> Floats:
+        """Return, for each worker, the mean load of its node's slots."""
+        own_loads = np.bincount(self.node_indexes, thread_loads)[self.node_indexes]
+        return (own_loads + self.foreign_loads) / self.node_slot_counts
+
+
+class Subtasks(NamedTuple):
+    """One element for each pair of a forward group and a worker that runs it."""
+
+    groups: Indexes
+    workers: Indexes
+    weights: Floats  # relative shares, before speeds and limits apply
+
+    def append_subtask(self, group: int, worker: int) -> "Subtasks":
+        return Subtasks(np.append(self.groups, group), np.append(self.workers, worker), np.append(self.weights, 1.0))
+
+
+def compute_shares(
+    table: WorkerTable, subtasks: Subtasks, group_loads: Floats, is_divisible: NDArray[np.bool_], limit: float
+) -> tuple[Floats, Floats]:
+    """Return each subtask's share of its group, and the load of its worker or node, whichever is higher.
+
+    This is iterative proportional fitting. Shares start in proportion to speed, and only workers above limit are
+    discounted, so no state moves unless a worker needs it. A group that is not divisible keeps equal shares.
+    """
+    groups, workers, weights = subtasks
+    totals, is_weighted = group_loads[groups], is_divisible[groups]
+    min_shares = MIN_RELATIVE_SHARE / np.bincount(groups)[groups]
+    weights = weights * table.speeds[workers]
+    discounts, loads = np.ones(len(workers)), np.zeros(len(workers))
+    for _ in range(_MAX_ITERATION_COUNT):
+        shares = np.where(is_weighted, weights * discounts, 1.0)
+        shares /= np.bincount(groups, shares)[groups]
+        discounts *= np.maximum(1.0, min_shares / shares)
+        shares = np.maximum(shares, min_shares)
+        shares /= np.bincount(groups, shares)[groups]
+        thread_loads = table.sum_thread_loads(workers, totals * shares)
+        previous_loads, loads = loads, np.maximum(thread_loads, table.sum_node_loads(thread_loads))[workers]
+        if np.abs(loads - previous_loads).max() < _LOAD_RESOLUTION:
+            break
+        discounts = np.minimum(1.0, discounts * (limit / loads.clip(limit / 100, limit * 100)) ** _STEP_EXPONENT)
+    return shares, loads
