@@ -94,12 +94,12 @@ class RoleProcess:
         self._directory = directory
         self._environment = environment or {}
         self._spec_path = directory.processes / f"{name}.json"
-        self._pid_path = directory.processes / f"{name}.pid"
+        self.pid_path = directory.processes / f"{name}.pid"
         self._partition_path = directory.processes / f"{name}.partitioned"
 
     def start(self) -> None:
         """Start the process, unless it is running."""
-        with self._pid_path.open("a") as pid_file, self.log_path.open("ab") as log_file:
+        with self.pid_path.open("a") as pid_file, self.log_path.open("ab") as log_file:
             if not acquire_exclusive_lock(pid_file):
                 return
             pid_file.truncate(0)
@@ -110,20 +110,25 @@ class RoleProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                env={**os.environ, **self._environment, PARTITION_FILE_VARIABLE: str(self._partition_path)},
+                env={
+                    **os.environ,
+                    **self._environment,
+                    "STREAMSCALE_PID_FILE": str(self.pid_path),
+                    PARTITION_FILE_VARIABLE: str(self._partition_path),
+                },
                 pass_fds=[pid_file.fileno()],
                 start_new_session=True,
             )
         threading.Thread(target=process.wait, name=f"wait-{self.name}", daemon=True).start()
 
     def is_running(self) -> bool:
-        return is_locked(self._pid_path)
+        return is_locked(self.pid_path)
 
     def get_pid(self) -> int | None:
         """Return the PID, which is also the process group ID, or None if the process is not running."""
         while self.is_running():
             with contextlib.suppress(FileNotFoundError):
-                if text := self._pid_path.read_text():
+                if text := self.pid_path.read_text():
                     return int(text)
             time.sleep(KILL_POLL_INTERVAL_S)  # the process is starting, and writes its PID first
         return None
@@ -141,7 +146,7 @@ class RoleProcess:
     def remove(self) -> None:
         """Wipe the process and unregister it."""
         self.wipe()
-        self._pid_path.unlink(missing_ok=True)
+        self.pid_path.unlink(missing_ok=True)
         self._spec_path.unlink(missing_ok=True)
 
     def pause(self) -> None:

@@ -2,6 +2,7 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
+from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import JobRecord, JobSummary, ProgramRef, RescaleRequest
 from streamscale.graph.assignment import Slot
 from tests.support.reported_jobs import GRAPH
@@ -48,6 +49,17 @@ def test_summaries_of_a_fenced_coordinator_do_not_hide_silence():
     status = job.build_status(0, "", 20)
     assert (status.state, status.freshness_s) == ("unknown", 21)
     assert not job.build_view(job.summary, None, 20).is_running
+
+
+def test_unreadable_log_stalls_the_job_and_keeps_its_nodes():
+    job = TrackedJob(RECORD, 1, 0)
+    receive_summary(job, 0)
+    for time_s in (1, 2):
+        receive_summary(
+            job, time_s, time_s=time_s, attempt=UNKNOWN_ATTEMPT, placement={}, state="stalled", reason="gap"
+        )
+    status = job.build_status(0, "", 2)
+    assert (status.state, status.reason, status.freshness_s, job.get_node_ids()) == ("stalled", "gap", 3, {"old"})
 
 
 def test_node_that_a_recovery_left_is_reported_once():

@@ -94,16 +94,6 @@ async def test_only_a_renewed_lease_keeps_its_keys(url):
         mirror.close()
 
 
-async def test_partition_holds_requests(url, set_partitioned):
-    async with open_store(url) as store:
-        set_partitioned(True)
-        write = asyncio.create_task(store.put("a", b"1"))
-        await asyncio.sleep(0.2)
-        assert not write.done()
-        set_partitioned(False)
-        assert await write == (await store.get("a")).revision
-
-
 @pytest.mark.parametrize("invalid_url", ["", "redis://name", "etcd://missing-port"])
 def test_invalid_url_is_refused(invalid_url):
     with pytest.raises(InvalidInputError):

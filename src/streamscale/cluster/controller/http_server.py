@@ -17,7 +17,6 @@ from streamscale.cluster.controller.openapi import build_openapi_description
 from streamscale.cluster.controller.prometheus import render_metrics
 from streamscale.cluster.viewer_token import derive_viewer_credentials
 from streamscale.errors import InvalidInputError, NotFoundError
-from streamscale.partition_gate import wait_while_partitioned
 from streamscale.redaction import filter_json
 from streamscale.storage.base import StoreError
 from streamscale.transport.credentials import Credentials
@@ -50,7 +49,6 @@ class ApiServer:
 
     @web.middleware
     async def _guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        await wait_while_partitioned()
         try:
             self._authorize_request(request)
             response = await handler(request)

@@ -12,6 +12,7 @@ from streamscale.cluster.api import JobStatus, get_autoscaling_mode
 from streamscale.cluster.controller.job_changes import get_changed_bounds
 from streamscale.cluster.controller.status_reason import describe_input_problems
 from streamscale.cluster.controller.subscriptions import decode_summary
+from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import JobRecord, JobSummary, RescaleRequest, apply_bounds
 from streamscale.control.views import JobView
 from streamscale.errors import InvalidInputError
@@ -111,12 +112,22 @@ class TrackedJob:
 
         One that differs only in its measurements is not decoded until it is read.
         """
-        if self._header and self._header == msgspec.structs.replace(header, freshness_s=self._header.freshness_s):
+        known = self._header if header.attempt != UNKNOWN_ATTEMPT else None
+        if known and known == msgspec.structs.replace(header, freshness_s=known.freshness_s):
             self._header, self._encoded_summary, self._summary_received_at_s = header, encoded, now_s
             if self._running_status:
                 self._running_status.freshness_s = header.freshness_s
             return False
         previous, summary = self._summary, decode_summary(encoded)
+        if previous and summary.attempt == UNKNOWN_ATTEMPT:  # the coordinator cannot read the job's log
+            elapsed_s = summary.time_s - previous.time_s
+            summary = msgspec.structs.replace(
+                previous,
+                time_s=summary.time_s,
+                state=summary.state,
+                reason=summary.reason,
+                freshness_s=(previous.freshness_s or 0.0) + elapsed_s,
+            )
         if previous and (summary.attempt, summary.generation) < (previous.attempt, previous.generation):
             return False
         self._header, self._summary, self._summary_received_at_s = header, summary, now_s

@@ -13,7 +13,6 @@ from aetcd import rpc
 
 from streamscale.cluster.metadata.base import Changes, Entry, LeaseExpiredError, MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.etcd_client import Endpoint, EtcdClient
-from streamscale.partition_gate import wait_while_partitioned
 from streamscale.transport.addresses import format_address, parse_address
 from streamscale.transport.credentials import TlsFiles
 
@@ -171,7 +170,6 @@ class EtcdStore(MetadataStore):
                 response = pending_read.result()
                 if response is grpc.aio.EOF:
                     return
-                await wait_while_partitioned()
                 yield response
                 if response.canceled:
                     return

@@ -17,7 +17,6 @@ from aetcd import rpc
 
 from streamscale.cluster.metadata.base import REQUEST_TIMEOUT_S, LeaseExpiredError, MetadataUnavailableError
 from streamscale.errors import InvalidInputError
-from streamscale.partition_gate import wait_while_partitioned
 from streamscale.transport.credentials import TlsFiles
 
 Result = TypeVar("Result")
@@ -112,28 +111,30 @@ class EtcdClient:
         self, endpoint: Endpoint, send_request: Callable[[Endpoint], Awaitable[Result]], timeout_s: float
     ) -> Result:
         """Run send_request once. Raise TimeoutError or AioRpcError."""
-        token = ""
-        try:
-            async with asyncio.timeout(timeout_s):
-                await wait_while_partitioned()
-                if self._user and not endpoint.token:
-                    await self._wait_for_token(endpoint)
-                token = endpoint.token
-                result = await send_request(endpoint)
-                await wait_while_partitioned()
-                endpoint.replied_at_s = time.monotonic()
-                return result
-        except grpc.aio.AioRpcError as error:
-            is_token_rejected = error.code() == grpc.StatusCode.UNAUTHENTICATED or error.details() in _TOKEN_DETAILS
-            if is_token_rejected and token == endpoint.token:
-                endpoint.token = ""
-            raise
+        async with asyncio.timeout(timeout_s):
+            result = await self._send_with_token(endpoint, send_request)
+        endpoint.replied_at_s = time.monotonic()
+        return result
 
     async def close(self) -> None:
         for endpoint in self._endpoints:
             if endpoint.authentication:
                 endpoint.authentication.cancel()
             await endpoint.channel.close()
+
+    async def _send_with_token(
+        self, endpoint: Endpoint, send_request: Callable[[Endpoint], Awaitable[Result]]
+    ) -> Result:
+        if self._user and not endpoint.token:
+            await self._wait_for_token(endpoint)
+        token = endpoint.token
+        try:
+            return await send_request(endpoint)
+        except grpc.aio.AioRpcError as error:
+            is_token_rejected = error.code() == grpc.StatusCode.UNAUTHENTICATED or error.details() in _TOKEN_DETAILS
+            if is_token_rejected and token == endpoint.token:
+                endpoint.token = ""
+            raise
 
     async def _wait_for_token(self, endpoint: Endpoint) -> None:
         """etcd hashes the password even for a cancelled request, so a client has one at a time, without a deadline.

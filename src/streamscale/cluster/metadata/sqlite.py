@@ -27,7 +27,6 @@ from streamscale.cluster.metadata.base import (
     MetadataUnavailableError,
 )
 from streamscale.errors import InvalidInputError
-from streamscale.partition_gate import wait_while_partitioned
 from streamscale.storage.durable_files import create_directory, sync_directory
 
 Result = TypeVar("Result")
@@ -98,16 +97,16 @@ class _Session:
     async def run(self, operation: Callable[[_Connection], Result]) -> Result:
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                await wait_while_partitioned()
-                result = await asyncio.get_running_loop().run_in_executor(self._executor, operation, self._database)
-                await wait_while_partitioned()
-                return result
+                return await self._run_in_thread(operation)
         except (OSError, sqlite3.OperationalError) as error:
             raise MetadataUnavailableError(f"metadata store {self._path} is unavailable: {error!r}") from error
 
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
         self._database.close()
+
+    async def _run_in_thread(self, operation: Callable[[_Connection], Result]) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, operation, self._database)
 
 
 class SqliteStore(MetadataStore):

@@ -13,6 +13,7 @@ from streamscale.cluster.config import ClusterAccess, NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.errors import InvalidInputError
+from streamscale.scenario.bench.partition import PARTITION_ENVIRONMENT
 from streamscale.scenario.bench.pinning import CorePinner
 from streamscale.scenario.format import FAULT_ACTIONS, EventTable
 from streamscale.scenario.model import Scenario
@@ -60,7 +61,8 @@ def start_local_cluster(
         options = LocalClusterOptions(
             metadata_url=etcd.url if etcd else None,
             store_url=store_url and f"{store_url.rstrip('/')}/bench-{uuid.uuid4().hex[:12]}",
-            environment={WRITE_LOG_VARIABLE: str(directory.resolve() / STORE_WRITE_LOG_NAME)},
+            environment={WRITE_LOG_VARIABLE: str(directory.resolve() / STORE_WRITE_LOG_NAME)}
+            | (PARTITION_ENVIRONMENT if any(event.action == "partition" for event in table.events) else {}),
             node_size=NodeSize(
                 slot_count=table.cluster.slots_per_node,
                 memory_mb=math.ceil(table.cluster.memory_per_node_mb),

@@ -7,6 +7,7 @@ from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.local import LocalCluster
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.cluster.processes import RoleProcess
+from streamscale.scenario.bench.partition import set_partitioned
 from streamscale.scenario.bench.throttling import Throttle
 
 # By action: a blocking function that applies it to one process, and one that undoes it.
@@ -26,7 +27,7 @@ def get_process_operations(cluster: LocalCluster, process: RoleProcess, slow_spe
         "wipe": (process.wipe, restart_process),
         "pause": (process.pause, process.resume),
         "slow": (throttle.start, throttle.stop),
-        "partition": (partial(process.set_partitioned, True), partial(process.set_partitioned, False)),
+        "partition": (partial(set_partitioned, process, True), partial(set_partitioned, process, False)),
     }
 
 
