@@ -62,7 +62,8 @@ def test_without_an_idle_slot_every_survivor_takes_a_part_of_the_lost_subtask():
     demand = {"wide": GroupDemand(10, 7.0), "other": GroupDemand(1, 0.6)}
     result = recover_placement(WeightedPlacement(placement), demand, nodes)
     assert len(result.placement["wide"]) == 10
-    assert compute_peak_worker_load(result, demand) == pytest.approx(0.76, abs=0.005)
+    # Another job uses 0.1 of n9.
+    assert compute_peak_worker_load(result, demand) == pytest.approx((7.0 + 0.6 + 0.1) / 10, abs=0.005)
 
 
 def test_large_state_is_restored_by_many_nodes_instead_of_one_idle_slot():
