@@ -18,8 +18,8 @@ from pathlib import Path
 import psutil
 import uvloop
 
+from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import read_shard_state
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.logs import configure_logging
 from streamscale.scenario.bench.cluster import start_local_cluster
@@ -119,9 +119,7 @@ async def request_rescales(parallelisms, run, interval_s):
 
 
 def print_resources(run):
-    state, entries = read_shard_state(ShardObjects(run.store, run.shards[JOB]))
-    for entry in entries:
-        state.apply_entry(entry)
+    state, _ = ChainReader(ShardObjects(run.store, run.shards[JOB])).read_latest_state()
     segments = state.catalogs[JOB].list_segments()
     memory_bytes = []
     for process in psutil.Process().children(recursive=True):

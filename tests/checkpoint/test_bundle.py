@@ -16,7 +16,7 @@ def test_parts_and_owners_round_trip_in_one_object(object_store, job_count):
     assert read_bundle_owners(object_store, locations[0].path) == expected_owners
 
 
-@pytest.mark.parametrize(("offset", "message"), [(0, "not a bundle"), (4, "format version 3"), (24, "checksum")])
+@pytest.mark.parametrize(("offset", "message"), [(0, "not a bundle"), (4, "format version 0"), (24, "checksum")])
 def test_corrupt_header_is_refused(object_store, offset, message):
     (location,) = write_bundle(object_store, "output", [BundlePart("job", 1, 1, b"data")])
     content = bytearray(object_store.get(location.path))

@@ -1,227 +1,211 @@
-"""The manifest log's writer, its readers and retention, on real stores."""
-
-from concurrent.futures import ThreadPoolExecutor
+"""The manifest log's writer and readers, on real stores. In a first term, epoch N is in entry N + 1."""
 
 import pytest
-import xxhash
 
-from streamscale.checkpoint import log as log_module
-from streamscale.checkpoint.layout import ShardObjects, list_shards
+from streamscale.checkpoint.chain import LogDamagedError, LogDivergedError
+from streamscale.checkpoint.layout import ShardObjects, list_candidate_shards, list_shards
+from streamscale.checkpoint.legacy_entries import LegacyManifest
 from streamscale.checkpoint.log import FencedError, ManifestLog
-from streamscale.checkpoint.manifest import FORMAT_VERSION, Checkpoint, EpochCut, JobCommit, Manifest
-from streamscale.checkpoint.reader import CommitReader, read_output
-from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.checkpoint.retention import Expiry, OutputRetention
-from streamscale.checkpoint.versioning import StoredFormatError, encode_versioned
+from streamscale.checkpoint.manifest import FORMAT_VERSION, LEGACY_TERM, LogPosition, Manifest
+from streamscale.checkpoint.reader import CommitReader, OutputGapError, read_output
+from streamscale.checkpoint.references import OutputRef
+from streamscale.checkpoint.repair import repair_log
+from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
+from streamscale.errors import InvalidInputError
 from streamscale.storage.factory import open_store
-
-SHARD = "shard"
+from tests.checkpoint.logs import (
+    SHARD,
+    build_commit,
+    commit_epochs,
+    delete_object,
+    flip_bit,
+    get_entry_path,
+    iterate_epochs,
+    read_epochs,
+)
 
 
 @pytest.fixture(params=["directory", "s3"])
-def objects(request, monkeypatch):
-    monkeypatch.setattr(log_module, "SNAPSHOT_INTERVAL", 4)
-    is_s3 = request.param == "s3"
-    store = open_store(request.getfixturevalue("s3_url")) if is_s3 else request.getfixturevalue("object_store")
-    with ThreadPoolExecutor(4) as executor:
-        yield ShardObjects(store, SHARD, executor)
+def any_objects(request):
+    if request.param == "s3":
+        return ShardObjects(open_store(request.getfixturevalue("s3_url")), SHARD)
+    return request.getfixturevalue("objects")
 
 
-def build_commit(job, epoch):
-    """The commit's time_s equals epoch."""
-    data = f"{job}-{epoch}".encode()
-    output = OutputRef(OutputInfo("sink", epoch, 0, 1, xxhash.xxh3_64_intdigest(data)), data)
-    cuts = [EpochCut(epoch, epoch, {"events": {0: epoch}})]
-    partitions = {"events": ["first"]} if epoch == 1 else {}
-    return JobCommit(job, 1, float(epoch), Checkpoint(epoch, 1, 0.0, cuts, partitions, [output]))
+def create_reader(objects):
+    return CommitReader(objects.store, SHARD, "a")
 
 
-def commit_epochs(log, epochs):
-    for epoch in epochs:
-        entry = log.create_entry([build_commit("a", epoch), build_commit("b", epoch)])
-        log.write_entry(entry)
-        log.apply_entry(entry)
-        if log.has_folds():
-            log.write_folds()
-
-
-def read_epochs(reader):
-    return [output.info.epoch for commit in reader.read_commits() for output in commit.checkpoint.outputs]
-
-
-def test_successor_restores_the_state_from_a_bounded_number_of_objects(objects):
-    first = ManifestLog.take_over(objects, "first")
+def test_successor_restores_the_state_from_a_bounded_number_of_objects(any_objects):
+    first = ManifestLog.take_over(any_objects)
     commit_epochs(first, range(1, 23))
-    assert ManifestLog.take_over(objects, "second").state.jobs == first.state.jobs
-    assert objects.list_sequences("snapshots") == [16, 20]
-    assert objects.list_sequences("entries") == list(range(17, 26))
-    assert list_shards(objects.store) == [SHARD]
+    assert ManifestLog.take_over(any_objects).state.jobs == first.state.jobs
+    assert any_objects.list_numbers("snapshots") == [16, 20]
+    assert any_objects.list_entries(LogPosition()) == [*((0, sequence) for sequence in range(17, 24)), (1, 24)]
+    assert list_shards(any_objects.store) == [SHARD]
 
 
-def test_takeover_fences_the_previous_writer(objects):
-    first = ManifestLog.take_over(objects, "first")
-    ManifestLog.take_over(objects, "second")
+@pytest.mark.parametrize("epoch_count", [1, 11])
+def test_late_write_of_a_fenced_writer_is_neither_acknowledged_nor_read(any_objects, epoch_count):
+    paused_writer, paused_reader = ManifestLog.take_over(any_objects), create_reader(any_objects)
+    assert read_epochs(paused_reader) == []
+    epochs = list(range(1, epoch_count + 1))
+    commit_epochs(ManifestLog.take_over(any_objects), epochs)
     with pytest.raises(FencedError):
-        commit_epochs(first, [1])
+        commit_epochs(paused_writer, [99])
+    assert any_objects.read_if_exists(get_entry_path(any_objects, 0, 2))
+    assert read_epochs(paused_reader) == read_epochs(create_reader(any_objects)) == epochs
 
 
-def overwrite_entry(objects, entry):
-    """MinIO can apply the creation of a client that has disconnected, although the object exists by then."""
-    path = objects.get_path("entries", entry.sequence)
-    objects.store.delete([path])
-    type(objects.store).create(objects.store, path, encode_versioned(entry, FORMAT_VERSION))
-
-
-@pytest.mark.parametrize("idle_writer_ids", [[], ["idle"]])
-def test_entry_that_replaces_a_fence_after_later_commits_is_ignored(objects, idle_writer_ids):
-    delayed = ManifestLog.take_over(objects, "first").create_entry([build_commit("a", 1), build_commit("c", 1)])
-    for writer_id in idle_writer_ids:
-        ManifestLog.take_over(objects, writer_id)
-    second = ManifestLog.take_over(objects, "second")
-    commit_epochs(second, [1])
-    overwrite_entry(objects, delayed)
-    assert read_epochs(CommitReader(objects.store, SHARD, "a")) == [1]
-    assert ManifestLog.take_over(objects, "third").state.jobs == second.state.jobs
-
-
-@pytest.mark.parametrize(("fence_count", "expected_early_epochs"), [(1, [1]), (2, [])])
-def test_entry_that_replaces_a_fence_during_the_takeover_is_committed(
-    objects, monkeypatch, fence_count, expected_early_epochs
-):
-    delayed = ManifestLog.take_over(objects, "first").create_entry([build_commit("a", 1)])
-    reader, create, epochs = CommitReader(objects.store, SHARD), objects.store.create, []
-
-    def create_and_overwrite(path, data):
-        is_created = create(path, data)
-        if path == objects.get_path("entries", delayed.sequence + fence_count - 1):
-            assert read_epochs(reader) == []
-            overwrite_entry(objects, delayed)
-            epochs.extend(read_epochs(reader))
-        return is_created
-
-    monkeypatch.setattr(objects.store, "create", create_and_overwrite)
-    assert ManifestLog.take_over(objects, "second").state.get_job("a").epoch == 1
-    assert epochs == expected_early_epochs
-    assert epochs + read_epochs(reader) == [1]
-
-
-def test_entry_that_replaces_a_fence_before_the_first_commit_is_not_read(objects):
-    delayed = ManifestLog.take_over(objects, "first").create_entry([build_commit("a", 1)])
-    second, reader = ManifestLog.take_over(objects, "second"), CommitReader(objects.store, SHARD, "a")
-    overwrite_entry(objects, delayed)
+def test_entry_that_an_unfinished_takeover_may_drop_is_not_read(objects):
+    first, reader = ManifestLog.take_over(objects), create_reader(objects)
+    second = ManifestLog.claim_term(objects)
+    with pytest.raises(FencedError):
+        commit_epochs(first, [99])
     assert read_epochs(reader) == []
-    commit_epochs(second, [1])
+    assert reader.awaits_takeover
+    second.commit_entry(second.create_entry([build_commit("a", 1)]))
     assert read_epochs(reader) == [1]
 
 
-def test_takeover_discards_an_entry_that_becomes_void_while_it_runs(objects, monkeypatch):
-    delayed = ManifestLog.take_over(objects, "first").create_entry([build_commit("c", 1)])
-    second, create = ManifestLog.take_over(objects, "second"), objects.store.create
-    second.write_folds = lambda: None
-    overwrite_entry(objects, delayed)
-
-    def commit_and_create(path, data):
-        if "/entries/" in path:
-            monkeypatch.setattr(objects.store, "create", create)
-            commit_epochs(second, [1])
-        return create(path, data)
-
-    monkeypatch.setattr(objects.store, "create", commit_and_create)
-    assert ManifestLog.take_over(objects, "third").state.jobs == second.state.jobs
-
-
-def test_commit_that_a_fence_replaced_is_an_error_until_its_writer_has_folded_it(objects):
-    first, reader = ManifestLog.take_over(objects, "first"), CommitReader(objects.store, SHARD, "a")
-    commit_epochs(first, [1, 2])
-    overwrite_entry(objects, Manifest(2, "second", []))
-    with pytest.raises(StoredFormatError, match="replaced log entry 2 of first"):
-        read_epochs(reader)
-    commit_epochs(first, range(3, 8))
-    assert read_epochs(reader) == list(range(1, 8))
-
-
-def test_reader_sees_a_replacement_that_is_adopted_during_its_read(object_store):
-    objects = ShardObjects(object_store, SHARD)
-    delayed = ManifestLog.take_over(objects, "first").create_entry([build_commit("a", 1)])
-    ManifestLog.take_over(objects, "second")
-    get = object_store.get
-
-    def get_and_adopt(path):
-        data = get(path)
-        if path == objects.get_path("entries", delayed.sequence):
-            object_store.get = get
-            overwrite_entry(objects, delayed)
-            commit_epochs(ManifestLog.take_over(objects, "third"), [2])
-        return data
-
-    object_store.get = get_and_adopt
-    assert read_epochs(CommitReader(object_store, SHARD, "a")) == [1, 2]
-
-
-def test_fences_are_not_folded_before_a_commit_follows_them(objects):
-    commit_epochs(ManifestLog.take_over(objects, "first"), [1, 2])
-    second = ManifestLog.take_over(objects, "second")
-    assert not second.has_folds()
-    commit_epochs(second, [3])
-    assert objects.list_sequences("snapshots") == [4]
-
-
-def test_repeated_write_recognizes_its_own_entry(objects):
-    log = ManifestLog.take_over(objects, "first")
+def test_repeated_write_recognizes_its_own_entry(any_objects):
+    log = ManifestLog.take_over(any_objects)
     entry = log.create_entry([build_commit("a", 1)])
     log.write_entry(entry)
     log.write_entry(entry)
-    assert read_epochs(CommitReader(objects.store, SHARD)) == [1]
+    assert read_epochs(create_reader(any_objects)) == [1]
 
 
-def test_entry_created_again_below_the_watermark_is_neither_acknowledged_nor_read(objects):
-    paused_writer = ManifestLog.take_over(objects, "paused")
-    paused_reader = CommitReader(objects.store, SHARD, "a")
-    assert read_epochs(paused_reader) == []
-    commit_epochs(ManifestLog.take_over(objects, "successor"), range(1, 12))
-    with pytest.raises(FencedError):
-        commit_epochs(paused_writer, [99])
-    assert objects.read_entry(2).writer_id == "paused"
-    assert read_epochs(paused_reader) == list(range(1, 12))
+def test_overlapped_entry_after_a_gap_is_not_committed(objects):
+    log = ManifestLog.take_over(objects)
+    first, _, third = (log.create_entry([build_commit("a", epoch)]) for epoch in (1, 2, 3))
+    log.write_entry(third)
+    log.write_entry(first)
+    assert read_epochs(create_reader(objects)) == [1]
+    assert ManifestLog.take_over(objects).state.jobs["a"].epoch == 1
 
 
 def test_successor_writes_the_folds_that_its_predecessor_missed(objects):
-    first = ManifestLog.take_over(objects, "first")
+    first = ManifestLog.take_over(objects)
     first.write_folds = lambda: None
     commit_epochs(first, range(1, 14))
-    commit_epochs(ManifestLog.take_over(objects, "second"), [14])
-    assert objects.read_watermark() == 12
-    assert read_epochs(CommitReader(objects.store, SHARD, "b")) == list(range(1, 15))
+    assert not ManifestLog.claim_term(objects).has_folds()
+    commit_epochs(ManifestLog.take_over(objects), [14])
+    assert objects.read_truncation_sequence() == 12
+    assert read_epochs(create_reader(objects)) == list(range(1, 15))
 
 
-def test_retention_removes_only_old_published_output_of_its_job(objects):
-    commit_epochs(ManifestLog.take_over(objects, "first"), range(1, 24))
-    retention = OutputRetention(objects)
-    retention.expire_output({"a": Expiry(time_s=13, published_epoch=8)})
-    assert read_epochs(CommitReader(objects.store, SHARD, "a")) == list(range(8, 24))
-    retention.expire_output({"a": Expiry(time_s=13, published_epoch=23)})
-    assert read_epochs(CommitReader(objects.store, SHARD, "a")) == list(range(12, 24))
-    assert read_epochs(CommitReader(objects.store, SHARD, "b")) == list(range(1, 24))
-    retention.expire_output({"a": Expiry(time_s=99, published_epoch=23)})
-    assert read_epochs(CommitReader(objects.store, SHARD, "a")) == list(range(20, 24))
-    assert objects.list_history() == {4: 1, 8: 1, 12: 1, 16: 1, 20: 1, 24: 0}
-    first_commit = next(CommitReader(objects.store, SHARD, "a").read_commits())
-    assert first_commit.checkpoint.new_partitions == {"events": ["first"]}
+@pytest.mark.parametrize("damage_object", [flip_bit, delete_object])
+@pytest.mark.parametrize(("term_number", "sequence", "last_epoch"), [(0, 3, 1), (0, 4, 2), (1, 5, 3), (1, 7, 4)])
+def test_damaged_entry_is_named_and_repaired(objects, monkeypatch, damage_object, term_number, sequence, last_epoch):
+    monkeypatch.setattr(ShardObjects, "snapshot_interval", 100)
+    commit_epochs(ManifestLog.take_over(objects), [1, 2, 3])
+    commit_epochs(second := ManifestLog.take_over(objects), [4, 5, 6], attempt=2)
+    follower, epochs = create_reader(objects), []
+    read_epochs(follower)
+    damage_object(objects.store, path := get_entry_path(objects, term_number, sequence))
+
+    with pytest.raises(LogDamagedError, match=path):
+        epochs += iterate_epochs(create_reader(objects))
+    assert epochs == list(range(1, last_epoch + 1))
+    with pytest.raises(LogDamagedError, match=path):
+        ManifestLog.take_over(objects)
+    assert objects.list_numbers("terms") == [0, 1]
+
+    assert repair_log(objects).epochs == {"a": last_epoch, "b": last_epoch}
+    assert repair_log(objects) is None
+    log = ManifestLog.take_over(objects)
+    job = log.state.jobs["a"]
+    assert job.attempt > 2
+    commit_epochs(log, range(last_epoch + 1, 9), job.attempt + 1)
+    assert read_epochs(create_reader(objects)) == list(range(1, 9))
+    old_lineage = second.state.jobs["a"].lineage
+    ancestors = [epoch for epoch in range(1, 7) if job.lineage.contains(old_lineage.get_term_id(epoch), epoch, 8)]
+    assert ancestors == epochs
+    with pytest.raises(LogDivergedError):
+        read_epochs(follower)
 
 
-@pytest.mark.parametrize(
-    ("data", "expected_message"),
-    [
-        (encode_versioned({}, FORMAT_VERSION + 1), f"format version {FORMAT_VERSION + 1}"),
-        (encode_versioned({"sequence": 1}, FORMAT_VERSION)[:-1], "checksum"),
-        (b"\x01", "truncated"),
-    ],
-)
-def test_unreadable_entry_is_an_error_and_not_the_end_of_the_log(object_store, data, expected_message):
-    objects = ShardObjects(object_store, SHARD)
-    object_store.put(objects.get_path("entries", 1), data)
-    with pytest.raises(StoredFormatError, match=expected_message):
-        ManifestLog.take_over(objects, "first")
+@pytest.mark.parametrize("damage_object", [flip_bit, delete_object])
+def test_damage_to_the_only_entry_of_a_term_is_named(objects, monkeypatch, damage_object):
+    monkeypatch.setattr(ShardObjects, "snapshot_interval", 100)
+    commit_epochs(ManifestLog.take_over(objects), [1, 2])
+    ManifestLog.take_over(objects)
+    commit_epochs(ManifestLog.take_over(objects), [3])
+    damage_object(objects.store, path := get_entry_path(objects, 1, 4))
+    with pytest.raises(LogDamagedError, match=path):
+        ManifestLog.take_over(objects)
+    assert repair_log(objects).epochs["a"] == 2
+
+
+def test_replaced_entry_breaks_the_checksum_chain(objects):
+    commit_epochs(ManifestLog.take_over(objects), [1, 2])
+    path = get_entry_path(objects, 0, 2)
+    entry = decode_versioned(objects.store.get(path), Manifest, FORMAT_VERSION)
+    entry.commits.pop()
+    objects.store.put(path, encode_versioned(entry, FORMAT_VERSION))
+    with pytest.raises(LogDamagedError, match="parent checksum"):
+        next(iterate_epochs(create_reader(objects)))
+
+
+@pytest.mark.parametrize("damage_object", [flip_bit, delete_object])
+def test_damage_to_an_object_that_others_cover_loses_nothing(objects, damage_object):
+    commit_epochs(ManifestLog.take_over(objects), range(1, 13))
+    for path in (objects.get_path("snapshots", 12), objects.list_history(8, 1)[0].path, get_entry_path(objects, 0, 10)):
+        content = objects.store.get(path)
+        damage_object(objects.store, path)
+        assert read_epochs(create_reader(objects)) == list(range(1, 13))
+        assert ManifestLog.take_over(objects).state.jobs["a"].epoch == 12
+        objects.store.put(path, content)
+
+
+def test_repair_refuses_to_discard_a_log_whose_snapshots_are_missing(objects):
+    commit_epochs(ManifestLog.take_over(objects), range(1, 13))
+    objects.store.delete([objects.get_path("snapshots", sequence) for sequence in (8, 12)])
+    with pytest.raises(InvalidInputError, match="snapshots"):
+        repair_log(objects)
+
+
+@pytest.mark.parametrize("damage_object", [flip_bit, delete_object])
+@pytest.mark.parametrize("last_sequence", [4, 8, 12])
+def test_unreadable_history_object_is_reported_and_skipped(objects, damage_object, last_sequence):
+    commit_epochs(ManifestLog.take_over(objects), range(1, 17))
+    damage_object(objects.store, objects.list_history(last_sequence - 1, 1)[0].path)
+    reader, epochs = create_reader(objects), []
+    with pytest.raises(OutputGapError, match=objects.get_path("history", last_sequence)):
+        epochs += iterate_epochs(reader)
+    epochs += iterate_epochs(reader)
+    assert epochs == [epoch for epoch in range(1, 17) if not last_sequence - 4 <= epoch < last_sequence]
+
+
+def test_entry_of_a_later_format_is_an_error_that_repair_does_not_discard(objects):
+    ManifestLog.take_over(objects)
+    objects.store.put(get_entry_path(objects, 0, 2), encode_versioned({}, FORMAT_VERSION + 1))
+    for function in (ManifestLog.take_over, repair_log):
+        with pytest.raises(StoredFormatError, match=f"format version {FORMAT_VERSION + 1}"):
+            function(objects)
+
+
+def test_log_of_format_1_continues_without_its_void_entry_and_is_sealed(objects):
+    entries = [
+        LegacyManifest("first", []),
+        LegacyManifest("first", [build_commit("a", 1)]),
+        LegacyManifest("first", [build_commit("a", 99)]),  # It replaced the first fence of the second writer.
+        LegacyManifest("second", [], preceding_fence_count=1),
+        LegacyManifest("second", [build_commit("a", 2)]),
+    ]
+    for sequence, entry in enumerate(entries, start=1):
+        objects.store.put(get_entry_path(objects, LEGACY_TERM.number, sequence), encode_versioned(entry, 1))
+    objects.store.put(f"shards/{SHARD}", b"")
+    assert read_epochs(create_reader(objects)) == [1, 2]
+    assert list_candidate_shards(objects.store, "a") == [SHARD]
+    log = ManifestLog.take_over(objects)
+    with pytest.raises(StoredFormatError, match="format version 2"):
+        decode_versioned(objects.store.get(get_entry_path(objects, LEGACY_TERM.number, 6)), LegacyManifest, 1)
+    commit_epochs(log, range(3, 12), attempt=2)
+    assert read_epochs(create_reader(objects)) == list(range(1, 12))
+    assert [log.state.jobs["a"].lineage.contains("", epoch, 11) for epoch in (2, 3)] == [True, False]
+    assert [list_candidate_shards(objects.store, job) for job in ("a", "unknown")] == [[SHARD], []]
 
 
 def test_corrupt_output_is_an_error(object_store):

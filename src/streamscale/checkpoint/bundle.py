@@ -6,6 +6,7 @@ The header lets garbage collection decide, without a clock, whether a part can s
 
 import secrets
 import struct
+import time
 from collections.abc import Sequence
 from typing import Literal
 
@@ -18,8 +19,12 @@ from streamscale.storage.base import CorruptObjectError, ObjectStore
 
 BundleKind = Literal["state", "output"]
 
+# A name is a stripe, the time and a random part. The time lets the garbage collector list only new bundles. S3 limits
+# the request rate of each key range, so the writes of one moment are spread over the stripes.
+STRIPES = "wxyz"
+
 _MAGIC = b"SSBN"
-_VERSION = 1
+_VERSION = 2
 _PREAMBLE = struct.Struct("<4sIIQ")
 _FIRST_READ_BYTES = 8192
 
@@ -30,6 +35,7 @@ class BundleOwner(msgspec.Struct, frozen=True, array_like=True):
     job: str
     attempt: int
     epoch: int
+    has_output: bool = False
 
 
 class BundlePart(msgspec.Struct, frozen=True):
@@ -37,17 +43,30 @@ class BundlePart(msgspec.Struct, frozen=True):
     attempt: int
     epoch: int
     data: Buffer
+    is_output: bool = False
+
+
+def get_bundle_prefix(kind: BundleKind, stripe: str, time_s: float) -> str:
+    """Output is kept for long, so each 256 s of it get a directory, which a listing of later names skips."""
+    directory_index, second = divmod(max(0, int(time_s)), 256)
+    return f"{kind}/{stripe}{directory_index:07x}{'/' if kind == 'output' else ''}{second:02x}"
+
+
+def get_stripe(path: str) -> str:
+    return path[path.index("/") + 1]
 
 
 def write_bundle(store: ObjectStore, kind: BundleKind, parts: Sequence[BundlePart]) -> list[ObjectRange]:
-    """Store parts in one new object under kind/, and return the location of each. Safe to retry."""
+    """Store parts in one new object under kind/, and return the location of each. Safe to retry.
+
+    A bundle of kind "output" can also hold state, if its output parts have is_output set.
+    """
     if not parts:
         return []
-    owners = dict.fromkeys(BundleOwner(part.job, part.attempt, part.epoch) for part in parts)
+    owners = dict.fromkeys(BundleOwner(part.job, part.attempt, part.epoch, part.is_output) for part in parts)
     header = msgspec.msgpack.encode(list(owners))
     preamble = _PREAMBLE.pack(_MAGIC, _VERSION, len(header), xxhash.xxh3_64_intdigest(header))
-    # S3 limits the request rate of each key range, so the names must not start with the time.
-    path = f"{kind}/{secrets.token_hex(12)}"
+    path = get_bundle_prefix(kind, secrets.choice(STRIPES), time.time()) + secrets.token_hex(9)
     store.put(path, [preamble, header, *(part.data for part in parts)])
     locations = []
     offset = len(preamble) + len(header)
@@ -63,11 +82,14 @@ def read_bundle_owners(store: ObjectStore, path: str) -> list[BundleOwner]:
     if len(content) < _PREAMBLE.size or not content.startswith(_MAGIC):
         raise CorruptObjectError(f"object {path} is not a bundle")
     _, version, header_length, checksum = _PREAMBLE.unpack_from(content)
-    if version != _VERSION:
-        raise CorruptObjectError(f"bundle {path} has format version {version}; this release reads version {_VERSION}")
+    if not 1 <= version <= _VERSION:
+        raise CorruptObjectError(f"bundle {path} has format version {version}; this release reads up to {_VERSION}")
     header = content[_PREAMBLE.size : _PREAMBLE.size + header_length]
     if len(header) < header_length:
         header = store.get_range(path, _PREAMBLE.size, header_length)
     if xxhash.xxh3_64_intdigest(header) != checksum:
         raise CorruptObjectError(f"the header of bundle {path} does not match its checksum")
-    return msgspec.msgpack.decode(header, type=list[BundleOwner])
+    owners = msgspec.msgpack.decode(header, type=list[BundleOwner])
+    if path.startswith("output/") and not any(owner.has_output for owner in owners):
+        return [msgspec.structs.replace(owner, has_output=True) for owner in owners]
+    return owners

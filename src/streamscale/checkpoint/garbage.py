@@ -1,99 +1,200 @@
-"""Deletes the state and output bundles that nothing can read again. Its safety depends on no clock.
+"""Deletes the bundles that nothing can read again. Its safety depends on no clock. See journal/garbage-collection.md.
 
-A bundle is garbage if no log refers to it and every job that wrote to it has committed past that write.
-Both facts are read from one prefix of each shard's log, and no later entry can reverse them. A collector
-that is paused, reads an old prefix or runs beside another therefore only deletes less.
+A bundle is garbage if it is not a root, every job that wrote to it has committed past that write, and none of its
+output is both committed and unexpired. These facts are read from a final prefix of each shard's log, and no later
+entry can reverse them. A collector that is paused, reads an old prefix or runs beside another only deletes less.
+
+A bundle is examined when its state is superseded, when its output expires, or when a listing of new bundles finds that
+no entry has referred to it. Retained output therefore costs nothing.
 """
+
+import time
+from collections.abc import Callable
+from typing import NamedTuple
 
 import structlog
 
-from streamscale.checkpoint import log
-from streamscale.checkpoint.bundle import BundleOwner, read_bundle_owners
-from streamscale.checkpoint.fences import select_final_entries
-from streamscale.checkpoint.history import read_history_index
+from streamscale.checkpoint.bundle import (
+    STRIPES,
+    BundleKind,
+    BundleOwner,
+    get_bundle_prefix,
+    get_stripe,
+    read_bundle_owners,
+)
+from streamscale.checkpoint.collector_progress import ExpiryMark, ProgressStore
+from streamscale.checkpoint.garbage_roots import ShardRoots
 from streamscale.checkpoint.layout import ShardObjects, list_shards
-from streamscale.checkpoint.references import ObjectRange
-from streamscale.checkpoint.shard_state import CommittedJob, ShardState
+from streamscale.checkpoint.retention import OutputRetention, Revision
+from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.storage.base import CorruptObjectError, ObjectNotFoundError, ObjectStore
 
-# Only every n-th pass includes output/, which can be large and has garbage only after a rollback or retention.
-FULL_PASS_INTERVAL = 30
+# Bundles are listed once their names are this old, when their uploads have ended. By the second listing of state/
+# little of it is left, so that one cheaply finds the uploads of nodes that were paused or whose clocks are behind.
+LISTING_DELAYS_S: tuple[tuple[BundleKind, int], ...] = (("output", 120), ("state", 120), ("state", 86_400))
+_LISTING_INTERVAL_S = 30.0
+_MAX_LISTED_COUNT = 10_000
+_BATCH_SIZE = 5_000
+# Revised history objects wait in memory for the next save of the progress, up to this size.
+_MAX_REVISION_BYTES = 16 << 20
 
 _logger = structlog.get_logger()
+
+
+class _Shard(NamedTuple):
+    roots: ShardRoots
+    retention: OutputRetention
+
+
+class _Job(NamedTuple):
+    committed: CommittedJob
+    mark: ExpiryMark
+
+    def retains_output(self, owner: BundleOwner) -> bool:
+        is_expired = (owner.attempt, owner.epoch) <= (self.mark.attempt, self.mark.epoch)
+        return owner.has_output and not is_expired and self.committed.may_have_committed(owner.attempt, owner.epoch)
+
+    def may_prefetch(self, max_generation: int) -> bool:
+        """A prefetch may read a segment that was superseded after its rescale was logged, but no earlier one."""
+        rescale = self.committed.rescale
+        return rescale is not None and rescale.outcome == "in_flight" and rescale.generation <= max_generation
 
 
 class GarbageCollector:
     """Bundles are shared by the jobs of a node, so one collector reads the logs of all shards."""
 
-    def __init__(self, store: ObjectStore) -> None:
+    def __init__(self, store: ObjectStore, get_time_s: Callable[[], float] = time.time) -> None:
+        self.has_backlog = False  # whether the latest pass stopped at a limit
         self._store = store
-        self._pass_count = 0
-        # By path, for the unreferenced bundles of the previous pass.
-        self._bundle_owners: dict[str, list[BundleOwner]] = {}
+        self._get_time_s = get_time_s
+        self._progress_store = ProgressStore(store)
+        self._progress = self._progress_store.progress
+        self._shards: dict[str, _Shard] = {}
+        self._listed_at_s: float | None = None
+        self._committed_output_paths: set[str] = set()  # until the listing has passed them
+        self._owners: dict[str, list[BundleOwner]] = {}  # of the tracked bundles that are not roots
         # By path, for the bundles that only a prefetch can still read: each owner's highest generation at the time.
         self._reader_generations: dict[str, dict[str, int]] = {}
 
     def collect_garbage(self) -> int:
         """Run one blocking pass, and return the number of bundles deleted. A store error ends the pass."""
-        is_full_pass = self._pass_count % FULL_PASS_INTERVAL == 0
-        self._pass_count += 1
-        output_paths = {item.path for item in self._store.list_objects("output")} if is_full_pass else set()
-        paths = output_paths | {item.path for item in self._store.list_objects("state")}
-        jobs: dict[str, CommittedJob] = {}
-        ambiguous_names: set[str] = set()
-        for shard in list_shards(self._store) if paths else []:
-            state, live_paths = self._read_live_paths(ShardObjects(self._store, shard), output_paths)
-            ambiguous_names |= jobs.keys() & state.jobs.keys()
-            jobs |= state.jobs
-            paths -= live_paths
-        # After a restore of the metadata store a name can be submitted again, and a bundle does not name its shard.
-        for name in ambiguous_names:
-            _logger.warning("garbage collection keeps the bundles of a job that is in several shards", job=name)
-            del jobs[name]
-        unreferenced = list(paths)
-        self._bundle_owners = dict(
-            zip(unreferenced, self._store.map_reads(self._read_owners, unreferenced), strict=True)
-        )
-        self._reader_generations = {
-            path: self._reader_generations.get(path) or {owner.job: jobs[owner.job].max_generation for owner in owners}
-            for path, owners in self._bundle_owners.items()
-            if owners and all(_has_committed_past(jobs.get(owner.job), owner) for owner in owners)
+        now_s, progress = self._get_time_s(), self._progress
+        self.has_backlog = False
+        self._read_logs()
+        if self._listed_at_s is None or abs(now_s - self._listed_at_s) >= _LISTING_INTERVAL_S:
+            self._list_new_bundles(now_s)
+        # Deleting comes before every write, so that a pass frees space in a full store.
+        deleted_count = self._delete_garbage()
+        while progress.expired_history:
+            deleted_count += self._revise_history()
+        # What expires now is deleted by the next pass. A reader that has just started can still read it.
+        for name, shard in self._shards.items():
+            sequences = shard.retention.advance_marks(shard.roots.state, now_s)
+            progress.expired_history.update((name, sequence) for sequence in sequences)
+            self.has_backlog |= shard.retention.has_backlog
+        self._progress_store.save_progress()
+        return deleted_count
+
+    def _read_logs(self) -> None:
+        progress = self._progress
+        for name in list_shards(self._store):
+            if name not in self._shards:
+                objects = ShardObjects(self._store, name)
+                retention = OutputRetention(objects, progress.marks.setdefault(name, {}))
+                self._shards[name] = _Shard(ShardRoots(objects), retention)
+            state_paths: set[str] = set()
+            self._shards[name].roots.read_new_entries(state_paths, self._committed_output_paths)
+            progress.tracked_paths |= state_paths - self._committed_output_paths
+
+    def _list_new_bundles(self, now_s: float) -> None:
+        # The names of format version 1 are hexadecimal, and sort before every stripe.
+        self._list_range("legacy", "state/", f"state/{STRIPES[0]}")
+        output_cursors = {}
+        for kind, delay_s in LISTING_DELAYS_S:
+            for stripe in STRIPES:
+                end = get_bundle_prefix(kind, stripe, now_s - delay_s)
+                cursor = self._list_range(f"{kind}/{stripe}/{delay_s}", f"{kind}/{stripe}", end)
+                if kind == "output":
+                    output_cursors[stripe] = cursor
+        self._committed_output_paths = {
+            path for path in self._committed_output_paths if path > output_cursors.get(get_stripe(path), path)
         }
-        garbage = [
-            path
-            for path, generations in self._reader_generations.items()
-            if not any(_may_prefetch(jobs[job], generation) for job, generation in generations.items())
-        ]
-        self._store.delete(garbage)
-        return len(garbage)
+        self._listed_at_s = None if self.has_backlog else now_s
 
-    def _read_live_paths(self, objects: ShardObjects, output_paths: set[str]) -> tuple[ShardState, set[str]]:
-        """Return the shard's state, and the state bundles and the members of output_paths that it refers to."""
-        state, entries = log.read_shard_state(objects)
-        paths = self._find_history_paths(objects, state.sequence, output_paths) if output_paths else set()
-        outputs = []
-        for entry in select_final_entries(entries):
-            state.apply_entry(entry)
-            outputs += [output for commit in entry.commits if commit.checkpoint for output in commit.checkpoint.outputs]
-        outputs += [output for job in state.jobs.values() for output in job.unpublished]
-        paths.update(output.content.path for output in outputs if isinstance(output.content, ObjectRange))
-        return state, paths.union(*(catalog.get_paths() for catalog in state.catalogs.values()))
+    def _list_range(self, name: str, start: str, end: str) -> str:
+        """Track the bundles before end that earlier listings of the range name have not reached. Return its cursor."""
+        cursor = self._progress.listing_cursors.get(name, start)
+        if cursor < end:
+            objects = self._store.list_objects(start.partition("/")[0], cursor, end, _MAX_LISTED_COUNT)
+            self._progress.tracked_paths |= {item.path for item in objects} - self._committed_output_paths
+            if len(objects) == _MAX_LISTED_COUNT:
+                end, self.has_backlog = objects[-1].path, True
+        self._progress.listing_cursors[name] = end
+        return end
 
-    def _find_history_paths(self, objects: ShardObjects, snapshot_sequence: int, output_paths: set[str]) -> set[str]:
-        revisions = objects.list_history()
-        paths: set[str] = set()
-        for sequence in range(snapshot_sequence, 0, -log.SNAPSHOT_INTERVAL):
-            if sequence not in revisions:
-                # A listing can miss an object that retention is replacing, and it may refer to any output.
-                return set(output_paths)
-            index, _ = read_history_index(self._store, objects.get_history_path(sequence, revisions[sequence]))
-            paths.update(*(block.output_paths for block in index.values()))
-        return paths
+    def _revise_history(self) -> int:
+        """Remove expired commits from some history objects. Return the number of bundles deleted."""
+        progress, size_bytes = self._progress, 0
+        revisions: dict[tuple[str, int], Revision | None] = {}
+        for name, sequence in sorted(progress.expired_history):
+            shard = self._shards[name]
+            revision = revisions[name, sequence] = shard.retention.build_revision(sequence, shard.roots.state.jobs)
+            if revision:
+                progress.tracked_paths |= revision.released_paths
+                revision.released_paths.clear()
+                size_bytes += len(revision.data)
+            if size_bytes > _MAX_REVISION_BYTES:
+                break
+        deleted_count = self._delete_garbage()
+        # After the revisions, only the progress names the released bundles that are not garbage yet.
+        self._progress_store.save_progress()
+        for (name, sequence), revision in revisions.items():
+            if revision:
+                self._shards[name].retention.store_revision(revision)
+            progress.expired_history.remove((name, sequence))
+        return deleted_count
+
+    def _delete_garbage(self) -> int:
+        candidates = self._progress.tracked_paths.difference(
+            *(shard.roots.iterate_paths() for shard in self._shards.values())
+        )
+        self._owners = {path: owners for path, owners in self._owners.items() if path in candidates}
+        jobs, paths, deleted_count = self._get_jobs(), sorted(candidates), 0
+        for start in range(0, len(paths), _BATCH_SIZE):
+            batch = paths[start : start + _BATCH_SIZE]
+            unread = [path for path in batch if path not in self._owners]
+            self._owners.update(zip(unread, self._store.map_reads(self._read_owners, unread), strict=True))
+            decided = [path for path in batch if _are_decided(self._owners[path], jobs)]
+            # A bundle with retained output is tracked again when that output expires.
+            kept = {path for path in decided if _must_keep(self._owners[path], jobs)}
+            garbage = [path for path in decided if path not in kept and not self._may_be_prefetched(path, jobs)]
+            self._store.delete(garbage)
+            deleted_count += len(garbage)
+            for path in (*kept, *garbage):
+                self._progress.tracked_paths.remove(path)
+                self._reader_generations.pop(path, None)
+                del self._owners[path]
+        return deleted_count
+
+    def _get_jobs(self) -> dict[str, _Job]:
+        """Leave out a name that is in several shards, as format version 1 allowed: a bundle does not name its shard."""
+        jobs: dict[str, _Job] = {}
+        ambiguous_names: set[str] = set()
+        for shard_name, shard in self._shards.items():
+            marks, shard_jobs = self._progress.marks[shard_name], shard.roots.state.jobs
+            ambiguous_names |= jobs.keys() & shard_jobs.keys()
+            jobs |= {name: _Job(job, marks.get(name, ExpiryMark())) for name, job in shard_jobs.items()}
+        return {name: job for name, job in jobs.items() if name not in ambiguous_names}
+
+    def _may_be_prefetched(self, path: str, jobs: dict[str, _Job]) -> bool:
+        current = {owner.job: jobs[owner.job].committed.max_generation for owner in self._owners[path]}
+        generations = self._reader_generations.setdefault(path, current)
+        return any(jobs[name].may_prefetch(generation) for name, generation in generations.items())
 
     def _read_owners(self, path: str) -> list[BundleOwner]:
-        """Return no owners for an object that is missing or unreadable, which is then never deleted."""
+        """Return no owners for an object that is missing or unreadable."""
         try:
-            return self._bundle_owners.get(path) or read_bundle_owners(self._store, path)
+            return read_bundle_owners(self._store, path)
         except ObjectNotFoundError:
             return []
         except CorruptObjectError as error:
@@ -101,10 +202,11 @@ class GarbageCollector:
             return []
 
 
-def _has_committed_past(job: CommittedJob | None, owner: BundleOwner) -> bool:
-    return job is not None and (job.attempt, job.epoch) >= (owner.attempt, owner.epoch)
+def _are_decided(owners: list[BundleOwner], jobs: dict[str, _Job]) -> bool:
+    return all(
+        owner.job in jobs and jobs[owner.job].committed.has_passed(owner.attempt, owner.epoch) for owner in owners
+    )
 
 
-def _may_prefetch(job: CommittedJob, max_generation: int) -> bool:
-    """A prefetch may read a segment that was superseded after its rescale was logged, but no earlier one."""
-    return job.rescale is not None and job.rescale.outcome == "in_flight" and job.rescale.generation <= max_generation
+def _must_keep(owners: list[BundleOwner], jobs: dict[str, _Job]) -> bool:
+    return not owners or any(jobs[owner.job].retains_output(owner) for owner in owners)

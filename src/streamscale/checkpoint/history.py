@@ -5,81 +5,93 @@ Layout: the index's length, the index, the blocks. Reading one job of a shared s
 
 import struct
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
-from streamscale.checkpoint.manifest import FORMAT_VERSION, JobCommit, Manifest
-from streamscale.checkpoint.references import ObjectRange
-from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
-from streamscale.storage.base import ObjectStore
+from streamscale.checkpoint.manifest import FORMAT_VERSION, LEGACY_TERM, UNKNOWN_CHECKSUM, JobCommit, Manifest
+from streamscale.checkpoint.versioning import StoredFormatError, decode_header, decode_versioned, encode_versioned
+from streamscale.storage.base import CorruptObjectError, ObjectStore
 
 _INDEX_LENGTH = struct.Struct("<I")
+_FIRST_READ_BYTES = 64 << 10
 
 # Job name -> (sequence number, commit) in log order.
-History = dict[str, list[tuple[int, JobCommit]]]
+CommitsByJob = dict[str, list[tuple[int, JobCommit]]]
+
+
+class History(NamedTuple):
+    commits: CommitsByJob
+    term_number: int  # of the last entry
+    checksums: list[int]  # of the first entry's parent, and of each entry; empty in format version 1
+
+    def get_checksum(self, distance_from_end: int) -> int:
+        return self.checksums[-1 - distance_from_end] if self.checksums else UNKNOWN_CHECKSUM
 
 
 class HistoryBlock(msgspec.Struct, frozen=True, array_like=True):
     offset: int  # from the end of the index
     length: int
-    last_time_s: float
-    last_epoch: int  # 0 if the block has no checkpoint
-    output_paths: set[str]
+
+
+class HistoryIndex(msgspec.Struct, frozen=True):
+    blocks: dict[str, HistoryBlock]
+    term_number: int = LEGACY_TERM.number
+    checksums: list[int] = []
 
 
 def remove_segments(commit: JobCommit) -> JobCommit:
     if commit.checkpoint is None:
         return commit
-    return msgspec.structs.replace(commit, checkpoint=msgspec.structs.replace(commit.checkpoint, segments=[]))
+    checkpoint = msgspec.structs.replace(commit.checkpoint, segments=[], partition_states={})
+    return msgspec.structs.replace(commit, checkpoint=checkpoint)
 
 
-def fold_entries(entries: Iterable[Manifest]) -> History:
-    history: History = {}
+def fold_entries(entries: Iterable[Manifest]) -> CommitsByJob:
+    commits: CommitsByJob = {}
     for entry in entries:
         for commit in entry.commits:
-            history.setdefault(commit.job, []).append((entry.sequence, remove_segments(commit)))
-    return history
+            commits.setdefault(commit.job, []).append((entry.sequence, remove_segments(commit)))
+    return commits
 
 
 def encode_history(history: History) -> bytes:
-    index: dict[str, HistoryBlock] = {}
+    index = HistoryIndex({}, history.term_number, history.checksums)
     blocks = bytearray()
-    for job, commits in history.items():
+    for job, commits in history.commits.items():
         data = encode_versioned(commits, FORMAT_VERSION)
-        checkpoints = [commit.checkpoint for _, commit in commits if commit.checkpoint is not None]
-        contents = (output.content for checkpoint in checkpoints for output in checkpoint.outputs)
-        index[job] = HistoryBlock(
-            offset=len(blocks),
-            length=len(data),
-            last_time_s=max((commit.time_s for _, commit in commits), default=0.0),
-            last_epoch=checkpoints[-1].epoch if checkpoints else 0,
-            output_paths={content.path for content in contents if isinstance(content, ObjectRange)},
-        )
+        index.blocks[job] = HistoryBlock(len(blocks), len(data))
         blocks += data
     encoded_index = encode_versioned(index, FORMAT_VERSION)
     return _INDEX_LENGTH.pack(len(encoded_index)) + encoded_index + blocks
 
 
-def read_history_index(store: ObjectStore, path: str) -> tuple[dict[str, HistoryBlock], int]:
-    """Return the index, and the offset in the object at which the blocks start."""
-    (length,) = _INDEX_LENGTH.unpack(store.get_range(path, 0, _INDEX_LENGTH.size))
-    data = store.get_range(path, _INDEX_LENGTH.size, length)
-    return decode_versioned(data, dict[str, HistoryBlock], FORMAT_VERSION), _INDEX_LENGTH.size + length
-
-
 def read_history(store: ObjectStore, path: str, job: str | None = None) -> History:
     """Return the commits of job, or of all jobs if it is None."""
-    index, blocks_offset = read_history_index(store, path)
-    blocks = {name: block for name, block in index.items() if job in (None, name)}
-    if not blocks:
-        return {}
-    start = min(block.offset for block in blocks.values())
-    data = store.get_range(path, blocks_offset + start, sum(block.length for block in blocks.values()))
-    return {
-        name: decode_versioned(
-            data[block.offset - start : block.offset - start + block.length],
-            list[tuple[int, JobCommit]],
-            FORMAT_VERSION,
-        )
-        for name, block in blocks.items()
-    }
+    prefix = store.get(path) if job is None else store.get_prefix(path, _FIRST_READ_BYTES)
+
+    def read_range(offset: int, length: int) -> bytes:
+        is_in_prefix = offset + length <= len(prefix)
+        return prefix[offset : offset + length] if is_in_prefix else store.get_range(path, offset, length)
+
+    try:
+        (index_length,) = _INDEX_LENGTH.unpack(read_range(0, _INDEX_LENGTH.size))
+        index = _decode_index(read_range(_INDEX_LENGTH.size, index_length))
+        commits = {
+            name: decode_versioned(
+                read_range(_INDEX_LENGTH.size + index_length + block.offset, block.length),
+                list[tuple[int, JobCommit]],
+                FORMAT_VERSION,
+            )
+            for name, block in index.blocks.items()
+            if job in (None, name)
+        }
+    except (StoredFormatError, CorruptObjectError) as error:
+        raise StoredFormatError(f"history object {path} is damaged: {error}") from error
+    return History(commits, index.term_number, index.checksums)
+
+
+def _decode_index(data: bytes) -> HistoryIndex:
+    if decode_header(data).version == 1:
+        return HistoryIndex(decode_versioned(data, dict[str, HistoryBlock], 1))
+    return decode_versioned(data, HistoryIndex, FORMAT_VERSION)

@@ -1,85 +1,119 @@
-"""The objects of a shard's manifest log.
+"""The paths and listings of a shard's manifest log. See docs/stored-formats.md."""
 
-At fixed sequence numbers the writer stores the preceding entries as one history object, and then a snapshot
-of the shard. The sequence number of the second-newest snapshot is the deletion watermark. Entries up to it
-get deleted, so a long-paused writer or a delayed request can create them again with other content. Such an
-entry means nothing: whoever creates or reads an entry must afterwards find the watermark below it.
-"""
+from typing import Literal, NamedTuple
 
-from concurrent.futures import Executor
-from typing import Literal
+import xxhash
 
-from streamscale.checkpoint.fences import restore_fences
-from streamscale.checkpoint.manifest import FORMAT_VERSION, Manifest
-from streamscale.checkpoint.versioning import decode_versioned
+from streamscale.checkpoint.manifest import LEGACY_TERM, LogPosition
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 
 SHARD_MARKER_PREFIX = "shards/"
-_MAX_READ_AHEAD_COUNT = 32
+_JOB_MARKER_PREFIX = "jobs/"
+_SEQUENCE_DIGITS = 16
 
-ObjectKind = Literal["entries", "history", "snapshots"]
+ObjectKind = Literal["entries", "history", "snapshots", "terms"]
+
+
+class EntryKey(NamedTuple):
+    term_number: int
+    sequence: int
+
+
+class HistoryObject(NamedTuple):
+    last_sequence: int
+    revision: int
+    path: str
 
 
 def list_shards(store: ObjectStore) -> list[str]:
-    return [info.path.removeprefix(SHARD_MARKER_PREFIX) for info in store.list_objects(SHARD_MARKER_PREFIX)]
+    return _list_names(store, SHARD_MARKER_PREFIX)
+
+
+def list_candidate_shards(store: ObjectStore, job: str) -> list[str]:
+    """Return the shards whose logs may have job. A log in format version 1 has no job markers."""
+    if shards := _list_names(store, _JOB_MARKER_PREFIX + job):
+        return shards
+    shards = list_shards(store)
+    has_terms = store.map_reads(lambda shard: ShardObjects(store, shard).is_superseded(LEGACY_TERM.number), shards)
+    return [shard for shard, has_term in zip(shards, has_terms, strict=True) if not has_term]
 
 
 class ShardObjects:
-    """With an executor, a long run of entries is read in parallel."""
+    # Part of the stored format: all writers of a shard must fold at the same sequence numbers.
+    snapshot_interval = 100
 
-    def __init__(self, store: ObjectStore, shard: str, executor: Executor | None = None) -> None:
+    def __init__(self, store: ObjectStore, shard: str) -> None:
         self.store = store
         self.shard = shard
-        self._executor = executor
 
-    def get_path(self, kind: ObjectKind, sequence: int) -> str:
-        return f"manifests/{self.shard}/{kind}/{sequence:016d}"
+    def get_path(self, kind: ObjectKind, number: int) -> str:
+        return f"{self._get_prefix(kind)}{number:0{_SEQUENCE_DIGITS}d}"
 
-    def get_history_path(self, last_sequence: int, revision: int) -> str:
-        """Objects are immutable, so retention replaces a history object by its next revision."""
-        return f"{self.get_path('history', last_sequence)}-{revision:06d}"
+    def get_entry_path(self, key: EntryKey) -> str:
+        term = "" if key.term_number == LEGACY_TERM.number else f"{key.term_number:010d}"
+        return f"{self._get_prefix('entries')}{term}{key.sequence:0{_SEQUENCE_DIGITS}d}"
 
-    def list_sequences(self, kind: Literal["entries", "snapshots"]) -> list[int]:
-        return [int(name) for name in self._list_names(kind)]
+    def get_job_marker_path(self, job: str) -> str:
+        return f"{_JOB_MARKER_PREFIX}{job}/{self.shard}"
 
-    def list_history(self, after_sequence: int = 0) -> dict[int, int]:
-        """Return the last sequence number and the latest revision of each history object, in log order."""
-        names = self._list_names("history", self.get_path("history", after_sequence + 1))
-        return {int(sequence): int(revision) for sequence, revision in (name.split("-") for name in names)}
+    def get_fold_sequence(self, sequence: int) -> int:
+        """Return the last sequence number of the history object that holds entry sequence."""
+        return sequence + -sequence % self.snapshot_interval
 
-    def read_watermark(self) -> int:
-        """Return the deletion watermark. It never decreases, because only snapshots below it are deleted."""
-        snapshots = self.list_sequences("snapshots")
-        return snapshots[-2] if len(snapshots) > 1 else 0
+    def list_entries(self, after: LogPosition) -> list[EntryKey]:
+        """Return the later entries of the term of after, and all entries of later terms."""
+        after_key = EntryKey(after.term_number, after.sequence)
+        # The names of format version 1 do not sort before the others.
+        start_after = "" if after.term_number == LEGACY_TERM.number else self.get_entry_path(after_key)
+        keys = (
+            EntryKey(int(name[:-_SEQUENCE_DIGITS] or LEGACY_TERM.number), int(name[-_SEQUENCE_DIGITS:]))
+            for name in _list_names(self.store, self._get_prefix("entries"), start_after)
+            if name.isdecimal()
+        )
+        return sorted(key for key in keys if key > after_key)
 
-    def read_entry(self, sequence: int) -> Manifest | None:
+    def list_numbers(self, kind: Literal["snapshots", "terms"], first: int = 0) -> list[int]:
+        """Pass first if it is known: in a versioned bucket, a listing also scans the delete markers in its range."""
+        start_after = self.get_path(kind, first - 1) if first > 0 else ""
+        return [int(name) for name in _list_names(self.store, self._get_prefix(kind), start_after) if name.isdecimal()]
+
+    def list_history(self, after_sequence: int, object_count: int) -> list[HistoryObject]:
+        """Return all revisions of the object_count history objects that follow after_sequence, in order."""
+        first = self.get_fold_sequence(after_sequence + 1)
+        start_after = self.get_path("history", first)
+        end_before = self.get_path("history", first + object_count * self.snapshot_interval)
+        objects = []
+        for info in self.store.list_objects(self._get_prefix("history"), start_after, end_before):
+            last_sequence, revision = info.path.rpartition("/")[2].split("-")[:2]
+            objects.append(HistoryObject(int(last_sequence), int(revision), info.path))
+        return objects
+
+    def write_history(self, last_sequence: int, revision: int, data: bytes) -> None:
+        """The name includes a checksum, because two collectors can write the same revision with different content."""
+        path = f"{self.get_path('history', last_sequence)}-{revision:06d}-{xxhash.xxh3_64_hexdigest(data)}"
+        self.store.put(path, data)
+
+    def read_truncation_sequence(self, lower_bound: int = 0) -> int:
+        """Return the sequence number up to which entries may be deleted, or lower_bound if that is higher.
+
+        It is that of the second-newest snapshot, and never decreases.
+        """
+        snapshots = self.list_numbers("snapshots", lower_bound)
+        return snapshots[-2] if len(snapshots) > 1 else lower_bound
+
+    def is_superseded(self, term_number: int) -> bool:
+        """Return whether a later term was claimed. Terms are claimed in order, and claims are never deleted."""
+        return self.read_if_exists(self.get_path("terms", term_number + 1)) is not None
+
+    def read_if_exists(self, path: str) -> bytes | None:
         try:
-            return decode_versioned(self.store.get(self.get_path("entries", sequence)), Manifest, FORMAT_VERSION)
+            return self.store.get(path)
         except ObjectNotFoundError:
             return None
 
-    def read_entries(self, after_sequence: int) -> list[Manifest] | None:
-        """Return all entries after after_sequence, or None if the watermark has passed it."""
-        entries: list[Manifest] = []
-        while True:
-            first = after_sequence + len(entries) + 1
-            if self._executor and len(entries) > 1:
-                sequences = range(first, first + min(len(entries), _MAX_READ_AHEAD_COUNT))
-                batch = list(self._executor.map(self.read_entry, sequences))
-            else:
-                batch = [self.read_entry(first)]
-            for entry in batch:
-                if entry is None:
-                    entries = self._reread_fences(entries)
-                    return restore_fences(entries) if self.read_watermark() <= after_sequence else None
-                entries.append(entry)
+    def _get_prefix(self, kind: ObjectKind) -> str:
+        return f"manifests/{self.shard}/{kind}/"
 
-    def _reread_fences(self, entries: list[Manifest]) -> list[Manifest]:
-        """The writer of a later commit may have adopted a replacement that was stored after the fence was read."""
-        end = max((index for index, entry in enumerate(entries) if entry.commits), default=0)
-        reread = [entry if entry.commits else self.read_entry(entry.sequence) or entry for entry in entries[:end]]
-        return reread + entries[end:]
 
-    def _list_names(self, kind: ObjectKind, start_after: str = "") -> list[str]:
-        objects = self.store.list_objects(f"manifests/{self.shard}/{kind}/", start_after)
-        return [info.path.rpartition("/")[2] for info in objects]
+def _list_names(store: ObjectStore, prefix: str, start_after: str = "") -> list[str]:
+    return [info.path.rpartition("/")[2] for info in store.list_objects(prefix, start_after)]

@@ -1,17 +1,33 @@
-"""The writer of a shard's manifest log. layout.py describes the objects and the deletion watermark."""
+"""The writer of a shard's manifest log.
+
+A writer claims the next term number, reads the log, and continues it under paths that include that number. No other
+writer uses those paths, so a write that applies late can replace nothing but its own bytes. An entry is acknowledged
+once it and its predecessors are stored and the next term is then found unclaimed: either the writer sees its
+successor's claim, or the successor sees the entry. See journal/term-keyed-log.md.
+
+At fixed sequence numbers the writer folds the preceding entries into a history object and a snapshot.
+"""
 
 from collections import deque
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
 
-from streamscale.checkpoint.history import encode_history, fold_entries
-from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, ShardObjects
-from streamscale.checkpoint.manifest import FORMAT_VERSION, JobCommit, Manifest
+from streamscale.checkpoint.chain import ChainReader, LogTail
+from streamscale.checkpoint.history import History, encode_history, fold_entries
+from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, EntryKey, ShardObjects
+from streamscale.checkpoint.legacy_entries import SEAL
+from streamscale.checkpoint.lineage import generate_id
+from streamscale.checkpoint.manifest import (
+    FORMAT_VERSION,
+    LEGACY_TERM,
+    DefinitionChange,
+    JobCommit,
+    LogPosition,
+    Manifest,
+    Term,
+)
 from streamscale.checkpoint.shard_state import ShardState
-from streamscale.checkpoint.versioning import encode_versioned
-from streamscale.storage.base import ObjectNotFoundError
-
-# Part of the stored format: all writers of a shard must fold at the same sequence numbers.
-SNAPSHOT_INTERVAL = 100
+from streamscale.checkpoint.versioning import decode_header, encode_versioned
 
 
 class FencedError(Exception):
@@ -19,115 +35,169 @@ class FencedError(Exception):
 
 
 class _Fold(NamedTuple):
-    entries: list[Manifest]
+    position: LogPosition
+    history: History
     snapshot_data: bytes
 
 
-def read_shard_state(objects: ShardObjects) -> tuple[ShardState, list[Manifest]]:
-    """Return the state at the newest snapshot, and the entries after it, which are not applied yet."""
-    while True:
-        snapshots = objects.list_sequences("snapshots")
-        try:
-            state = ShardState(objects.store.get(objects.get_path("snapshots", snapshots[-1])) if snapshots else None)
-        except ObjectNotFoundError:
-            continue  # The writer has stored two more snapshots since the listing.
-        entries = objects.read_entries(state.sequence)
-        if entries is not None:
-            return state, entries
+class _PendingEntry(NamedTuple):
+    data: bytes
+    new_jobs: set[str]
 
 
 class ManifestLog:
     """To commit: create_entry, write_entry until it returns, then apply_entry.
 
-    write_entry and write_folds block and do not touch state, so they can run in other threads.
+    Several entries can be written at once, and must be applied in order. A term's first entry must be applied before
+    another is created. write_entry and write_folds block and do not touch state, so they can run in other threads.
     """
 
-    def __init__(self, objects: ShardObjects, writer_id: str, state: ShardState) -> None:
+    def __init__(self, objects: ShardObjects, term_number: int, state: ShardState, tail: LogTail) -> None:
         self.objects = objects
         self.state = state
-        self._writer_id = writer_id
         self._unfolded: list[Manifest] = []
+        self._checksums = [state.position.checksum]  # of the latest fold, and of each unfolded entry
         self._folds: deque[_Fold] = deque()
-        self._trailing_fence_count = 0
+        self._snapshot_position = state.position
+        self._truncated_position = LogPosition()
+        self._pending: dict[int, _PendingEntry] = {}
+        for entry in tail.entries:
+            self._advance_state(*entry)
+        self._last_position = state.position  # of the latest entry that was created
+        self._term = Term(term_number, generate_id(), state.sequence + 1, state.position.term_number)
 
     @classmethod
-    def take_over(cls, objects: ShardObjects, writer_id: str) -> Self:
-        """Read the log and append empty entries, which fence every earlier writer. writer_id must be unique."""
-        objects.store.create(SHARD_MARKER_PREFIX + objects.shard, b"")
-        while True:
-            state, first_entries = read_shard_state(objects)
-            log = cls(objects, writer_id, state)
-            entries: list[Manifest] | None = first_entries
-            while entries is not None:
-                for entry in entries:
-                    log.apply_entry(entry)
-                if not log._append_fence(preceding_fence_count=0):
-                    # Applied entries that end with a fence may since have been replaced or voided.
-                    entries = None if log._trailing_fence_count else objects.read_entries(state.sequence)
-                elif state.sequence == 1 or log._confirm_fences():  # an empty log has no earlier writer
-                    return log
-                else:
-                    break
+    def take_over(cls, objects: ShardObjects) -> Self:
+        """Claim a term and commit its first entry, which makes the state final."""
+        log = cls.claim_term(objects)
+        log.commit_entry(log.create_entry([]))
+        return log
 
-    def create_entry(self, commits: list[JobCommit]) -> Manifest:
-        return Manifest(self.state.sequence + 1, self._writer_id, commits)
+    @classmethod
+    def claim_term(cls, objects: ShardObjects, discards_damage: bool = False) -> Self:
+        """Fence every earlier writer, and read the log.
+
+        A damaged entry raises LogDamagedError. With discards_damage, the term continues from the entry before it.
+        """
+        reader = ChainReader(objects)
+        while True:
+            # The first read keeps a log that cannot be continued from being claimed, and shortens the second.
+            state, first_tail = reader.read_snapshot_and_tail()
+            if first_tail.damage and not discards_damage:
+                raise first_tail.damage
+            term_numbers = [entry.term.number for entry in reader.list_intact_entries()]
+            last_term_number = max([state.position.term_number, *term_numbers])
+            if last_term_number == LEGACY_TERM.number and not _seal_legacy_log(objects, state, first_tail):
+                continue
+            term_number = _claim_term_number(objects, last_term_number)
+            if tail := reader.read_untruncated_tail(state.position):
+                if tail.damage and not discards_damage:
+                    raise tail.damage
+                return cls(objects, term_number, state, tail)
+
+    @property
+    def last_sequence(self) -> int:
+        """The sequence number of the latest entry that was created."""
+        return self._last_position.sequence
+
+    def create_entry(
+        self, commits: list[JobCommit], definitions: Sequence[DefinitionChange] = (), is_repair: bool = False
+    ) -> Manifest:
+        is_first = self.last_sequence < self._term.first_sequence
+        assert is_first or self.state.sequence >= self._term.first_sequence
+        entry = Manifest(
+            sequence=self.last_sequence + 1,
+            commits=commits,
+            definitions=list(definitions),
+            term=self._term,
+            parent_checksum=self._last_position.checksum,
+            acknowledged_sequence=0 if is_first else self.state.sequence,
+            is_repair=is_repair,
+        )
+        data = encode_versioned(entry, FORMAT_VERSION)
+        jobs = {change.definition.job for change in definitions}
+        new_jobs = {job for job in jobs if self.state.get_job(job).definition is None}
+        self._pending[entry.sequence] = _PendingEntry(data, new_jobs)
+        self._last_position = LogPosition(entry.sequence, self._term.number, decode_header(data).checksum)
+        return entry
 
     def write_entry(self, entry: Manifest) -> None:
-        """Commit entry, or raise FencedError.
+        """Store entry, or raise FencedError. It is committed once this has returned for it and its predecessors.
 
-        After a StoreUnavailableError the write may still apply, so the caller must repeat it with the same entry.
+        After a StoreUnavailableError, call it again. Concurrent calls with the same entry are safe.
         """
-        path = self.objects.get_path("entries", entry.sequence)
-        is_created = self.objects.store.create(path, encode_versioned(entry, FORMAT_VERSION))
-        if not (is_created or self._is_own_entry(entry.sequence)) or not self._is_above_watermark(entry):
-            raise FencedError(f"another coordinator wrote entry {entry.sequence} of shard {self.objects.shard}")
+        if (pending := self._pending.get(entry.sequence)) is None:
+            return
+        objects = self.objects
+        _write_job_markers(objects, pending.new_jobs)
+        path = objects.get_entry_path(EntryKey(self._term.number, entry.sequence))
+        # Other content is possible only if the store was restored while this writer ran.
+        is_stored = objects.store.create(path, pending.data) or objects.read_if_exists(path) == pending.data
+        if not is_stored or self._is_fenced():
+            raise FencedError(f"another coordinator ended term {self._term.number} of shard {objects.shard}")
 
     def apply_entry(self, entry: Manifest) -> None:
-        self.state.apply_entry(entry)
-        self._unfolded.append(entry)
-        self._trailing_fence_count = 0 if entry.commits else self._trailing_fence_count + 1
-        if entry.sequence % SNAPSHOT_INTERVAL == 0:
-            self._folds.append(_Fold(self._unfolded, self.state.encode_snapshot()))
-            self._unfolded = []
+        assert entry.sequence == self.state.sequence + 1
+        self._advance_state(entry, decode_header(self._pending.pop(entry.sequence).data).checksum)
+
+    def commit_entry(self, entry: Manifest) -> None:
+        self.write_entry(entry)
+        self.apply_entry(entry)
 
     def has_folds(self) -> bool:
-        """Fences are not folded until a commit makes them final."""
-        return bool(self._folds) and not self._trailing_fence_count
+        """Adopted entries are not folded until the term's first entry makes them final."""
+        return bool(self._folds) and self.state.sequence >= self._term.first_sequence
 
     def write_folds(self) -> None:
-        """Store the history objects and snapshots that are due, then delete what the raised watermark covers."""
-        objects, store = self.objects, self.objects.store
-        while self._folds:
-            entries, snapshot_data = self._folds[0]
-            sequence = entries[-1].sequence
-            store.create(objects.get_history_path(sequence, 0), encode_history(fold_entries(entries)))
-            store.create(objects.get_path("snapshots", sequence), snapshot_data)
+        """Store the history objects and snapshots that are due, and delete what the previous snapshot covers."""
+        objects = self.objects
+        while self.has_folds():
+            position, history, snapshot_data = self._folds[0]
+            objects.write_history(position.sequence, 0, encode_history(history))
+            objects.store.put(objects.get_path("snapshots", position.sequence), snapshot_data)
+            self._truncate(self._snapshot_position)
+            self._snapshot_position = position
             self._folds.popleft()
-        watermark = objects.read_watermark()
-        old_entries = [sequence for sequence in objects.list_sequences("entries") if sequence <= watermark]
-        store.delete([objects.get_path("entries", sequence) for sequence in old_entries])
-        old_snapshots = [sequence for sequence in objects.list_sequences("snapshots") if sequence < watermark]
-        store.delete([objects.get_path("snapshots", sequence) for sequence in old_snapshots])
 
-    def _append_fence(self, preceding_fence_count: int) -> bool:
-        fence = Manifest(self.state.sequence + 1, self._writer_id, [], preceding_fence_count)
-        try:
-            self.write_entry(fence)
-        except FencedError:
-            return False
-        self.apply_entry(fence)
-        return True
+    def _is_fenced(self) -> bool:
+        return self.objects.is_superseded(self._term.number)
 
-    def _confirm_fences(self) -> bool:
-        """Append a second fence, and return whether no commit has replaced a fence before it. See fences.py."""
-        sequences = range(self.state.sequence, self.state.sequence - self._trailing_fence_count, -1)
-        if not self._append_fence(len(sequences)):
-            return False
-        return all(entry is not None and not entry.commits for entry in map(self.objects.read_entry, sequences))
+    def _advance_state(self, entry: Manifest, checksum: int) -> None:
+        self.state.apply_entry(entry, checksum)
+        self._unfolded.append(entry)
+        self._checksums.append(checksum)
+        if entry.sequence % self.objects.snapshot_interval == 0:
+            history = History(fold_entries(self._unfolded), entry.term.number, self._checksums)
+            self._folds.append(_Fold(self.state.position, history, self.state.encode_snapshot()))
+            self._unfolded, self._checksums = [], [checksum]
 
-    def _is_own_entry(self, sequence: int) -> bool:
-        existing = self.objects.read_entry(sequence)
-        return existing is not None and existing.writer_id == self._writer_id
+    def _truncate(self, position: LogPosition) -> None:
+        objects, last_key = self.objects, EntryKey(position.term_number, position.sequence)
+        keys = objects.list_entries(self._truncated_position)
+        snapshots = objects.list_numbers("snapshots", self._truncated_position.sequence)
+        paths = [objects.get_entry_path(key) for key in keys if key <= last_key]
+        paths += [objects.get_path("snapshots", sequence) for sequence in snapshots if sequence < position.sequence]
+        objects.store.delete(paths)
+        self._truncated_position = position
 
-    def _is_above_watermark(self, entry: Manifest) -> bool:
-        return entry.sequence > self.objects.read_watermark()
+
+def _claim_term_number(objects: ShardObjects, used_number: int) -> int:
+    """Only an acknowledged creation counts. One that times out leaves its number unused, since all claims are equal."""
+    number = max([used_number, *objects.list_numbers("terms", used_number)]) + 1
+    while not objects.store.create(objects.get_path("terms", number), b""):
+        number += 1
+    return number
+
+
+def _seal_legacy_log(objects: ShardObjects, state: ShardState, tail: LogTail) -> bool:
+    """Prepare an empty log, or one in format version 1, for its first term. Return False if it has grown."""
+    objects.store.create(SHARD_MARKER_PREFIX + objects.shard, b"")
+    commits = (commit for entry in tail.entries for commit in entry.manifest.commits)
+    _write_job_markers(objects, {*state.jobs, *(commit.job for commit in commits)})
+    path = objects.get_entry_path(EntryKey(LEGACY_TERM.number, state.sequence + len(tail.entries) + 1))
+    return bool(tail.damage) or objects.store.create(path, SEAL) or objects.read_if_exists(path) == SEAL
+
+
+def _write_job_markers(objects: ShardObjects, jobs: Iterable[str]) -> None:
+    paths = [objects.get_job_marker_path(job) for job in sorted(jobs)]
+    objects.store.map_reads(lambda path: objects.store.put(path, b""), paths)

@@ -1,14 +1,15 @@
-"""The entries of a shard's manifest log. Creating the next entry is the commit point of everything in it."""
+"""The entries of a shard's manifest log. An entry commits everything in it at once."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from streamscale.checkpoint.lineage import LEGACY_TERM_ID
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.watermark import Watermarks
 
-FORMAT_VERSION = 1  # of log entries, snapshots and history objects
+FORMAT_VERSION = 2  # of log entries, snapshots and history objects
 
 RescaleMode = Literal["live", "restart"]
 # A live rescale passes through reserve, prefetch, switch and commit; a restart through reserve, stop and restore.
@@ -104,9 +105,11 @@ class JobDefinition(msgspec.Struct, frozen=True, omit_defaults=True):
 
     job: str
     job_id: str = ""
-    record: bytes = b""  # the encoded JobRecord
+    change_count: int = 0
+    change_id: int = 0  # of the latest change
+    record: bytes = b""  # the encoded JobRecord; empty after a deletion
     retention_s: float | None = None
-    code_version: int = 0  # a change takes a savepoint of the previous version
+    version: int = 0  # of the code; a change takes a savepoint
     # A change of restore_request_id returns the job to the savepoint of restore_version.
     restore_request_id: str = ""
     restore_version: int = 0
@@ -119,11 +122,36 @@ class DefinitionChange(msgspec.Struct, frozen=True, array_like=True):
     definition: JobDefinition
 
 
-class Manifest(msgspec.Struct, frozen=True):
-    """A group commit. One without commits is a new coordinator's fence."""
+class Term(msgspec.Struct, frozen=True, array_like=True):
+    """One writer's tenure of a shard."""
+
+    number: int  # unique within the log, but used again after a backup is restored
+    term_id: str  # random
+    first_sequence: int
+    parent_number: int  # the term of the entry before first_sequence
+
+
+# The term of all entries in format version 1, which have no checksum chain.
+LEGACY_TERM = Term(-1, LEGACY_TERM_ID, 1, -1)
+UNKNOWN_CHECKSUM = 0
+
+
+class LogPosition(NamedTuple):
+    """An entry of the log. With only a sequence number, it stands for whichever entry the log has there."""
+
+    sequence: int = 0
+    term_number: int = LEGACY_TERM.number
+    checksum: int = UNKNOWN_CHECKSUM
+
+
+class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A group commit."""
 
     sequence: int
-    writer_id: str  # unique to one coordinator's tenure of the shard
     commits: list[JobCommit]
-    # In a writer's second fence: the number of consecutive fences that it has seen before this one. See fences.py.
-    preceding_fence_count: int = 0
+    definitions: list[DefinitionChange] = []
+    term: Term = LEGACY_TERM
+    parent_checksum: int = UNKNOWN_CHECKSUM
+    # The latest entry that was committed when this one was created. A gap up to it is damage; a later one is not.
+    acknowledged_sequence: int = 0
+    is_repair: bool = False  # it replaces committed entries, so workers may have later state than the log

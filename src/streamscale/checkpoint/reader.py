@@ -1,16 +1,33 @@
 """Read what jobs have committed, from outside the engine. It needs only the checkpoint store, and blocks on it."""
 
 from collections.abc import Iterator
+from contextlib import suppress
+from functools import cached_property
 
 import xxhash
 
-from streamscale.checkpoint.fences import select_final_entries
-from streamscale.checkpoint.history import read_history
+from streamscale.checkpoint.chain import ChainReader, LogDivergedError
+from streamscale.checkpoint.collector_progress import ExpiryMark, load_expiry_mark
+from streamscale.checkpoint.history import History, read_history
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.manifest import JobCommit
+from streamscale.checkpoint.manifest import UNKNOWN_CHECKSUM, JobCommit, LogPosition
 from streamscale.checkpoint.references import ObjectRange, OutputRef
+from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
+
+# History objects that are read in parallel, for one job and for a whole shard.
+_JOB_BATCH_SIZE = 64
+_SHARD_BATCH_SIZE = 8
+
+
+class OutputGapError(StoredFormatError):
+    """Some commits can no longer be read. The reader has skipped them, and its next call continues after them."""
+
+
+class OutputExpiredError(OutputGapError):
+    def __init__(self, epoch: int) -> None:
+        super().__init__(f"output retention has deleted the output up to epoch {epoch}")
 
 
 class CommitReader:
@@ -21,47 +38,138 @@ class CommitReader:
     """
 
     def __init__(self, store: ObjectStore, shard: str, job: str | None = None, after_sequence: int = 0) -> None:
+        self.store = store
+        # Whether the latest call left out entries that a takeover in progress may yet make final.
+        self.awaits_takeover = False
         self._objects = ShardObjects(store, shard)
+        self._chain = ChainReader(self._objects)
         self._job = job
-        # The last log entry whose commits have all been yielded.
-        self.sequence = after_sequence
+        self._position = LogPosition(after_sequence)
+        self._has_started = False  # output that expired before is not a gap
+
+    @property
+    def sequence(self) -> int:
+        """The last log entry whose commits have all been yielded."""
+        return self._position.sequence
+
+    @cached_property
+    def initial_job(self) -> CommittedJob:
+        """The job's state when it was first needed."""
+        state, _ = self._chain.read_latest_state()
+        return state.get_job(self._job or "")
+
+    def load_expiry_mark(self) -> ExpiryMark:
+        """Return how far retention has deleted the job's output."""
+        mark = load_expiry_mark(self.store, self._objects.shard, self._job or "")
+        return mark if mark.output_sequence > self.initial_job.deleted_sequence else ExpiryMark(mark.sequence)
+
+    def skip_expired_output(self) -> ExpiryMark:
+        """Skip the part of the log without output of the job, which may still hold its deployments and rescales."""
+        mark = self.load_expiry_mark()
+        self._skip_entries(max(mark.sequence, self.initial_job.created_sequence))
+        self._has_started = True
+        return mark
 
     def read_commits(self) -> Iterator[JobCommit]:
         """Yield, in log order, the commits since the previous call. Call it again to follow the log.
 
-        After a store error, the next call continues without a gap or a repetition.
+        After a store error, the next call continues without a gap or a repetition. A damaged log entry raises
+        LogDamagedError after the commits before it.
         """
-        while (entries := self._objects.read_entries(self.sequence)) is None:
-            yield from self._read_history()
-        for entry in select_final_entries(entries):
-            yield from (commit for commit in entry.commits if self._job in (None, commit.job))
-            self.sequence = entry.sequence
+        if self._job is not None:
+            self._skip_entries(self.initial_job.deleted_sequence)
+        if self._position.checksum == UNKNOWN_CHECKSUM:
+            yield from self._read_history_batches()
+        while True:
+            tail = self._chain.read_tail(self._position)
+            entries = self._chain.select_final_entries(tail)
+            self.awaits_takeover = len(entries) < len(tail.entries)
+            for manifest, checksum in entries:
+                yield from (commit for commit in manifest.commits if self._job in (None, commit.job))
+                self._position = LogPosition(manifest.sequence, manifest.term.number, checksum)
+            if tail.damage is None:
+                self._has_started = True
+                return
+            if (history := self._read_next_history()) is None:
+                raise tail.damage
+            self._check_expiry()
+            yield from self._iterate_history(history)
+            yield from self._read_history_batches()
 
-    def _read_history(self) -> Iterator[JobCommit]:
-        watermark = self._objects.read_watermark()
-        for last_sequence, revision in self._objects.list_history(self.sequence).items():
-            if last_sequence > watermark:
-                break
-            path = self._objects.get_history_path(last_sequence, revision)
+    def _skip_entries(self, last_sequence: int) -> None:
+        if last_sequence > self.sequence:
+            self._position = LogPosition(last_sequence)
+
+    def _read_history_batches(self) -> Iterator[JobCommit]:
+        """Stop at the first object that is absent or unreadable."""
+        batch_size = _SHARD_BATCH_SIZE if self._job is None else _JOB_BATCH_SIZE
+        while True:
+            latest = {item.last_sequence: item for item in self._objects.list_history(self.sequence, batch_size)}
+            histories = self.store.map_reads(self._try_read_history, [item.path for item in latest.values()])
+            if any(item.revision for item in latest.values()):
+                self._check_expiry()
+            for last_sequence, history in zip(latest, histories, strict=True):
+                if history is None or last_sequence != self._objects.get_fold_sequence(self.sequence + 1):
+                    return
+                yield from self._iterate_history(history)
+            if len(latest) < batch_size:
+                return
+
+    def _try_read_history(self, path: str) -> History | None:
+        with suppress(ObjectNotFoundError, StoredFormatError):
+            return read_history(self.store, path, self._job)
+        return None
+
+    def _read_next_history(self) -> History | None:
+        """Return the history object with the next entry, or None if it is unreadable but its entries should exist."""
+        objects = self._objects
+        last_sequence = objects.get_fold_sequence(self.sequence + 1)
+        is_truncated = objects.read_truncation_sequence(self.sequence) >= last_sequence
+        reason = f"history object {objects.get_path('history', last_sequence)}-* is missing"
+        while revisions := objects.list_history(self.sequence, 1):
             try:
-                history = read_history(self._objects.store, path, self._job)
+                return read_history(self.store, revisions[-1].path, self._job)
             except ObjectNotFoundError:
-                return  # Retention replaced the object; the caller lists again.
-            commits = sorted((item for items in history.values() for item in items), key=lambda item: item[0])
-            yield from (commit for sequence, commit in commits if sequence > self.sequence)
-            self.sequence = last_sequence
-        self.sequence = max(self.sequence, watermark)
+                continue  # Retention replaced it.
+            except StoredFormatError as error:
+                reason = str(error)
+                break
+        if not is_truncated:
+            return None
+        message = f"the commits in log entries {self.sequence + 1} to {last_sequence} are lost: {reason}"
+        self._skip_entries(last_sequence)
+        raise OutputGapError(message)
+
+    def _check_expiry(self) -> None:
+        """Call it after reading history objects: the collector stores a mark before it removes the output."""
+        if self._job is not None and self._has_started:
+            mark = self.load_expiry_mark()
+            if mark.output_sequence > self.sequence:
+                self._skip_entries(mark.sequence)
+                raise OutputExpiredError(mark.epoch)
+
+    def _iterate_history(self, history: History) -> Iterator[JobCommit]:
+        last_sequence = self._objects.get_fold_sequence(self.sequence + 1)
+        if len({self._position.checksum, history.get_checksum(last_sequence - self.sequence)} - {UNKNOWN_CHECKSUM}) > 1:
+            raise LogDivergedError(self._objects.shard, self.sequence)
+        commits = sorted((item for items in history.commits.values() for item in items), key=lambda item: item[0])
+        for sequence, commit in commits:
+            if sequence > self.sequence:
+                self._has_started |= bool(commit.checkpoint and commit.checkpoint.outputs)
+                yield commit
+        self._position = LogPosition(last_sequence, history.term_number, history.get_checksum(0))
 
 
 def read_output(store: ObjectStore, output: OutputRef) -> bytes:
     """Return the encoded batch of a committed output part, after verifying its checksum."""
-    content = output.content
-    data = (
-        store.get_range(content.path, content.offset, content.length) if isinstance(content, ObjectRange) else content
-    )
-    if xxhash.xxh3_64_intdigest(data) != output.info.checksum:
-        info = output.info
+    content, info = output.content, output.info
+    if isinstance(content, ObjectRange):
+        data, location = store.get_range(content.path, content.offset, content.length), content.path
+    else:
+        data, location = content, "the manifest log"
+    if xxhash.xxh3_64_intdigest(data) != info.checksum:
         raise StoredFormatError(
-            f"output part {info.part_index} of sink {info.sink!r} at epoch {info.epoch} does not match its checksum"
+            f"output part {info.part_index} of sink {info.sink!r} at epoch {info.epoch}, in {location}, "
+            "does not match its checksum"
         )
     return data

@@ -72,3 +72,7 @@ class OutputRef(msgspec.Struct, frozen=True, array_like=True, gc=False):
     info: OutputInfo
     # A small part is stored in the manifest itself.
     content: ObjectRange | bytes
+
+
+def list_bundle_paths(outputs: Sequence[OutputRef]) -> list[str]:
+    return [output.content.path for output in outputs if isinstance(output.content, ObjectRange)]

@@ -1,77 +1,152 @@
-"""Removes expired checkpoints from a shard's history. Garbage collection then deletes their output objects."""
+"""Removes expired commits, and those of deleted jobs, from a shard's history."""
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
+import structlog
 
-from streamscale.checkpoint.history import HistoryBlock, encode_history, read_history, read_history_index
-from streamscale.checkpoint.layout import ShardObjects
+from streamscale.checkpoint.collector_progress import ExpiryMark
+from streamscale.checkpoint.history import History, encode_history, read_history
+from streamscale.checkpoint.layout import HistoryObject, ShardObjects
 from streamscale.checkpoint.manifest import JobCommit
+from streamscale.checkpoint.references import list_bundle_paths
+from streamscale.checkpoint.shard_state import CommittedJob, ShardState
+from streamscale.checkpoint.versioning import StoredFormatError
+
+# Bounds the memory of one pass. A busy shard gains one history object in 10 s.
+MAX_OBJECTS_PER_PASS = 8
+
+_logger = structlog.get_logger()
 
 
-class Expiry(NamedTuple):
-    """A job's output expires once it is older than time_s and no later than published_epoch."""
+class _BlockEnd(NamedTuple):
+    """The latest time and checkpoint epoch of a job's commits in one history object."""
 
     time_s: float
-    published_epoch: int
+    epoch: int
 
-    def covers_block(self, block: HistoryBlock) -> bool:
-        return block.last_time_s < self.time_s and block.last_epoch <= self.published_epoch
+    def has_expired(self, job: CommittedJob, now_s: float) -> bool:
+        published_epoch = job.unpublished[0].info.epoch - 1 if job.unpublished else job.epoch
+        return job.retention_s is not None and self.time_s < now_s - job.retention_s and self.epoch <= published_epoch
+
+
+class Revision(NamedTuple):
+    """The next revision of a history object, before it is stored."""
+
+    replaced: list[HistoryObject]
+    data: bytes
+    released_paths: set[str]  # the bundles with the output that it no longer refers to
 
 
 class OutputRetention:
-    """Expires whole history blocks, oldest first, so what remains of a job's output is always a suffix."""
+    """Expires a job's blocks of history objects whole and oldest first, so what remains of its output is a suffix.
 
-    def __init__(self, objects: ShardObjects) -> None:
+    marks is the shard's part of the collector's progress, and is updated in place.
+    """
+
+    def __init__(self, objects: ShardObjects, marks: dict[str, ExpiryMark]) -> None:
+        self.has_backlog = False
         self._objects = objects
-        # By job: the last history object that has nothing left to expire, and the job's block after it.
-        self._done_sequences: dict[str, int] = {}
-        self._next_blocks: dict[str, HistoryBlock] = {}
+        self._marks = marks
+        self._block_ends: dict[str, _BlockEnd] = {}  # by job, of its oldest unexpired block
 
-    def expire_output(self, expiries: Mapping[str, Expiry]) -> None:
-        jobs = {
-            job
-            for job, expiry in expiries.items()
-            if job not in self._next_blocks or expiry.covers_block(self._next_blocks[job])
-        }
-        if not jobs:
-            return
-        first_sequence = min(self._done_sequences.get(job, 0) for job in jobs)
-        # Readers take commits above the watermark from the entries, so that output must stay readable.
-        watermark = self._objects.read_watermark()
-        for sequence, revision in self._objects.list_history(first_sequence).items():
-            unvisited = {job for job in jobs if self._done_sequences.get(job, 0) < sequence}
-            if not unvisited or sequence > watermark:
-                continue
-            index, _ = read_history_index(self._objects.store, self._objects.get_history_path(sequence, revision))
-            for job in unvisited & index.keys():
-                if not expiries[job].covers_block(index[job]):
-                    self._next_blocks[job] = index[job]
-                    jobs.remove(job)
-            if expired := unvisited & jobs & index.keys():
-                self._replace_history(sequence, revision, expired)
-            self._done_sequences.update(dict.fromkeys(unvisited & jobs, sequence))
+    def advance_marks(self, state: ShardState, now_s: float) -> list[int]:
+        """Return the last sequence numbers of the history objects with newly expired commits.
 
-    def _replace_history(self, sequence: int, revision: int, jobs: set[str]) -> None:
-        store, path = self._objects.store, self._objects.get_history_path(sequence, revision)
-        history = read_history(store, path)
-        remaining = history | {job: _remove_output(history[job]) for job in jobs}
-        if remaining == history:
-            return
-        remaining = {job: commits for job, commits in remaining.items() if commits}
-        # An empty revision stays, because garbage collection takes a gap in the history for an incomplete listing.
-        store.create(self._objects.get_history_path(sequence, revision + 1), encode_history(remaining))
-        store.delete(path)
+        now_s must be from before state was read, so that a paused collector does not apply an old retention later.
+        """
+        due = {name: job for name, job in state.jobs.items() if self._is_due(name, job, now_s)}
+        marks = {name: self._marks.get(name, ExpiryMark(job.created_sequence)) for name, job in due.items()}
+        self.has_backlog = False
+        if not due:
+            return []
+        # Readers may take later commits from the entries, so their output must stay readable.
+        end_sequence = min(state.sequence, self._objects.read_truncation_sequence(min(marks.values()).sequence))
+        expired_sequences = []
+        for _ in range(MAX_OBJECTS_PER_PASS):
+            after_sequence = min((marks[name].sequence for name in due), default=end_sequence)
+            last_sequence = self._objects.get_fold_sequence(after_sequence + 1)
+            if last_sequence > end_sequence:
+                break
+            _, history = self._read_latest_revision(last_sequence)
+            for name in [name for name in due if marks[name].sequence < last_sequence]:
+                job, commits = due[name], history.commits.get(name, []) if history else []
+                block_end, expired_sequence = _find_block_end(commits, job), last_sequence
+                if not block_end.has_expired(job, now_s):
+                    expired_sequence = min(last_sequence, job.deleted_sequence)
+                if any(marks[name].sequence < sequence <= expired_sequence for sequence, _ in commits):
+                    expired_sequences.append(last_sequence)
+                marks[name] = _advance_mark(marks[name], commits, expired_sequence)
+                if expired_sequence < last_sequence:
+                    del due[name]
+                    self._block_ends[name] = block_end
+        else:
+            self.has_backlog = True
+        self._marks.update(marks)
+        return expired_sequences
+
+    def build_revision(self, last_sequence: int, jobs: Mapping[str, CommittedJob]) -> Revision | None:
+        """Return the history object without its expired commits, or None if it has none."""
+        replaced, history = self._read_latest_revision(last_sequence)
+        if history is None:
+            return None
+        released_paths: set[str] = set()
+        revised = history._replace(commits={})
+        for name, commits in history.commits.items():
+            expired_sequence = self._marks.get(name, ExpiryMark()).sequence
+            for sequence, commit in commits:
+                remainder: JobCommit | None = commit
+                if sequence <= expired_sequence:
+                    released_paths.update(list_bundle_paths(commit.checkpoint.outputs if commit.checkpoint else []))
+                    remainder = _remove_output(commit) if sequence > jobs[name].deleted_sequence else None
+                if remainder:
+                    revised.commits.setdefault(name, []).append((sequence, remainder))
+        is_current = revised == history and len(replaced) == 1
+        return None if is_current else Revision(replaced, encode_history(revised), released_paths)
+
+    def store_revision(self, revision: Revision) -> None:
+        """An empty revision stays, because readers report a missing history object as lost output."""
+        latest = revision.replaced[-1]
+        self._objects.write_history(latest.last_sequence, latest.revision + 1, revision.data)
+        self._objects.store.delete([item.path for item in revision.replaced])
+
+    def _is_due(self, name: str, job: CommittedJob, now_s: float) -> bool:
+        if job.deleted_sequence > self._marks.get(name, ExpiryMark()).sequence:
+            self._block_ends.pop(name, None)
+            return True
+        return self._block_ends.get(name, _BlockEnd(-math.inf, 0)).has_expired(job, now_s)
+
+    def _read_latest_revision(self, last_sequence: int) -> tuple[list[HistoryObject], History | None]:
+        revisions = self._objects.list_history(last_sequence - 1, 1)
+        try:
+            return revisions, read_history(self._objects.store, revisions[-1].path) if revisions else None
+        except StoredFormatError as error:
+            _logger.warning("output retention skipped an object", reason=str(error))
+            return revisions, None
 
 
-def _remove_output(commits: list[tuple[int, JobCommit]]) -> list[tuple[int, JobCommit]]:
-    """Keep only assignments, rescales and partition names."""
-    remaining = []
+def _find_block_end(commits: list[tuple[int, JobCommit]], job: CommittedJob) -> _BlockEnd:
+    own_commits = [commit for sequence, commit in commits if sequence > job.deleted_sequence]
+    return _BlockEnd(
+        max((commit.time_s for commit in own_commits), default=-math.inf),
+        max((commit.checkpoint.epoch for commit in own_commits if commit.checkpoint), default=0),
+    )
+
+
+def _advance_mark(mark: ExpiryMark, commits: list[tuple[int, JobCommit]], expired_sequence: int) -> ExpiryMark:
     for sequence, commit in commits:
-        checkpoint = None
-        if commit.checkpoint and commit.checkpoint.new_partitions:
-            checkpoint = msgspec.structs.replace(commit.checkpoint, cuts=[], outputs=[])
-        if checkpoint or commit.deployment or commit.rescale:
-            remaining.append((sequence, msgspec.structs.replace(commit, checkpoint=checkpoint)))
-    return remaining
+        if mark.sequence < sequence <= expired_sequence and commit.checkpoint and commit.checkpoint.outputs:
+            mark = ExpiryMark(mark.sequence, sequence, commit.attempt, commit.checkpoint.epoch)
+    return mark._replace(sequence=max(mark.sequence, expired_sequence))
+
+
+def _remove_output(commit: JobCommit) -> JobCommit | None:
+    """Keep only assignments, rescales and partition names."""
+    checkpoint = None
+    if commit.checkpoint and commit.checkpoint.new_partitions:
+        checkpoint = msgspec.structs.replace(commit.checkpoint, cuts=[], outputs=[])
+    if checkpoint or commit.deployment or commit.rescale:
+        return msgspec.structs.replace(commit, checkpoint=checkpoint)
+    return None

@@ -1,15 +1,20 @@
 """The state of a shard's jobs that results from applying its manifest log in order. No I/O."""
 
+from copy import deepcopy
+
 import msgspec
 
 from streamscale.checkpoint.catalog import SegmentCatalog
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.manifest import (
     FORMAT_VERSION,
+    LEGACY_TERM,
+    UNKNOWN_CHECKSUM,
     Checkpoint,
     Deployment,
     JobCommit,
     JobDefinition,
+    LogPosition,
     Manifest,
     RescaleRecord,
 )
@@ -17,6 +22,11 @@ from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.watermark import Watermarks
+
+# Part of the stored format: every reader of a log must keep the same savepoints.
+MAX_SAVEPOINT_COUNT = 3
+SAVEPOINT_RETENTION_S = 7 * 86_400.0
+_MAX_ENDED_ATTEMPT_COUNT = 32
 
 
 class Savepoint(msgspec.Struct, frozen=True):
@@ -34,7 +44,6 @@ class Savepoint(msgspec.Struct, frozen=True):
     state_bytes: dict[str, int]
     output_counts: dict[str, int]
     segments: list[SegmentRef]
-    record: bytes  # the encoded JobRecord of that version; empty if it was never logged
 
 
 class CommittedJob(msgspec.Struct):
@@ -47,6 +56,12 @@ class CommittedJob(msgspec.Struct):
     rescale: RescaleRecord | None = None  # the latest
     definition: JobDefinition | None = None  # None in format version 1
     lineage: Lineage = Lineage()
+    created_sequence: int = 0  # no entry up to this one names the job
+    # The entry that last deleted a job of this name, and that job's last attempt. Attempts continue after a deletion.
+    deleted_sequence: int = 0
+    deleted_attempt: int = 0
+    # The last epoch of each recent attempt before checkpoint_attempt that committed a checkpoint, oldest first.
+    last_epochs: dict[int, int] = {}
     savepoints: list[Savepoint] = []  # oldest first
     # By sink, including DEAD_LETTER_OUTPUT: the committed records. Those folded in format version 1 are not counted.
     output_counts: dict[str, int] = {}
@@ -66,6 +81,60 @@ class CommittedJob(msgspec.Struct):
     cold_slots: set[Slot] = set()
     unpublished: list[OutputRef] = []  # oldest first
 
+    @property
+    def is_deleted(self) -> bool:
+        return self.definition is not None and self.definition.is_deleted
+
+    @property
+    def retention_s(self) -> float | None:
+        return self.definition.retention_s if self.definition else None
+
+    def has_passed(self, attempt: int, epoch: int) -> bool:
+        """Return whether no later commit can refer to what attempt wrote for epoch."""
+        return attempt <= self.deleted_attempt or (attempt, epoch) <= (self.attempt, self.epoch)
+
+    def may_have_committed(self, attempt: int, epoch: int) -> bool:
+        """Return whether attempt has committed epoch. An attempt that is too old to be known may have."""
+        last_epochs = self.last_epochs | {self.checkpoint_attempt: self.epoch}
+        return attempt > self.deleted_attempt and (attempt < min(last_epochs) or epoch <= last_epochs.get(attempt, 0))
+
+    def invalidate_local_state(self) -> None:
+        self.cold_slots = self.deployment.assignment.get_slots()
+
+    def add_savepoint(self, version: int, segments: list[SegmentRef], time_s: float) -> None:
+        savepoint = Savepoint(
+            version=version,
+            time_s=time_s,
+            expires_at_s=time_s + SAVEPOINT_RETENTION_S,
+            epoch=self.epoch,
+            watermark_ms=self.watermark_ms,
+            watermarks=self.watermarks,
+            partitions=deepcopy(self.partitions),
+            offsets=deepcopy(self.offsets),
+            partition_states=deepcopy(self.partition_states),
+            state_bytes=dict(self.state_bytes),
+            output_counts=dict(self.output_counts),
+            segments=segments,
+        )
+        self.savepoints = [*self.savepoints, savepoint][-MAX_SAVEPOINT_COUNT:]
+
+    def restore_savepoint(self, savepoint: Savepoint) -> None:
+        """The epoch does not decrease, and committed output stays."""
+        self.watermark_ms, self.watermarks = savepoint.watermark_ms, savepoint.watermarks
+        self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
+        self.partition_states = deepcopy(savepoint.partition_states)
+        self.state_bytes, self.covered_until_s = dict(savepoint.state_bytes), savepoint.time_s
+        self.invalidate_local_state()
+
+    def build_tombstone(self, sequence: int) -> "CommittedJob":
+        return CommittedJob(
+            attempt=self.attempt,
+            definition=self.definition,
+            created_sequence=self.created_sequence,
+            deleted_sequence=sequence,
+            deleted_attempt=self.attempt,
+        )
+
     def apply_commit(self, commit: JobCommit) -> None:
         self.attempt = commit.attempt
         self.record_revision = commit.record_revision
@@ -81,6 +150,11 @@ class CommittedJob(msgspec.Struct):
                 sinks = commit.deployment.publishing_sinks
                 self.unpublished = [output for output in self.unpublished if output.info.sink in sinks]
         if commit.checkpoint is not None:
+            if commit.attempt != self.checkpoint_attempt:
+                ended = [*self.last_epochs.items(), (self.checkpoint_attempt, self.epoch)]
+                self.last_epochs = dict(ended[-_MAX_ENDED_ATTEMPT_COUNT:])
+            if self.savepoints and self.savepoints[0].expires_at_s < commit.time_s:
+                self.savepoints = [each for each in self.savepoints if each.expires_at_s >= commit.time_s]
             self.checkpoint_attempt, self.checkpoint_time_s = commit.attempt, commit.time_s
             self._apply_checkpoint(commit.checkpoint)
         if commit.published_epoch:
@@ -110,6 +184,8 @@ class _Snapshot(msgspec.Struct):
     sequence: int
     jobs: dict[str, CommittedJob]
     segments: dict[str, list[SegmentRef]]
+    term_number: int = LEGACY_TERM.number
+    checksum: int = UNKNOWN_CHECKSUM
 
 
 class ShardState:
@@ -117,22 +193,45 @@ class ShardState:
         snapshot = _Snapshot(0, {}, {})
         if snapshot_data is not None:
             snapshot = decode_versioned(snapshot_data, _Snapshot, FORMAT_VERSION)
-        self.sequence = snapshot.sequence
+        self.position = LogPosition(snapshot.sequence, snapshot.term_number, snapshot.checksum)
         self.jobs = snapshot.jobs
         self.catalogs = {job: SegmentCatalog(segments) for job, segments in snapshot.segments.items()}
+
+    @property
+    def sequence(self) -> int:
+        return self.position.sequence
 
     def get_job(self, job: str) -> CommittedJob:
         """Return the job's state, which starts empty."""
         if job not in self.jobs:
-            self.jobs[job], self.catalogs[job] = CommittedJob(), SegmentCatalog()
+            self.jobs[job], self.catalogs[job] = CommittedJob(created_sequence=self.sequence), SegmentCatalog()
         return self.jobs[job]
 
-    def apply_entry(self, entry: Manifest) -> None:
-        self.sequence = entry.sequence
-        for commit in entry.commits:
-            committed = self.get_job(commit.job)
-            previous_operators = committed.deployment.stateful_operators
-            committed.apply_commit(commit)
+    def get_segment_paths(self, job: str) -> set[str]:
+        """Return the bundles that hold the job's live segments, and those of its savepoints."""
+        segments = (segment for savepoint in self.jobs[job].savepoints for segment in savepoint.segments)
+        return self.catalogs[job].get_paths() | {segment.location.path for segment in segments}
+
+    def apply_entry(self, entry: Manifest, checksum: int = UNKNOWN_CHECKSUM) -> None:
+        applied_count = 0
+        for change in entry.definitions:
+            self._apply_commits(entry, entry.commits[applied_count : change.commit_count])
+            self._apply_definition(change.definition, change.time_s, entry.sequence)
+            applied_count = change.commit_count
+        self._apply_commits(entry, entry.commits[applied_count:])
+        self.position = LogPosition(entry.sequence, entry.term.number, checksum)
+
+    def encode_snapshot(self) -> bytes:
+        segments = {job: catalog.list_segments() for job, catalog in self.catalogs.items()}
+        sequence, term_number, checksum = self.position
+        return encode_versioned(_Snapshot(sequence, self.jobs, segments, term_number, checksum), FORMAT_VERSION)
+
+    def _apply_commits(self, entry: Manifest, commits: list[JobCommit]) -> None:
+        for commit in commits:
+            job = self.get_job(commit.job)
+            job.lineage = job.lineage.enter_term(entry.term.term_id, job.epoch)
+            previous_operators = job.deployment.stateful_operators
+            job.apply_commit(commit)
             if commit.deployment and set(previous_operators) - set(commit.deployment.stateful_operators):
                 segments = self.catalogs[commit.job].list_segments()
                 self.catalogs[commit.job] = SegmentCatalog(
@@ -140,7 +239,24 @@ class ShardState:
                 )
             if commit.checkpoint and commit.checkpoint.segments:
                 self.catalogs[commit.job].add_segments(commit.checkpoint.segments)
+            if entry.is_repair:
+                job.invalidate_local_state()
 
-    def encode_snapshot(self) -> bytes:
-        segments = {job: catalog.list_segments() for job, catalog in self.catalogs.items()}
-        return encode_versioned(_Snapshot(self.sequence, self.jobs, segments), FORMAT_VERSION)
+    def _apply_definition(self, definition: JobDefinition, time_s: float, sequence: int) -> None:
+        name, job = definition.job, self.get_job(definition.job)
+        # A job of format version 1 has checkpoints without a definition.
+        previous = job.definition or (JobDefinition(name) if job.epoch else None)
+        job.definition = definition
+        job.lineage = msgspec.structs.replace(job.lineage, job_id=definition.job_id)
+        if definition.is_deleted:
+            self.jobs[name], self.catalogs[name] = job.build_tombstone(sequence), SegmentCatalog()
+        if definition.is_deleted or previous is None or previous.is_deleted:
+            return
+        restored = None
+        if definition.restore_request_id not in ("", previous.restore_request_id):
+            restored = next((each for each in job.savepoints if each.version == definition.restore_version), None)
+        if restored or definition.version != previous.version:
+            job.add_savepoint(previous.version, self.catalogs[name].list_segments(), time_s)
+        if restored:
+            job.restore_savepoint(restored)
+            self.catalogs[name] = SegmentCatalog(restored.segments)

@@ -2,19 +2,14 @@
 
 import argparse
 import sys
-import time
-from collections.abc import Callable, Iterator
-from functools import partial
-from typing import TypeVar
+from typing import TYPE_CHECKING
 
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_connection_arguments, create_client
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
 
-FOLLOW_INTERVAL_S = 0.1
-RETRY_INTERVAL_S = 2.0
-
-Result = TypeVar("Result")
+if TYPE_CHECKING:
+    from streamscale.checkpoint.reader import CommitReader
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -30,71 +25,61 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_read(arguments: argparse.Namespace) -> None:
-    import msgspec
-
+    from streamscale.checkpoint.reader import CommitReader
     from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
-    from streamscale.engine.encoding import decode_batch
+    from streamscale.checkpoint.versioning import StoredFormatError
+    from streamscale.storage.base import StoreError
+    from streamscale.storage.factory import open_store
 
     client = create_client(arguments)
     location = client.get_output_location(arguments.job)
     sinks = [operator.name for operator in client.get_job(arguments.job).graph.operators if operator.kind == "sink"]
-    sink = DEAD_LETTER_OUTPUT if arguments.dead_letters else _select_sink(arguments.sink, sinks)
-    encoder = msgspec.json.Encoder()
-    for epoch, content in _read_parts(location.store_url, location.shard, arguments.job, sink, arguments.follow):
-        batch = decode_batch(content)
-        records = batch.to_records()
-        if arguments.with_metadata:
-            rows = zip(batch.keys.tolist(), batch.times_ms.tolist(), records, strict=True)
-            records = [{"key": key, "time_ms": time_ms, "epoch": epoch, "record": item} for key, time_ms, item in rows]
-        sys.stdout.buffer.write(encoder.encode_lines(records))
-        sys.stdout.flush()
+    sink = DEAD_LETTER_OUTPUT if arguments.dead_letters else arguments.sink or (sinks[0] if len(sinks) == 1 else None)
+    reader = CommitReader(open_store(location.store_url), location.shard, arguments.job)
+    try:
+        # A sink of earlier code keeps its output.
+        if sink and (arguments.dead_letters or sink in sinks or sink in reader.initial_job.output_counts):
+            _print_output(reader, sink, arguments.follow, arguments.with_metadata)
+        # The sinks of a job from format version 1 are known only from its history.
+        elif (
+            not sink
+            or reader.initial_job.lineage.job_id
+            or not _print_output(reader, sink, False, arguments.with_metadata)
+        ):
+            raise InvalidInputError(f"--sink must name one of the job's sinks: {', '.join(sinks) or 'it has none'}")
+    except (StoreError, StoredFormatError) as error:
+        raise ClusterUnavailableError(f"the output is incomplete: {error}") from error
 
 
-def _select_sink(requested: str | None, sinks: list[str]) -> str:
-    if requested is None and len(sinks) == 1:
-        return sinks[0]
-    if requested is None or requested not in sinks:
-        raise InvalidInputError(f"--sink must name one of the job's sinks: {', '.join(sinks) or 'it has none'}")
-    return requested
+def _print_output(reader: "CommitReader", sink: str, follow: bool, with_metadata: bool) -> int:
+    """Return the number of parts printed. Report each gap where it occurs, and fail at the end if there was one."""
+    from streamscale.checkpoint.output_stream import EncodedPart, OutputStart, OutputStream
+    from streamscale.checkpoint.reader import OutputGapError
+    from streamscale.engine.encoding import decode_batch, encode_json_lines
 
-
-def _read_parts(store_url: str, shard: str, job: str, sink: str, follow: bool) -> Iterator[tuple[int, bytes]]:
-    """Yield the epoch and the encoded batch of each committed part, in commit order."""
-    from streamscale.checkpoint.manifest import JobCommit
-    from streamscale.checkpoint.reader import CommitReader, read_output
-    from streamscale.storage.factory import open_store
-
-    store = open_store(store_url)
-    reader = CommitReader(store, shard, job)
-    commits = reader.read_commits()
-
-    def read_next_commit() -> JobCommit | None:
-        nonlocal commits
-        commit = None
-        try:
-            return (commit := next(commits, None))
-        finally:
-            if commit is None:  # the iterator ended or raised; a new one continues at the same position
-                commits = reader.read_commits()
-
-    while (commit := _call_store(read_next_commit, follow)) or follow:
-        if commit is None:
-            time.sleep(FOLLOW_INTERVAL_S)
-        elif commit.checkpoint:
-            for output in commit.checkpoint.outputs:
-                if output.info.sink == sink:
-                    yield output.info.epoch, _call_store(partial(read_output, store, output), follow)
-
-
-def _call_store(request: Callable[[], Result], retries_outage: bool) -> Result:
-    from streamscale.checkpoint.versioning import StoredFormatError
-    from streamscale.storage.base import StoreError, StoreUnavailableError
-
-    while True:
-        try:
-            return request()
-        except (StoreError, StoredFormatError) as error:
-            if not (retries_outage and isinstance(error, StoreUnavailableError)):
-                raise ClusterUnavailableError(f"the output is incomplete: {error}") from error
-            print(f"streamscale: retrying: {error}", file=sys.stderr)
-            time.sleep(RETRY_INTERVAL_S)
+    part_count = gap_count = 0
+    for item in OutputStream(reader, sink, follow):
+        match item:
+            case EncodedPart(epoch, content):
+                batch = decode_batch(content)
+                records = batch.to_records()
+                if with_metadata:
+                    records = [
+                        {"key": key, "time_ms": time_ms, "epoch": epoch, "record": record}
+                        for key, time_ms, record in zip(
+                            batch.keys.tolist(), batch.times_ms.tolist(), records, strict=True
+                        )
+                    ]
+                sys.stdout.buffer.write(encode_json_lines(records))
+                sys.stdout.flush()
+                part_count += 1
+            case OutputStart(expired_epoch):
+                print(f"streamscale: the output up to epoch {expired_epoch} is past its retention", file=sys.stderr)
+            case OutputGapError():
+                print(f"streamscale: gap in the output: {item}", file=sys.stderr)
+                gap_count += 1
+            case _:
+                print(f"streamscale: retrying: {item}", file=sys.stderr)
+    if gap_count:
+        raise ClusterUnavailableError(f"the output is incomplete; gaps: {gap_count}")
+    return part_count

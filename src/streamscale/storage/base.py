@@ -2,9 +2,10 @@
 
 import uuid
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
+from itertools import islice, takewhile
 from typing import Self, TypeVar
 
 import msgspec
@@ -92,15 +93,21 @@ class ObjectStore(ABC):
 
     def map_reads(self, read: Callable[[str], Result], paths: Sequence[str]) -> list[Result]:
         """Return read(path) for each of paths, where read makes small requests to this store."""
-        if self.read_thread_count == 1:
+        if self.read_thread_count == 1 or len(paths) <= 1:
             return list(map(read, paths))
         with ThreadPoolExecutor(self.read_thread_count, "store-read") as executor:
             return list(executor.map(read, paths))
 
-    def list_objects(self, prefix: str, start_after: str = "") -> list[ObjectInfo]:
-        """Return, sorted by path, the objects at any depth under the directory prefix with path > start_after."""
+    def list_objects(
+        self, prefix: str, start_after: str = "", end_before: str = "", limit: int | None = None
+    ) -> list[ObjectInfo]:
+        """Return, sorted by path, the first limit objects at any depth under the directory prefix.
+
+        start_after and end_before are exclusive bounds on the path, unless they are empty.
+        """
         with self._guard_request(prefix):
-            return self._list_objects(prefix.rstrip("/"), start_after)
+            objects = self._list_objects(prefix.rstrip("/"), start_after)
+            return list(islice(takewhile(lambda info: not end_before or info.path < end_before, objects), limit))
 
     def delete(self, paths: str | Sequence[str]) -> None:
         """Delete one or several objects, in no particular order. A missing object is not an error."""
@@ -148,7 +155,7 @@ class ObjectStore(ABC):
     def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]: ...
 
     @abstractmethod
-    def _list_objects(self, prefix: str, start_after: str) -> list[ObjectInfo]: ...
+    def _list_objects(self, prefix: str, start_after: str) -> Iterable[ObjectInfo]: ...
 
     @abstractmethod
     def _delete(self, paths: list[str]) -> None: ...

@@ -1,6 +1,7 @@
 """An object store in a directory of a local file system."""
 
 import os
+import stat
 import time
 import uuid
 from collections.abc import Iterator, Sequence
@@ -32,6 +33,9 @@ class DirectoryStore(ObjectStore):
     def initialize(self) -> Self:
         try:
             create_directory(self._root / _STAGING_DIRECTORY)
+            # The store holds job parameters, which can be passwords.
+            if (mode := stat.S_IMODE(self._root.stat().st_mode)) & stat.S_IRWXO:
+                self._root.chmod(mode & ~stat.S_IRWXO)
         except OSError as error:
             raise InvalidInputError(f"cannot create checkpoint store {self.url}: {error}") from error
         return self
@@ -93,21 +97,21 @@ class DirectoryStore(ObjectStore):
                 os.posix_fadvise(file.fileno(), offset, length, os.POSIX_FADV_WILLNEED)
             return [os.pread(file.fileno(), length, offset) for offset, length in ranges]
 
-    def _list_objects(self, prefix: str, start_after: str) -> list[ObjectInfo]:
-        paths = self._walk_paths(self._resolve_path(prefix), f"{prefix}/" if prefix else "")
-        objects: list[ObjectInfo] = []
-        for path in sorted(path for path in paths if path > start_after):
-            with suppress(FileNotFoundError):
-                objects.append(ObjectInfo(path, os.stat(f"{self._root}/{path}").st_size))
-        return objects
+    def _list_objects(self, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
+        return self._walk_objects(self._resolve_path(prefix), f"{prefix}/" if prefix else "", start_after)
 
-    def _walk_paths(self, directory: Path, prefix: str) -> Iterator[str]:
+    def _walk_objects(self, directory: Path, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
+        names = []
         with suppress(FileNotFoundError), os.scandir(directory) as entries:
-            for entry in entries:
-                if not entry.is_dir():
-                    yield prefix + entry.name
-                elif entry.name != _STAGING_DIRECTORY:
-                    yield from self._walk_paths(directory / entry.name, f"{prefix}{entry.name}/")
+            names = [entry.name + "/" * entry.is_dir() for entry in entries if entry.name != _STAGING_DIRECTORY]
+        for name in sorted(names):
+            path = prefix + name
+            if name.endswith("/"):
+                if path >= start_after[: len(path)]:
+                    yield from self._walk_objects(directory / name, path, start_after)
+            elif path > start_after:
+                with suppress(FileNotFoundError):
+                    yield ObjectInfo(path, os.stat(f"{self._root}/{path}").st_size)
 
     def _delete(self, paths: list[str]) -> None:
         for path in paths:

@@ -118,9 +118,9 @@ class S3Store(ObjectStore):
             chunks.append(bytes(memoryview(spans[index])[offset - starts[index] :][:length]))
         return chunks
 
-    def _list_objects(self, prefix: str, start_after: str) -> list[ObjectInfo]:
+    def _list_objects(self, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
         pages = self._client.list(prefix or None, offset=start_after or None, chunk_size=1000)
-        return [ObjectInfo(item["path"], item["size"]) for page in pages for item in page]
+        return (ObjectInfo(item["path"], item["size"]) for page in pages for item in page)
 
     def _delete(self, paths: list[str]) -> None:
         for start in range(0, len(paths), _MAX_KEYS_PER_DELETE):

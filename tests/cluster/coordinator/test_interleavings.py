@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import ManifestLog
+from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.coordinator import job, requests
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.core import CoordinatorCore
@@ -34,22 +34,13 @@ def test_promises_hold_under_random_faults():
     }
 
 
-def read_entries_without_watermark_check(objects, after_sequence):
-    entries = []
-    while entry := objects.read_entry(after_sequence + len(entries) + 1):
-        entries.append(entry)
-    return entries if entries or objects.read_watermark() <= after_sequence else None
-
-
 def find_request_error_without_generation_check(request, record, _generation):
     return requests.find_request_error(request, record, request.expected_generation)
 
 
 # Name -> (owner, attribute, replacement without the check, the violation that must result).
 REMOVED_CHECKS = {
-    "conditional creation": (ManifestLog, "_is_own_entry", lambda *_: True, "commit is not in the log"),
-    "writer's watermark": (ManifestLog, "_is_above_watermark", lambda *_: True, "commit is not in the log"),
-    "reader's watermark": (ShardObjects, "read_entries", read_entries_without_watermark_check, "not in the log"),
+    "term check": (ManifestLog, "_is_fenced", lambda *_: False, "commit is not in the log"),
     "commit before commands": (JobContext, "is_confirmed", lambda *_: True, "announced commit is not in the log"),
     "attempt of events": (job.JobMachine, "_is_current_attempt", lambda *_: True, "wrong output"),
     "stray workers": (WorkerSet, "stop_stray_workers", lambda *_: None, "outside the placement"),
@@ -67,7 +58,7 @@ def test_removing_a_check_breaks_a_promise(monkeypatch, check):
     for seed in range(MAX_SEARCH_SEED_COUNT):
         try:
             run_random_faults(seed)
-        except AssertionError as error:
+        except (AssertionError, StoredFormatError) as error:
             if expected_violation in str(error):
                 print(f"{check}: seed {seed}")
                 return

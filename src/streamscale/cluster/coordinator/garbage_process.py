@@ -4,6 +4,7 @@ import asyncio
 import os
 import select
 import sys
+import time
 from collections.abc import Callable
 
 import structlog
@@ -15,6 +16,7 @@ from streamscale.storage.base import StoreError
 from streamscale.storage.factory import open_store
 
 COLLECTION_INTERVAL_S = 10.0
+_BACKLOG_INTERVAL_S = 1.0
 _SUPERVISION_INTERVAL_S = 2.0
 _NICENESS = 10
 
@@ -39,11 +41,16 @@ async def supervise_collector(store_url: str, should_run: Callable[[], bool]) ->
 def collect_until_parent_exits(store_url: str) -> None:
     configure_logging("garbage-collector")
     os.nice(_NICENESS)
-    collector = GarbageCollector(open_store(store_url))
+    store, collector, delay_s = open_store(store_url), None, COLLECTION_INTERVAL_S
     # The parent writes nothing, so standard input becomes readable only when the parent's end closes.
-    while not select.select([sys.stdin], [], [], COLLECTION_INTERVAL_S)[0]:
+    while not select.select([sys.stdin], [], [], delay_s)[0]:
+        started_s, delay_s = time.monotonic(), COLLECTION_INTERVAL_S
         try:
+            collector = collector or GarbageCollector(store)
             collector.collect_garbage()
+            # At a fixed rate, a pass reads the entries of a busy shard before they are truncated.
+            remaining_s = 0.0 if collector.has_backlog else started_s + COLLECTION_INTERVAL_S - time.monotonic()
+            delay_s = max(_BACKLOG_INTERVAL_S, remaining_s)
         except (StoreError, StoredFormatError) as error:
             structlog.get_logger().warning("garbage collection failed", error=str(error))
 

@@ -2,6 +2,9 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
 
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.coordinator.requests import clear_request
@@ -13,26 +16,48 @@ _RETRY_DELAY_S = 0.2
 
 
 class JobRecords:
-    """on_record is called with each record and its revision, possibly after a later revision."""
+    """on_record is called with each new record and its revision. A job that is being deleted appears as cancelled."""
 
-    def __init__(self, metadata: MetadataStore, on_record: Callable[[JobRecord, int], None]) -> None:
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        on_record: Callable[[JobRecord, int], None],
+        on_removal: Callable[[str], None] = lambda _name: None,
+    ) -> None:
         self.mirror = PrefixMirror(metadata, JOB_PREFIX, self._handle_entry)
+        # For each shard that this coordinator runs: sees a record first, and returns whether it may take effect.
+        self.filters: dict[str, Callable[[JobRecord], bool]] = {}
         self._metadata = metadata
         self._on_record = on_record
+        self._on_removal = on_removal
+        self._records: dict[str, tuple[JobRecord, int]] = {}
+
+    def list_records(self, shard: str) -> list[JobRecord]:
+        return [record for record, _ in self._records.values() if record.shard == shard]
 
     async def refresh_record(self, name: str) -> None:
-        self._handle_entry(name, await self._read_entry(name))
+        if entry := await self._read_entry(name):
+            self._handle_entry(entry.key, entry)
 
     async def clear_rescale(self, name: str, rescale: RescaleRecord) -> None:
+        await self.update_record(name, lambda record: clear_request(record, rescale) or record)
+
+    async def update_record(self, name: str, transform: Callable[[JobRecord], JobRecord | None]) -> None:
+        """Apply an idempotent transform to the record, if it exists. A result of None deletes it."""
         while entry := await self._read_entry(name):
-            cleared = clear_request(decode_record(entry.value, JobRecord), rescale)
-            try:
-                if not cleared or await self._metadata.compare_and_swap(
-                    entry.key, entry.revision, encode_record(cleared)
-                ):
+            record = decode_record(entry.value, JobRecord)
+            if (updated := transform(record)) is record:
+                return
+            with suppress(MetadataUnavailableError):
+                if updated is None:
+                    is_written = await self._metadata.delete(entry.key, entry.revision)
+                else:
+                    value = encode_record(updated)
+                    is_written = await self._metadata.compare_and_swap(entry.key, entry.revision, value) is not None
+                if is_written:
                     return
-            except MetadataUnavailableError:
-                await asyncio.sleep(_RETRY_DELAY_S)
+                continue
+            await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _read_entry(self, name: str) -> Entry | None:
         while True:
@@ -41,6 +66,18 @@ class JobRecords:
             except MetadataUnavailableError:
                 await asyncio.sleep(_RETRY_DELAY_S)
 
-    def _handle_entry(self, _key: str, entry: Entry | None) -> None:
-        if entry is not None:
-            self._on_record(decode_record(entry.value, JobRecord), entry.revision)
+    def _handle_entry(self, key: str, entry: Entry | None) -> None:
+        name = key.removeprefix(JOB_PREFIX)
+        previous, previous_revision = self._records.get(name, (None, 0))
+        if entry is None:
+            self._records.pop(name, None)
+            # The coordinator that runs the shard removes the job when it commits the deletion.
+            if previous and previous.shard not in self.filters:
+                self._on_removal(name)
+        elif entry.revision > previous_revision:
+            record = decode_record(entry.value, JobRecord)
+            self._records[name] = (record, entry.revision)
+            if record.shard not in self.filters or self.filters[record.shard](record):
+                if record.desired_state == "deleted":
+                    record = msgspec.structs.replace(record, desired_state="cancelled")
+                self._on_record(record, entry.revision)

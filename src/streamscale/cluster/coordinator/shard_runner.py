@@ -1,8 +1,6 @@
-"""The I/O of one shard: takes over its log, writes group commits, folds old entries and applies retention."""
+"""The I/O of one shard: takes over its log, writes group commits, folds old entries and corrects job records."""
 
 import asyncio
-import time
-import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -11,22 +9,29 @@ from typing import TypeVar
 
 import structlog
 
+from streamscale.checkpoint.chain import LogDamagedError
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import FencedError, ManifestLog
-from streamscale.checkpoint.retention import Expiry, OutputRetention
+from streamscale.checkpoint.manifest import Manifest
+from streamscale.checkpoint.repair import REPAIR_HINT
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.entry_builder import EntryBuilder
 from streamscale.cluster.coordinator.job_records import JobRecords
+from streamscale.cluster.records import JobRecord
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.storage.hedging import UploadHedger
 
-# After an entry, commits gather for this long for each job of the shard, up to the maximum.
+# Entries start at least this far apart for each job of the shard, up to the maximum.
 _GATHER_TIME_PER_JOB_S = 0.002
 MAX_GATHER_TIME_S = 0.1
+_PADDING_INTERVAL_S = 0.02
+MAX_CONCURRENT_ENTRY_COUNT = 8
 _RETRY_DELAY_S = 0.2
-_MAINTENANCE_INTERVAL_S = 2.0
+_SLOW_RETRY_DELAY_S = 2.0
 
 Result = TypeVar("Result")
+_Write = tuple[Manifest, asyncio.Task[None]]
 
 logger = structlog.get_logger()
 
@@ -40,7 +45,6 @@ class ShardEnvironment:
     get_time_s: Callable[[], float]
     on_event: Callable[[], None]
     hedger: UploadHedger = field(default_factory=UploadHedger)
-    read_executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(32, "manifest-read"))
 
 
 class ShardRunner:
@@ -49,74 +53,140 @@ class ShardRunner:
         self._environment = environment
         self._core = environment.core
         self._shard = shard
-        self._objects = ShardObjects(environment.store, shard, environment.read_executor)
-        # One thread commits and one does maintenance, so neither waits for the other or for another shard.
-        self._executor = ThreadPoolExecutor(2, f"shard-{shard}")
+        self._objects = ShardObjects(environment.store, shard)
+        # One thread is for folds, so that neither they nor the commits wait for the other or for another shard.
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_ENTRY_COUNT + 1, f"shard-{shard}")
+        self._writes: asyncio.Queue[_Write] = asyncio.Queue()
+        self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_ENTRY_COUNT)
+        self._has_folds = asyncio.Event()
+        self._has_outdated_records = asyncio.Event()
+        self._deleted_sequence = 0  # of the latest deletion of a job
 
     async def run(self) -> None:
         """Coordinate the shard until another coordinator fences this one."""
-        environment = self._environment
         try:
-            writer_id = f"{environment.coordinator_id}-{uuid.uuid4().hex}"
-            log = await self._retry_request(partial(ManifestLog.take_over, self._objects, writer_id))
-            for name in self._core.find_stale_records(log.state):
-                await environment.records.refresh_record(name)
-            logger.info("took over a shard", shard=self._shard, sequence=log.state.sequence)
-            self._core.add_shard(self._shard, log.state, environment.get_time_s())
-            environment.on_event()
+            log = await self._take_over()
+            builder = self._start_jobs(log)
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._maintain_log(log))
-                await self._write_commits(log)
+                tasks.create_task(self._acknowledge_entries(log, builder))
+                tasks.create_task(self._write_folds(log))
+                tasks.create_task(self._correct_records(builder))
+                await self._start_entries(log, builder, tasks)
         except* FencedError as errors:
             logger.warning("fenced", shard=self._shard, reason=str(errors.exceptions[0]))
         finally:
+            self._environment.records.filters.pop(self._shard, None)
             self._executor.shutdown(wait=False)
 
-    async def _write_commits(self, log: ManifestLog) -> None:
+    async def _take_over(self) -> ManifestLog:
         while True:
+            try:
+                log = await self._retry_request(partial(ManifestLog.claim_term, self._objects))
+                break
+            except StoredFormatError as error:
+                if self._shard not in self._core.log_errors:
+                    logger.error("cannot read the manifest log", shard=self._shard, error=str(error))
+                hint = f"; {REPAIR_HINT}" if isinstance(error, LogDamagedError) else ""
+                self._core.store_errors.pop(self._shard, None)
+                self._core.log_errors[self._shard] = f"{error}{hint}"
+                await asyncio.sleep(_SLOW_RETRY_DELAY_S)
+        self._core.log_errors.pop(self._shard, None)
+        await self._write_entry(log, first_entry := log.create_entry([]))
+        log.apply_entry(first_entry)
+        for name in self._core.find_stale_records(log.state):
+            if not log.state.jobs[name].is_deleted:
+                await self._environment.records.refresh_record(name)
+        logger.info(
+            "took over a shard",
+            shard=self._shard,
+            sequence=log.state.sequence,
+            term_id=first_entry.term.term_id,
+            coordinator=self._environment.coordinator_id,
+        )
+        return log
+
+    def _start_jobs(self, log: ManifestLog) -> EntryBuilder:
+        environment = self._environment
+        builder = EntryBuilder(self._shard, log.state, self._core, environment.get_time_s)
+        admit_record = environment.records.filters[self._shard] = partial(self._admit_record, builder)
+        for record in environment.records.list_records(self._shard):
+            if not admit_record(record):
+                self._core.remove_job(record.name)
+        self._deleted_sequence = max((job.deleted_sequence for job in log.state.jobs.values()), default=0)
+        self._core.add_shard(self._shard, log.state, environment.get_time_s())
+        environment.on_event()
+        return builder
+
+    def _admit_record(self, builder: EntryBuilder, record: JobRecord) -> bool:
+        if is_admitted := builder.admit_record(record):
+            self.has_commits.set()
+        else:
+            logger.warning("a job record is older than the one in the log, which replaces it", job=record.name)
+            self._has_outdated_records.set()
+        return is_admitted
+
+    async def _start_entries(self, log: ManifestLog, builder: EntryBuilder, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            await self._write_slots.acquire()
             self.has_commits.clear()
-            commits = self._core.instructions.commits.pop(self._shard, None)
-            if not commits:
+            commits, changes = builder.take_content()
+            if not (commits or changes or self._needs_padding(log)):
+                self._write_slots.release()
                 await self.has_commits.wait()
                 continue
-            started_s = time.monotonic()
-            entry = log.create_entry(commits)
-            await self._retry_request(partial(self._environment.hedger.run_upload, partial(log.write_entry, entry), 0))
+            entry = log.create_entry(commits, changes)
+            if any(change.definition.is_deleted for change in changes):
+                self._deleted_sequence = entry.sequence
+            self._writes.put_nowait((entry, tasks.create_task(self._write_entry(log, entry))))
+            gather_s = min(MAX_GATHER_TIME_S, _GATHER_TIME_PER_JOB_S * len(self._core.job_names[self._shard]))
+            await asyncio.sleep(gather_s if commits or changes else max(gather_s, _PADDING_INTERVAL_S))
+
+    def _needs_padding(self, log: ManifestLog) -> bool:
+        """A deleted job's data is freed once its entries are truncated. An idle log gets there with empty entries."""
+        end_sequence = self._objects.get_fold_sequence(self._deleted_sequence) + self._objects.snapshot_interval
+        return self._deleted_sequence > 0 and log.last_sequence < end_sequence
+
+    async def _write_entry(self, log: ManifestLog, entry: Manifest) -> None:
+        await self._retry_request(partial(self._environment.hedger.run_upload, partial(log.write_entry, entry), 0))
+
+    async def _acknowledge_entries(self, log: ManifestLog, builder: EntryBuilder) -> None:
+        while True:
+            entry, write = await self._writes.get()
+            await write
             log.apply_entry(entry)
+            builder.handle_entry(entry)
             self._core.handle_entry(entry)
             self._environment.on_event()
-            gather_s = min(MAX_GATHER_TIME_S, _GATHER_TIME_PER_JOB_S * len(self._core.job_names[self._shard]))
-            await asyncio.sleep(started_s + gather_s - time.monotonic())
+            self._write_slots.release()
+            self.has_commits.set()  # A deletion may have waited for this entry.
+            if log.has_folds():
+                self._has_folds.set()
+            if builder.outdated_names:
+                self._has_outdated_records.set()
 
-    async def _maintain_log(self, log: ManifestLog) -> None:
-        retention = OutputRetention(self._objects)
-        loop = asyncio.get_running_loop()
+    async def _write_folds(self, log: ManifestLog) -> None:
         while True:
-            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            self._has_folds.clear()
             try:
-                if log.has_folds():
-                    await loop.run_in_executor(self._executor, log.write_folds)
-                if expiries := self._get_expiries(log):
-                    await loop.run_in_executor(self._executor, retention.expire_output, expiries)
-            except (StoreError, StoredFormatError) as error:
-                logger.warning("log maintenance failed", shard=self._shard, error=str(error))
+                await asyncio.get_running_loop().run_in_executor(self._executor, log.write_folds)
+            except StoreError as error:
+                logger.warning("cannot fold the manifest log", shard=self._shard, error=str(error))
+                await asyncio.sleep(_SLOW_RETRY_DELAY_S)
+            else:
+                await self._has_folds.wait()
 
-    def _get_expiries(self, log: ManifestLog) -> dict[str, Expiry]:
-        now_s = self._environment.get_time_s()
-        expiries = {}
-        for name in self._core.job_names[self._shard]:
-            if (retention_s := self._core.records[name][0].retention_s) is not None:
-                job = log.state.jobs[name]
-                published_epoch = job.unpublished[0].info.epoch - 1 if job.unpublished else job.epoch
-                expiries[name] = Expiry(now_s - retention_s, published_epoch)
-        return expiries
+    async def _correct_records(self, builder: EntryBuilder) -> None:
+        while await self._has_outdated_records.wait():
+            self._has_outdated_records.clear()
+            while builder.outdated_names:
+                await self._environment.records.update_record(builder.outdated_names.pop(), builder.correct_record)
 
     async def _retry_request(self, request: Callable[[], Result]) -> Result:
         """Repeat request until the store answers. Meanwhile the shard's jobs are stalled with the store's error."""
         while True:
             try:
                 result = await asyncio.get_running_loop().run_in_executor(self._executor, request)
-            except (StoreError, StoredFormatError) as error:
+            except StoreError as error:
                 if self._shard not in self._core.store_errors:
                     logger.error("cannot access the manifest log", shard=self._shard, error=str(error))
                 self._core.store_errors[self._shard] = f"cannot access the manifest log: {error}"

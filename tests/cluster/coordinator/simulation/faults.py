@@ -9,7 +9,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from streamscale.checkpoint import log
+from streamscale.checkpoint.layout import ShardObjects
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR
 from streamscale.cluster.records import ProgramRef, get_bounds
 from streamscale.graph.assignment import Slot
@@ -115,8 +115,8 @@ class RandomRun:
 
 def run_random_faults(seed):
     """Raise AssertionError if a promise is broken. Return the commits of the run."""
-    # Frequent snapshots make a paused coordinator fall behind the deletion watermark.
-    with mock.patch.object(log, "SNAPSHOT_INTERVAL", 3):
+    # Frequent snapshots make a paused coordinator write entries that were truncated.
+    with mock.patch.object(ShardObjects, "snapshot_interval", 3):
         run = RandomRun(seed)
         run.run()
     return run.cluster.commits

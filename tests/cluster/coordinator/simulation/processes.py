@@ -55,7 +55,7 @@ class SimulatedCoordinator(Process):
         super().__init__(cluster.scheduler)
         self.core = CoordinatorCore(self.scheduler.now_s)
         self._cluster = cluster
-        self._writer_id = writer_id
+        self.writer_id = writer_id
         self._log = None
         self._is_writing = False
         self._links = {}
@@ -64,8 +64,8 @@ class SimulatedCoordinator(Process):
 
     def take_over(self):
         try:
-            self._log = ManifestLog.take_over(ShardObjects(self._cluster.store, SHARD), self._writer_id)
-        except StoreUnavailableError:
+            self._log = ManifestLog.take_over(ShardObjects(self._cluster.store, SHARD))
+        except (StoreUnavailableError, FencedError):
             self.schedule_step(0.1, self.take_over)
             return
         if self.core.find_stale_records(self._log.state):
