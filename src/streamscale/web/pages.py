@@ -12,7 +12,7 @@ SHARED_SCRIPTS = ("elements.js", "charts.js")
 
 
 def render_dashboard() -> str:
-    return _render_page(("graph.js", "pages.js", "dashboard.js"), None)
+    return _render_page(("graph.js", "table.js", "pages.js", "dashboard.js"), None)
 
 
 def write_report_html(report: object, path: Path, freshness_target_s: float) -> None:

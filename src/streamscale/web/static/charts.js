@@ -16,20 +16,44 @@ function getValueTicks(maximum, isInteger) {
   return Array.from({ length: Math.floor(maximum / step) + 2 }, (_, index) => index * step);
 }
 
-function getTimeTicks(startS, endS, width, isUnixTime) {
+function getTimeTicks(startS, endS, width, timeAxis) {
   const roughStepS = (endS - startS) / Math.max(2, width / 80);
   const stepS = TIME_STEPS_S.find((step) => step >= roughStepS) ?? Math.ceil(roughStepS / 86400) * 86400;
-  const [divisor, unit] = stepS >= 3600 ? [3600, "h"] : stepS >= 60 ? [60, "min"] : [1, "s"];
   const ticks = [];
   for (let timeS = Math.ceil(startS / stepS) * stepS; timeS <= endS; timeS += stepS) {
-    ticks.push([timeS, isUnixTime ? formatClockTime(timeS, stepS < 60) : `${timeS / divisor} ${unit}`]);
+    ticks.push([timeS, timeAxis.formatTick(timeS, stepS)]);
   }
   return ticks;
 }
 
-function formatClockTime(timeS, hasSeconds = true) {
-  return new Date(timeS * 1000).toLocaleTimeString("en-GB", { timeStyle: hasSeconds ? "medium" : "short" });
+function formatClockTime(timeS, hasSeconds, timeZone = undefined) {
+  return new Date(timeS * 1000).toLocaleTimeString("en-GB", { timeStyle: hasSeconds ? "medium" : "short", timeZone });
 }
+
+function getZoneName(timeS) {
+  return new Intl.DateTimeFormat("en", { timeZoneName: "short" }).formatToParts(timeS * 1000).at(-1).value;
+}
+
+function formatZonedTime(timeS) {
+  return `${new Date(timeS * 1000).toLocaleString("sv")} ${getZoneName(timeS)}`;
+}
+
+// How times are labelled: Unix time in the browser's zone, time since the start, or time since a curve's first midnight.
+const TIME_AXES = {
+  unix: {
+    unit: getZoneName(Date.now() / 1000),
+    formatTick: (timeS, stepS) => formatClockTime(timeS, stepS < 60),
+    formatTime: formatZonedTime,
+  },
+  elapsed: {
+    formatTick: (timeS, stepS) => (stepS >= 3600 ? `${timeS / 3600} h` : stepS >= 60 ? `${timeS / 60} min` : `${timeS} s`),
+    formatTime: formatDuration,
+  },
+  timeOfDay: {
+    formatTick: (timeS, stepS) => (stepS >= 86400 ? `day ${timeS / 86400 + 1}` : formatClockTime(timeS, stepS < 60, "UTC")),
+    formatTime: (timeS) => (timeS >= 86400 ? `day ${Math.floor(timeS / 86400) + 1}, ` : "") + formatClockTime(timeS, false, "UTC"),
+  },
+};
 
 // Return the runs of consecutive [x, y] points. A missing value is a gap, never a zero.
 function splitAtGaps(times, values, getX, getY) {
@@ -42,8 +66,8 @@ function splitAtGaps(times, values, getX, getY) {
 }
 
 class TimeChart {
-  constructor(title, { formatValue, isStep = false, isUnixTime }) {
-    Object.assign(this, { title, formatValue, isStep, isUnixTime, times: [], series: [], pointerX: null });
+  constructor(title, { formatValue, isStep = false, timeAxis }) {
+    Object.assign(this, { title, formatValue, isStep, timeAxis, times: [], series: [], pointerX: null });
     this.legend = createElement("div", { class: "row muted" });
     this.plot = createElement("div", {
       class: "plot",
@@ -60,7 +84,7 @@ class TimeChart {
     const entries = series.slice(0, SERIES_COLOR_COUNT)
       .map(({ name, color }) => createElement("span", {}, createSwatch(color), name));
     if (series.length > entries.length) entries.push(`and ${series.length - entries.length} more`);
-    this.legend.replaceChildren(...entries);
+    updateChildren(this.legend, entries);
     this.draw();
   }
 
@@ -88,9 +112,10 @@ class TimeChart {
     this.plot.replaceChildren(createSvgElement("svg", { width, height, role: "img", "aria-label": `${this.title} over time` },
       valueTicks.map((value) =>
         [createRule(value, "grid-line"), createLabel(left - 8, getY(value) + 4, "end", this.formatValue(value))]),
-      getTimeTicks(times[0], times.at(-1), right - left, this.isUnixTime)
-        .filter(([timeS]) => getX(timeS) < right - 12)
+      getTimeTicks(times[0], times.at(-1), right - left, this.timeAxis)
+        .filter(([timeS]) => getX(timeS) < right - 12 && getX(timeS) >= left + (this.timeAxis.unit ? 36 : 0))
         .map(([timeS, text]) => createLabel(getX(timeS), height - 5, "middle", text)),
+      this.timeAxis.unit && createLabel(0, height - 5, "start", this.timeAxis.unit),
       series.map(({ color, values }) =>
         splitAtGaps(times, values, getX, getY).map((run) => this.createPaths(run, color, bottom))),
       reference && [
@@ -118,7 +143,7 @@ class TimeChart {
     const x = this.getX(timeS);
     populateElement(this.cursor, { x1: x, x2: x }, []);
     this.tooltip.replaceChildren(
-      createElement("div", { class: "muted" }, this.isUnixTime ? formatClockTime(timeS) : formatDuration(timeS)),
+      createElement("div", { class: "muted" }, this.timeAxis.formatTime(timeS)),
       ...this.series.slice(0, SERIES_COLOR_COUNT).map(({ name, color, values }) =>
         createElement("div", {}, createSwatch(color), createElement("b", {}, this.formatValue(values[index])), ` ${name}`)));
     this.tooltip.style.left = `${x > this.plot.clientWidth / 2 ? x - this.tooltip.offsetWidth - 10 : x + 10}px`;
@@ -154,8 +179,8 @@ function getParallelismSeries(points) {
 }
 
 class TimelineCharts {
-  constructor(keys, isUnixTime) {
-    this.charts = keys.map((key) => [key, new TimeChart(TIMELINE_CHARTS[key].title, { ...TIMELINE_CHARTS[key], isUnixTime })]);
+  constructor(keys, timeAxis) {
+    this.charts = keys.map((key) => [key, new TimeChart(TIMELINE_CHARTS[key].title, { ...TIMELINE_CHARTS[key], timeAxis })]);
     this.element = createElement("div", { class: "charts" }, this.charts.map(([, chart]) => chart.element));
   }
 

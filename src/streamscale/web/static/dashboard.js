@@ -3,7 +3,7 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
-const errorBanner = createElement("p", { class: "banner bad", role: "alert", hidden: "" });
+const errorBanner = createElement("p", { class: "banner bad sticky", role: "alert", hidden: "" });
 const fleetPage = new FleetPage();
 let navigationCount = 0;
 
@@ -19,9 +19,14 @@ async function refreshPage(page) {
     page.update(...(await Promise.all(page.paths.map(fetchJson))));
     page.element.hidden = false;
     errorBanner.hidden = true;
-    document.querySelector("#caption").textContent = `Updated ${formatClockTime(Date.now() / 1000)}`;
+    page.element.classList.remove("stale");
+    page.updateTime = formatZonedTime(Date.now() / 1000);
+    document.querySelector("#caption").textContent = `Updated ${page.updateTime}`;
   } catch (error) {
-    Object.assign(errorBanner, { hidden: false, textContent: `Cannot update this page: ${error.message}` });
+    errorBanner.hidden = false;
+    page.element.classList.add("stale");
+    updateChildren(errorBanner, `Cannot update this page: ${error.message}`,
+      !page.element.hidden && `\nIt shows the state at ${page.updateTime}.`);
   }
 }
 
@@ -31,6 +36,7 @@ async function showCurrentPage() {
   const page = jobName ? new JobPage(jobName) : fleetPage;
   document.title = `${page.title} · streamscale`;
   page.element.hidden = true;
+  errorBanner.hidden = true;
   document.querySelector("main").replaceChildren(errorBanner, page.element);
   while (navigationIndex === navigationCount) {
     if (!document.hidden) await refreshPage(page);

@@ -7,7 +7,7 @@ const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximum
 function populateElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (name === "style") Object.assign(element.style, value);
-    else if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (name.startsWith("on")) element[name] = value;
     else if (value != null) element.setAttribute(name, value);
   }
   element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
@@ -20,6 +20,39 @@ function createElement(tag, attributes = {}, ...children) {
 
 function createSvgElement(tag, attributes = {}, ...children) {
   return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+// Make parent's children equal to children. Existing nodes are kept, and with them focus, selection and a click in progress.
+function updateChildren(parent, ...children) {
+  const nodes = [...createElement("div", {}, children).childNodes];
+  const keys = new Set(nodes.map((node) => node.dataset?.key));
+  for (const child of [...parent.children]) if (child.dataset.key && !keys.has(child.dataset.key)) child.remove();
+  nodes.forEach((node, index) => {
+    const current = parent.childNodes[index] ?? null;
+    if (current?.nodeName === node.nodeName && current.dataset?.key === node.dataset?.key) updateNode(current, node);
+    else parent.insertBefore(node, current);
+  });
+  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
+}
+
+function updateNode(current, node) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (current.data !== node.data && !isSelected(current)) current.data = node.data;
+    return;
+  }
+  for (const { name } of [...current.attributes]) if (!node.hasAttribute(name)) current.removeAttribute(name);
+  // The content security policy allows styles only through the CSS object model.
+  for (const { name, value } of node.attributes) {
+    if (name === "style") current.style.cssText = value;
+    else if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+  }
+  current.onclick = node.onclick;
+  updateChildren(current, [...node.childNodes]);
+}
+
+function isSelected(node) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(node);
 }
 
 function formatCount(value) {
@@ -54,8 +87,9 @@ function createSwatch(color) {
   return createElement("span", { class: "swatch", style: { background: color } });
 }
 
-function createTile(label, value, note, tone = "") {
-  return createElement("div", { class: `card tile ${tone}` },
+// With buttonAttributes, the tile is a button.
+function createTile(label, value, note, tone = "", buttonAttributes = null) {
+  return createElement(buttonAttributes ? "button" : "div", { class: `card tile ${tone}`, ...buttonAttributes },
     createElement("div", { class: "muted" }, label),
     createElement("div", { class: "tile-value" }, value),
     createElement("div", { class: "muted" }, note));
@@ -66,13 +100,14 @@ function createCard(title, controls, ...content) {
     createElement("div", { class: "row spread" }, createElement("h2", {}, title), controls), content);
 }
 
-// columns: [{title, render(row), class, sortOrder}]
-function createTable(columns, rows, emptyText) {
+// columns: [{title, render(row), class, header, sortOrder}]
+function createTable(columns, rows, emptyText, keyField = null) {
   if (!rows.length) return createElement("div", { class: "empty" }, emptyText);
   const headers = columns.map((column) =>
-    createElement("th", { class: column.class, "aria-sort": column.sortOrder }, column.title));
+    createElement("th", { class: column.class, "aria-sort": column.sortOrder }, column.header ?? column.title));
   const createRow = (row) =>
-    createElement("tr", {}, columns.map((column) => createElement("td", { class: column.class }, column.render(row))));
+    createElement("tr", { "data-key": row[keyField] },
+      columns.map((column) => createElement("td", { class: column.class, "data-title": column.title }, column.render(row))));
   return createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, headers)), createElement("tbody", {}, rows.map(createRow)));
 }

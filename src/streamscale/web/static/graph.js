@@ -77,16 +77,13 @@ function createOperatorBox({ name, kind }, cell, row, utilization) {
     createBar("track", trackWidth), createBar("load", trackWidth * Math.min(1, utilization ?? 0)));
 }
 
-// Operators of one forward group share their subtasks, so each shows the busy fraction of the whole group.
-function createJobGraph(graph, explanationRows) {
+// An operator's colour is its own share of the time of its busiest subtask. Other backends report only the mean.
+function createJobGraph(graph, explanationRows, busyFractions) {
   const { cells, edges, width, height } = computeLayout(graph.operators);
-  const groupUtilizations = new Map();
-  for (const { group, utilization } of explanationRows) {
-    if (utilization != null) groupUtilizations.set(group, (groupUtilizations.get(group) ?? 0) + utilization);
-  }
   const boxes = graph.operators.map((operator) => {
     const row = explanationRows.find((candidate) => candidate.operator === operator.name);
-    return createOperatorBox(operator, cells.get(operator.name), row, groupUtilizations.get(row?.group));
+    const busyFraction = busyFractions[operator.name] ?? row?.busy_fraction ?? row?.utilization;
+    return createOperatorBox(operator, cells.get(operator.name), row, busyFraction);
   });
   const style = { width: "100%", maxWidth: `${width}px`, minWidth: `${width * 0.75}px` };
   return createSvgElement("svg", { class: "graph", viewBox: `0 0 ${width} ${height}`, style }, edges.map(createEdge), boxes);

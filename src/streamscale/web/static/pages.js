@@ -1,13 +1,14 @@
 // The dashboard's pages. Each has an element, the API paths that it reads, and update(...responses).
 "use strict";
 
-const PAGE_ROW_COUNT = 50;
 const STATE_TONES = {
   running: "good", ready: "good", committed: "good",
   rescaling: "idle", starting: "idle", requested: "idle", draining: "idle",
-  pending: "warning", aborted: "warning", unknown: "warning",
-  stalled: "bad", failing: "bad", lost: "bad",
+  pending: "warning", aborted: "warning",
+  stalled: "bad", failing: "bad", unknown: "bad", unhealthy: "bad", lagging: "bad", lost: "bad", crash: "bad",
 };
+const UNHEALTHY_CONDITIONS = ["failing", "stalled", "unknown", "unhealthy"];
+const PROBLEM_CONDITIONS = [...UNHEALTHY_CONDITIONS, "lagging", "pending"]; // in the order in which jobs are listed
 
 function createStateBadge(state) {
   return createBadge(state, STATE_TONES[state] ?? "neutral");
@@ -22,53 +23,27 @@ function isOverFreshnessTarget(job) {
   return job.freshness_s > job.freshness_target_s;
 }
 
-// A table that keeps only one page of rows in the DOM. A column with a sortKey can be sorted by that field.
-class PagedTable {
-  constructor(columns, emptyText, sortKey = null) {
-    Object.assign(this, { columns, emptyText, sortKey, sortDirection: 1, pageIndex: 0, rows: [] });
-    this.body = createElement("div", { class: "scroll" });
-    this.position = createElement("span", { class: "muted" });
-    this.previousButton = createElement("button", { onclick: () => this.showPage(this.pageIndex - 1) }, "Previous");
-    this.nextButton = createElement("button", { onclick: () => this.showPage(this.pageIndex + 1) }, "Next");
-    this.pager = createElement("div", { class: "row" }, this.previousButton, this.nextButton, this.position);
-    this.element = createElement("div", { class: "stack" }, this.body, this.pager);
-  }
+// The same as JobStatus.condition.
+function getCondition(job) {
+  if (!["running", "rescaling"].includes(job.state)) return job.state;
+  return job.has_input_warning ? "unhealthy" : isOverFreshnessTarget(job) ? "lagging" : job.state;
+}
 
-  setRows(rows, pageIndex = this.pageIndex) {
-    const compareRows = (first, second) => {
-      const [a, b] = [first[this.sortKey] ?? -1, second[this.sortKey] ?? -1];
-      return this.sortDirection * (typeof a === "string" ? PagedTable.collator.compare(a, b) : a - b);
-    };
-    this.rows = this.sortKey ? rows.toSorted(compareRows) : rows;
-    this.showPage(pageIndex);
-  }
+function isUnhealthy(job) {
+  return UNHEALTHY_CONDITIONS.includes(getCondition(job));
+}
 
-  sortBy(column) {
-    const initialDirection = column.class === "number" ? -1 : 1;
-    this.sortDirection = column.sortKey === this.sortKey ? -this.sortDirection : initialDirection;
-    this.sortKey = column.sortKey;
-    this.setRows(this.rows, 0);
-  }
+function getProblemRank(job) {
+  const index = PROBLEM_CONDITIONS.indexOf(getCondition(job));
+  return index >= 0 ? index : PROBLEM_CONDITIONS.length + (job.state === "cancelled");
+}
 
-  showPage(pageIndex) {
-    const lastIndex = Math.max(0, Math.ceil(this.rows.length / PAGE_ROW_COUNT) - 1);
-    this.pageIndex = Math.min(pageIndex, lastIndex);
-    const start = this.pageIndex * PAGE_ROW_COUNT;
-    const rows = this.rows.slice(start, start + PAGE_ROW_COUNT);
-    const sortOrder = this.sortDirection > 0 ? "ascending" : "descending";
-    const columns = this.columns.map((column) => !column.sortKey ? column : {
-      ...column,
-      title: createElement("button", { onclick: () => this.sortBy(column) }, column.title),
-      sortOrder: column.sortKey === this.sortKey ? sortOrder : null,
-    });
-    this.body.replaceChildren(createTable(columns, rows, this.emptyText));
-    this.pager.hidden = lastIndex === 0;
-    this.previousButton.disabled = this.pageIndex === 0;
-    this.nextButton.disabled = this.pageIndex === lastIndex;
-    this.position.textContent = `${start + 1} to ${start + rows.length} of ${this.rows.length.toLocaleString("en")}`;
-  }
+function createBanner(key, tone, text) {
+  return text ? createElement("pre", { class: `banner ${tone}`, "data-key": key }, text) : null;
+}
 
-  static collator = new Intl.Collator("en", { numeric: true });
+function createDescriptionList(entries) {
+  return entries.filter(Boolean).map(([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)]);
 }
 
 function createNumberColumn(title, key, format) {
@@ -77,11 +52,13 @@ function createNumberColumn(title, key, format) {
 
 const JOB_COLUMNS = [
   { title: "Job", sortKey: "name", render: (job) => createElement("a", { href: `#/jobs/${job.name}` }, job.name) },
-  { title: "State", sortKey: "state", render: (job) => createStateBadge(job.state) },
+  { title: "State", sortKey: "problem_rank", render: (job) => createStateBadge(getCondition(job)) },
   { title: "Backend", sortKey: "backend", render: (job) => job.backend },
   { title: "Autoscaling", sortKey: "autoscaling", render: (job) => job.autoscaling },
   createNumberColumn("Traffic", "source_rate", formatRate),
   createNumberColumn("Backlog", "backlog", formatCount),
+  createNumberColumn("Rejected", "dead_letter_count",
+    (count) => createElement("span", { class: count ? "toned warning" : null }, formatCount(count))),
   createNumberColumn("Subtasks", "subtask_count", formatCount),
   createNumberColumn("Slots", "reserved_slots", (slots) => slots.toFixed(2)),
   {
@@ -98,6 +75,8 @@ const NODE_COLUMNS = [
     render: (node) => createMeter(
       node.reserved_slots / (node.slot_count || 1), `${node.reserved_slots.toFixed(2)} of ${node.slot_count}`, "idle"),
   },
+  createNumberColumn("Speed", "speed",
+    (speed) => createElement("span", { class: speed < 1 ? "toned warning" : null }, formatPercent(speed))),
   { title: "Jobs", class: "number", render: (node) => node.jobs.length },
   { title: "Held for", class: "number", render: (node) => formatDuration(Math.round(node.age_s)) },
 ];
@@ -116,8 +95,13 @@ const OPERATOR_COLUMNS = [
 ];
 
 const HISTORY_COLUMNS = [
-  { title: "Time", render: (entry) => new Date(entry.time_s * 1000).toLocaleString("sv") },
-  { title: "Action", render: (entry) => [entry.action, " ", entry.outcome && createStateBadge(entry.outcome)] },
+  { title: "Time", render: (entry) => formatZonedTime(entry.time_s) },
+  {
+    title: "Action",
+    render: (entry) => (entry.action === "crash"
+      ? createStateBadge(entry.action)
+      : [entry.action, " ", entry.outcome && createStateBadge(entry.outcome)]),
+  },
   {
     title: "Change",
     render: (entry) => Object.entries(entry.changes)
@@ -133,83 +117,120 @@ class FleetPage {
   title = "Fleet";
   paths = ["cluster", "timeline", "jobs", "nodes"];
   jobs = [];
+  tileFilter = null; // the predicate of the pressed tile
   tiles = createElement("div", { class: "tiles" });
-  charts = new TimelineCharts(["source_rate", "node_count", "freshness_s", "backlog"], true);
-  jobTable = new PagedTable(JOB_COLUMNS, "No matching jobs. Start one with “streamscale submit”.", "name");
-  nodeTable = new PagedTable(NODE_COLUMNS, "No nodes are held.", "node_id");
+  charts = new TimelineCharts(["source_rate", "node_count", "freshness_s", "backlog"], TIME_AXES.unix);
+  jobTable = new PagedTable(JOB_COLUMNS, "No matching jobs.", "name", "problem_rank");
+  nodeTable = new PagedTable(NODE_COLUMNS, "No nodes are held.", "node_id", "node_id");
+  spareReason = createElement("span", { class: "muted" });
   search = createElement("input", {
     type: "search", placeholder: "Search name, state or backend", "aria-label": "Search jobs", size: 30,
     oninput: () => this.jobTable.setRows(this.filterJobs(), 0),
   });
   element = createElement("div", { class: "stack" },
     createElement("h1", {}, this.title), this.tiles, this.charts.element,
-    createCard("Jobs", this.search, this.jobTable.element), createCard("Nodes", null, this.nodeTable.element));
+    createCard("Jobs", this.search, this.jobTable.element), createCard("Nodes", this.spareReason, this.nodeTable.element));
 
   filterJobs() {
     const terms = this.search.value.toLowerCase().split(/\s+/);
-    return this.jobs.filter((job) => terms.every((term) => `${job.name} ${job.state} ${job.backend}`.toLowerCase().includes(term)));
+    return this.jobs.filter(this.tileFilter ?? Boolean).filter((job) =>
+      terms.every((term) => `${job.name} ${getCondition(job)} ${job.backend}`.toLowerCase().includes(term)));
+  }
+
+  toggleFilter(predicate) {
+    this.tileFilter = this.tileFilter === predicate ? null : predicate;
+    this.updateTiles();
+    this.jobTable.setRows(this.filterJobs(), 0);
+    if (this.tileFilter) this.jobTable.element.parentElement.scrollIntoView({ block: "nearest" });
+  }
+
+  createFilterTile(label, value, description, predicate) {
+    const count = this.jobs.filter(predicate).length;
+    return createTile(label, value, `${count.toLocaleString("en")} ${description}`, count ? "bad" : "", {
+      title: "List only these jobs", "aria-pressed": this.tileFilter === predicate, onclick: () => this.toggleFilter(predicate),
+    });
+  }
+
+  updateTiles() {
+    const { cluster } = this;
+    updateChildren(this.tiles,
+      this.createFilterTile("Jobs", this.jobs.length.toLocaleString("en"), "unhealthy", isUnhealthy),
+      this.createFilterTile("Worst freshness", formatDuration(cluster.worst_freshness_s), "over target", isOverFreshnessTarget),
+      createTile("Machine time saved", formatPercent(cluster.machine_saving),
+        `against a static size of ${cluster.static_node_count}`, cluster.machine_saving > 0 ? "good" : ""),
+      createTile("Nodes", cluster.node_count.toLocaleString("en"), `of at most ${cluster.max_nodes.toLocaleString("en")}`),
+      createTile("Reserved slots", formatCount(cluster.reserved_slots), `of ${formatCount(cluster.slot_count)}`),
+      createTile("Spare slots", formatCount(cluster.spare_slots), `target ${formatCount(cluster.spare_target_slots)}`));
   }
 
   update(cluster, timeline, jobs, nodes) {
-    this.jobs = jobs;
-    const lateCount = jobs.filter(isOverFreshnessTarget).length;
-    const failingCount = jobs.filter((job) => STATE_TONES[job.state] === "bad").length;
-    this.tiles.replaceChildren(
-      createTile("Machine time saved", formatPercent(cluster.machine_saving),
-        `against the last day's peak (${cluster.peak_node_count})`, cluster.machine_saving > 0 ? "good" : ""),
-      createTile("Nodes", cluster.node_count.toLocaleString("en"), `of at most ${cluster.max_nodes.toLocaleString("en")}`),
-      createTile("Reserved slots", formatCount(cluster.reserved_slots), `of ${formatCount(cluster.slot_count)}`),
-      createTile("Worst freshness", formatDuration(cluster.worst_freshness_s),
-        lateCount ? `${lateCount} over target` : "no job over its target", lateCount ? "bad" : ""),
-      createTile("Jobs", jobs.length.toLocaleString("en"), `${failingCount} stalled or failing`, failingCount ? "bad" : ""));
+    this.cluster = cluster;
+    this.jobs = jobs.map((job) => ({ ...job, problem_rank: getProblemRank(job) }));
+    this.updateTiles();
+    updateChildren(this.spareReason, cluster.spare_reason && `Spare slots: ${cluster.spare_reason}`);
     this.charts.setPoints(timeline);
-    this.jobTable.setRows(this.filterJobs());
-    this.nodeTable.setRows(nodes.map((node) => ({ ...node, age_s: cluster.time_s - node.requested_at_s })));
+    this.jobTable.refreshRows(this.filterJobs());
+    this.nodeTable.refreshRows(nodes.map((node) => ({ ...node, age_s: cluster.time_s - node.requested_at_s })));
   }
 }
 
 class JobPage {
-  heading = createElement("div", { class: "row" });
-  reason = createElement("pre", { hidden: "" });
+  heading = createElement("div", { class: "stack" });
   tiles = createElement("div", { class: "tiles" });
   graph = createElement("div", { class: "scroll" });
-  charts = new TimelineCharts(["source_rate", "parallelism", "freshness_s", "backlog"], true);
+  charts = new TimelineCharts(["source_rate", "parallelism", "freshness_s", "backlog"], TIME_AXES.unix);
+  headroom = createElement("dl");
   decision = createElement("span", { class: "muted" });
-  operatorTable = new PagedTable(OPERATOR_COLUMNS, "The job has not been evaluated yet.");
-  historyTable = new PagedTable(HISTORY_COLUMNS, "No decisions yet.");
+  operatorTable = new PagedTable(OPERATOR_COLUMNS, "The job has not been evaluated yet.", "operator");
+  historyTable = new PagedTable(HISTORY_COLUMNS, "Nothing has happened yet.", "entry_id");
 
   constructor(name) {
     this.title = name;
     this.paths = ["", "/timeline", "/history"].map((suffix) => `jobs/${encodeURIComponent(name)}${suffix}`);
-    const legend = createElement("div", { class: "row muted" },
+    const legend = createElement("div", { class: "row muted" }, "Busiest subtask:",
       LOAD_LEVELS.map(({ tone, label }) => createElement("span", {}, createSwatch(`var(--${tone})`), label)));
     this.element = createElement("div", { class: "stack" },
-      this.heading, this.reason, this.tiles, createCard("Graph", legend, this.graph), this.charts.element,
+      this.heading, this.tiles, createCard("Graph", legend, this.graph), this.charts.element,
+      createCard("Headroom", null, this.headroom),
       createCard("Operators", this.decision, this.operatorTable.element),
-      createCard("Decisions", null, this.historyTable.element));
+      createCard("History", null, this.historyTable.element));
+  }
+
+  updateHeading({ status, version, lag_cause: lagCause, messages }) {
+    const lag = `Output is ${formatDuration(status.freshness_s)} behind; the target is ${formatDuration(status.freshness_target_s)}.`;
+    updateChildren(this.heading,
+      createElement("div", { class: "row" },
+        createElement("h1", {}, status.name), createStateBadge(getCondition(status)), createBadge(status.backend, "neutral"),
+        createBadge(`autoscaling ${status.autoscaling}`, status.autoscaling === "on" ? "neutral" : "warning"),
+        version != null && createBadge(`version ${version}`, "neutral")),
+      createBanner("lag", "bad", isOverFreshnessTarget(status) && `${lag} ${lagCause}`),
+      createBanner("reason", isUnhealthy(status) ? "bad" : "warning", [status.reason, ...messages].join("\n").trim()));
   }
 
   update(job, timeline, history) {
-    const { status, settings } = job;
+    const { status, settings, headroom } = job;
     const targetLabel = `target ${formatDuration(status.freshness_target_s)}`;
     const rescales = history.filter((entry) => entry.action === "rescale" && entry.outcome === "committed");
     const longestPauseS = rescales.length ? getMaximum(rescales.map((entry) => entry.pause_s)) : null;
-    this.heading.replaceChildren(
-      createElement("h1", {}, status.name), createStateBadge(status.state), createBadge(status.backend, "neutral"),
-      createBadge(`autoscaling ${status.autoscaling}`, status.autoscaling === "on" ? "neutral" : "warning"));
-    const message = [status.reason, ...job.messages].join("\n").trim();
-    const messageTone = (status.reason && STATE_TONES[status.state]) || "warning";
-    Object.assign(this.reason, { hidden: !message, textContent: message, className: `banner ${messageTone}` });
-    this.tiles.replaceChildren(
+    this.updateHeading(job);
+    updateChildren(this.tiles,
       createTile("Traffic", formatRate(status.source_rate), `backlog ${formatCount(status.backlog)}`),
       createTile("Freshness", formatDuration(status.freshness_s), targetLabel, isOverFreshnessTarget(status) ? "bad" : ""),
+      createTile("Rejected records", formatCount(status.dead_letter_count), "in dead letters",
+        status.has_input_warning ? "bad" : status.dead_letter_count ? "warning" : ""),
       createTile("Subtasks", formatCount(status.subtask_count), `${job.graph.operators.length} operators`),
       createTile("Reserved slots", formatCount(status.reserved_slots), settings.slot_quota ? `quota ${settings.slot_quota}` : "no quota"),
       createTile("Recent rescales", formatCount(rescales.length), `longest pause ${formatDuration(longestPauseS)}`));
-    this.graph.replaceChildren(createJobGraph(job.graph, job.operators));
+    updateChildren(this.graph, createJobGraph(job.graph, job.operators, job.busy_fractions));
     this.charts.setPoints(timeline, { freshness_s: { value: status.freshness_target_s, label: targetLabel } });
-    this.decision.textContent = job.decision_action && `${job.decision_action}: ${job.decision_reason}`;
-    this.operatorTable.setRows(job.operators);
-    this.historyTable.setRows(history.toReversed());
+    updateChildren(this.headroom, createDescriptionList([
+      headroom && ["Sized for", `A utilization of ${formatPercent(headroom.target_utilization)}. ${headroom.reason}`],
+      headroom && ["Freshness budget", `${headroom.over_target_s.toFixed(0)} s of ${headroom.budget_s.toFixed(0)} s a day spent.`],
+      job.spare_reason && ["Spare slots", job.spare_reason],
+    ]));
+    this.headroom.parentElement.hidden = !this.headroom.hasChildNodes();
+    updateChildren(this.decision, job.decision_action && `${job.decision_action}: ${job.decision_reason}`);
+    this.operatorTable.refreshRows(job.operators);
+    this.historyTable.refreshRows(history.toReversed());
   }
 }

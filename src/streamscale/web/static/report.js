@@ -13,7 +13,8 @@ function createReportTiles(report) {
   const isFresh = freshness.worst_job_within_target >= REQUIRED_WITHIN_TARGET;
   return createElement("div", { class: "tiles" },
     createTile("Machine time saved", formatPercent(report.machine_saving, 1),
-      `ideal ${formatPercent(report.ideal_saving, 1)}`, isFresh && report.machine_saving > 0 ? "good" : ""),
+      `ideal ${formatPercent(report.ideal_saving, 1)}, limit ${formatPercent(report.saving_limit, 1)}`,
+      isFresh && report.machine_saving > 0 ? "good" : ""),
     createTile("Within freshness target", formatPercent(freshness.within_target, 2),
       `worst job ${formatPercent(freshness.worst_job_within_target, 2)}`, isFresh ? "good" : "warning"),
     createTile("Rescales", formatCount(rescales.count), `longest pause ${formatDuration(rescales.max_pause_s)}`),
@@ -24,16 +25,38 @@ function createReportTiles(report) {
 }
 
 function createFigureTable(title, rows) {
-  const columns = [{ title: "Figure", render: (row) => row[0] }, { title: "Value", class: "number wrap", render: (row) => row[1] }];
+  const columns = [
+    { title: "Figure", class: "label", render: (row) => row[0] },
+    { title: "Value", class: "number wrap", render: (row) => row[1] },
+  ];
   return createCard(title, null, createTable(columns, rows));
 }
 
-function createReportTables({ rescales, violations, faults }) {
+function createRescaleTable(report, formatRunTime) {
+  let previous = report.timeline[0].parallelism;
+  const rows = report.rescale_history.map((rescale) => {
+    const changes = Object.entries(rescale.parallelism).filter(([name, count]) => count !== previous[name])
+      .map(([name, count]) => `${name} ${previous[name]} → ${count}`);
+    if (rescale.is_completed) previous = rescale.parallelism;
+    return { ...rescale, change: (changes.join(", ") || "migration") + (rescale.is_completed ? "" : " (aborted)") };
+  });
+  const columns = [
+    { title: "Time", render: (row) => formatRunTime(row.decided_s) },
+    { title: "Pause", class: "number", render: (row) => formatDuration(row.pause_s) },
+    { title: "Change", class: "wrap", render: (row) => row.change },
+    { title: "Reason", class: "wrap", render: (row) => row.reason },
+  ];
+  return rows.length > 0 && createCard("Rescale history", createElement("span", { class: "muted" }, `job ${rows[0].job}`),
+    createElement("div", { class: "scroll limited stacked" }, createTable(columns, rows)));
+}
+
+function createReportTables({ rescales, violations, faults }, formatRunTime) {
   const faultColumns = [
     { title: "Action", render: (fault) => fault.action },
     { title: "Target", render: (fault) => fault.target },
-    { title: "Fired at", class: "number", render: (fault) => (fault.fired_at_s == null ? "never" : formatDuration(fault.fired_at_s)) },
+    { title: "Fired at", class: "number", render: (fault) => (fault.fired_at_s == null ? "never" : formatRunTime(fault.fired_at_s)) },
     { title: "Output gap", class: "number", render: (fault) => formatDuration(fault.output_gap_s) },
+    { title: "Over target", class: "number", render: (fault) => formatDuration(fault.over_target_s) },
     { title: "Recovered after", class: "number", render: (fault) => formatDuration(fault.recovered_s) },
   ];
   return [
@@ -48,12 +71,17 @@ function createReportTables({ rescales, violations, faults }) {
         ["Refused", formatReasonCounts(rescales.refused)],
       ]),
       createFigureTable("Violations", Object.entries(violations).map(([name, count]) => [name.replaceAll("_", " "), formatCount(count)]))),
-    faults.length > 0 && createCard("Faults", null, createElement("div", { class: "scroll" }, createTable(faultColumns, faults))),
+    faults.length > 0 && createCard("Faults", null, createElement("div", { class: "scroll stacked" }, createTable(faultColumns, faults))),
   ];
 }
 
 function showReport({ report, freshness_target_s: targetS }) {
-  const charts = new TimelineCharts(Object.keys(TIMELINE_CHARTS), false);
+  // A compressed run is labelled with the time of day of its traffic curve.
+  const isCompressed = report.time_scale > 1;
+  const timeAxis = isCompressed ? TIME_AXES.timeOfDay : TIME_AXES.elapsed;
+  const convertTime = (runS) => (isCompressed ? report.curve_start_s + runS * report.time_scale : runS);
+  const formatRunTime = (runS) => timeAxis.formatTime(convertTime(runS));
+  const charts = new TimelineCharts(Object.keys(TIMELINE_CHARTS), timeAxis);
   charts.element.append(createFigureTable("Freshness percentiles", [
     ["Median", formatDuration(report.freshness.p50_s)],
     ["99th percentile", formatDuration(report.freshness.p99_s)],
@@ -65,9 +93,9 @@ function showReport({ report, freshness_target_s: targetS }) {
   populateElement(document.querySelector("main"), {}, [
     createElement("div", { class: "row" }, createElement("h1", {}, report.scenario),
       createBadge(report.mode === "simulate" ? "simulated" : "measured", "idle"), createBadge(`policy ${report.policy}`, "neutral")),
-    createReportTiles(report), charts.element, createReportTables(report),
+    createReportTiles(report), charts.element, createRescaleTable(report, formatRunTime), createReportTables(report, formatRunTime),
   ]);
-  charts.setPoints(report.timeline, {
+  charts.setPoints(report.timeline.map((point) => ({ ...point, t_s: convertTime(point.t_s) })), {
     node_count: { value: report.static_node_count, label: "sized for the peak" },
     freshness_s: { value: targetS, label: `target ${formatDuration(targetS)}` },
   });
