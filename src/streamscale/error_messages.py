@@ -16,7 +16,7 @@ def get_error_message(error: BaseException) -> str:
     message = str(error)
     if _is_raised_by_streamscale(error):
         cause = error.__cause__ or error.__context__
-        if cause is None or not str(cause):
+        if cause is None or not str(cause) or get_error_message(cause) in message:
             return message
         quoted = repr(cause) if repr(cause) in message else str(cause)
         return message.replace(quoted, describe_error(cause) if quoted == repr(cause) else get_error_message(cause))
