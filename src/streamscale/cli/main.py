@@ -8,6 +8,7 @@ import sys
 from collections.abc import Sequence
 
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.redaction import reveal_text
 
 # Each module has add_parser(subparsers), which sets the default `run`: (arguments) -> exit status or None.
 COMMAND_MODULES = (
@@ -18,6 +19,7 @@ COMMAND_MODULES = (
     "cancel",
     "explain",
     "history",
+    "logs",
     "nodes",
     "dashboard",
     "configure",
@@ -50,7 +52,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         sys.stdout.flush()
         return exit_status
     except (InvalidInputError, ClusterUnavailableError) as error:
-        print(f"streamscale: error: {error}", file=sys.stderr)
+        print(f"streamscale: error: {reveal_text(str(error))}", file=sys.stderr)
         return 2 if isinstance(error, InvalidInputError) else 1
     except KeyboardInterrupt:
         return 128 + signal.SIGINT

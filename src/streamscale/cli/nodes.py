@@ -13,7 +13,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_nodes(arguments: argparse.Namespace) -> None:
-    from streamscale.cli.tables import format_time, print_json, print_table
+    from streamscale.cli.tables import format_time, print_json, print_table, print_text
 
     client = create_client(arguments)
     nodes = client.list_nodes() if arguments.drain is None else client.drain_node(arguments.drain)
@@ -27,8 +27,13 @@ def run_nodes(arguments: argparse.Namespace) -> None:
             format_time(node.requested_at_s),
             node.slot_count,
             f"{node.reserved_slots:.2f}",
+            f"{node.speed:.2f}",
             ", ".join(node.jobs),
         )
         for node in nodes
     ]
-    print_table(("NODE", "STATE", "REQUESTED (UTC)", ">SLOTS", ">RESERVED", "JOBS"), rows)
+    print_table(("NODE", "STATE", "REQUESTED (UTC)", ">SLOTS", ">RESERVED", ">SPEED", "JOBS"), rows)
+    cluster = client.get_cluster_status()
+    print_text(
+        f"\nSpare slots: {cluster.spare_slots} (target {cluster.spare_target_slots:.1f}). {cluster.spare_reason}"
+    )

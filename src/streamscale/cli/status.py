@@ -13,7 +13,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_status(arguments: argparse.Namespace) -> None:
-    from streamscale.cli.tables import print_jobs, print_json
+    from streamscale.cli.tables import print_jobs, print_json, print_text
 
     client = create_client(arguments)
     if arguments.job is not None:
@@ -22,6 +22,8 @@ def run_status(arguments: argparse.Namespace) -> None:
             print_json(detail)
         else:
             print_jobs([detail.status])
+            if detail.lag_cause:
+                print_text(f"\nOver its freshness target of {detail.status.freshness_target_s:g} s. {detail.lag_cause}")
         return
     cluster, jobs = client.get_cluster_status(), client.list_jobs()
     if arguments.json:
@@ -30,7 +32,7 @@ def run_status(arguments: argparse.Namespace) -> None:
     print(
         f"Nodes: {cluster.node_count} of at most {cluster.max_nodes}. "
         f"Slots: {cluster.reserved_slots:.2f} of {cluster.slot_count} reserved. "
-        f"Saving against the last day's peak: {cluster.machine_saving:z.0%}.\n"
+        f"Last day's saving against static allocations: {cluster.machine_saving:z.0%}.\n"
     )
     if jobs:
         print_jobs(jobs)

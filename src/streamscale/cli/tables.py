@@ -47,7 +47,7 @@ def print_jobs(statuses: Sequence[JobStatus]) -> None:
         (
             status.name,
             status.backend,
-            status.state,
+            status.condition,
             status.autoscaling,
             format_value(status.source_rate, ",.0f", "/s"),
             format_value(status.backlog, ","),
@@ -61,7 +61,7 @@ def print_jobs(statuses: Sequence[JobStatus]) -> None:
     print_table(headers, rows)
     for status in statuses:
         if status.reason:
-            print_text(f"\n{status.name} is {status.state}:\n{indent(status.reason.rstrip(), '  ')}")
+            print_text(f"\n{status.name} is {status.condition}:\n{indent(status.reason.rstrip(), '  ')}")
 
 
 def print_explanation(detail: JobDetail) -> None:
@@ -82,6 +82,11 @@ def print_explanation(detail: JobDetail) -> None:
         print_text(f"\nDecision ({detail.decision_action}): {detail.decision_reason}")
     else:
         print_text(f"{detail.status.name} is {detail.status.state} and has no current decision.")
+    if headroom := detail.headroom:
+        print_text(f"Headroom: sized for a utilization of {headroom.target_utilization:.0%}. {headroom.reason}")
+        print_text(f"Freshness budget: {headroom.over_target_s:.0f} s of {headroom.budget_s:.0f} s a day spent.")
+    if detail.spare_reason:
+        print_text(f"Spare slots: {detail.spare_reason}")
     for message in detail.messages:
         print_text(message)
 

@@ -4,12 +4,15 @@ from typing import Literal, Self
 
 import msgspec
 
-from streamscale.autoscaler.decision import OperatorExplanation, Parallelism
+from streamscale.autoscaler.decision import Headroom, OperatorExplanation, Parallelism
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.graph.spec import JobGraph
 
 API_PREFIX = "/api/v1"
-MAX_REQUEST_BYTES = 8 * 2**20
+MAX_REQUEST_BYTES = 32 * 2**20
+# A standby answers a request with this header itself, instead of forwarding it to the leader.
+NO_FORWARD_HEADER = "Streamscale-No-Forward"
+UNHEALTHY_CONDITIONS = ("stalled", "failing", "unknown", "unhealthy")
 
 Backend = Literal["streamscale", "flink"]
 AutoscalingMode = Literal["on", "paused", "advisory"]
@@ -30,7 +33,7 @@ class JobStatus(msgspec.Struct, kw_only=True):
 
     name: str
     backend: Backend = "streamscale"
-    # pending, starting, running, rescaling, stalled, failing, cancelling, cancelled or unknown
+    # pending, starting, running, rescaling, stalled, failing, cancelling, cancelled, deleting or unknown
     state: str
     reason: str = ""  # why the job is in that state; for a failure in user code, the traceback
     subtask_count: int = 0
@@ -40,6 +43,20 @@ class JobStatus(msgspec.Struct, kw_only=True):
     freshness_s: float | None = None
     freshness_target_s: float = 5.0
     autoscaling: AutoscalingMode = "on"
+    dead_letter_count: int | None = None
+    watermark_lag_s: float | None = None
+    has_input_warning: bool = False  # such as a partition whose records are mostly rejected; see reason
+
+    @property
+    def is_over_target(self) -> bool:
+        return (self.freshness_s or 0.0) > self.freshness_target_s
+
+    @property
+    def condition(self) -> str:
+        """The state, or `unhealthy` or `lagging` for a job that runs with a problem."""
+        if self.state not in ("running", "rescaling"):
+            return self.state
+        return "unhealthy" if self.has_input_warning else "lagging" if self.is_over_target else self.state
 
 
 class HistoryEntry(msgspec.Struct, kw_only=True):
@@ -47,7 +64,8 @@ class HistoryEntry(msgspec.Struct, kw_only=True):
 
     entry_id: str
     time_s: float
-    action: str  # submit, configure, cancel, start, rescale, migrate, recommend, defer or refuse
+    # submit, rollback, configure, cancel, start, rescale, migrate, recommend, defer, refuse, crash or recovery
+    action: str
     reason: str
     changes: dict[str, tuple[int, int]] = {}  # forward group -> parallelism before and after
     inputs: list[OperatorExplanation] = []  # the measurements of the changed operators
@@ -70,6 +88,44 @@ class JobDetail(msgspec.Struct, kw_only=True):
     decision_reason: str = ""
     decision_time_s: float | None = None
     messages: list[str] = []  # what limits autoscaling, such as a missing metric
+    version: int | None = None  # of the job's code
+    lag_cause: str = ""  # why the job is over its freshness target
+    busy_fractions: dict[str, float] = {}  # by operator: its own share of the time of its busiest subtask
+    headroom: Headroom | None = None
+    spare_reason: str = ""  # why the cluster holds its spare slots
+
+
+class LogLine(msgspec.Struct, frozen=True, order=True):
+    time_s: float
+    kind: str  # crash, recovery, info or output
+    text: str
+    origin: str = ""  # the worker that printed it, as NODE/SLOT
+
+
+class SavepointInfo(msgspec.Struct, kw_only=True):
+    """The state and the offsets that a code version left behind."""
+
+    time_s: float
+    expires_at_s: float
+    epoch: int
+    # What was committed after it. A rollback of the state processes that input again.
+    latest_epoch: int
+    later_record_counts: dict[str, int]  # by sink
+
+
+class VersionInfo(msgspec.Struct, kw_only=True):
+    version: int
+    deployed_at_s: float
+    digest: str  # of the code, its files and its parameters
+    rolled_back_to: int | None = None  # set if a rollback created the version
+    savepoint: SavepointInfo | None = None
+
+
+class RollbackRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    expected_version: int  # the current one, so that a repeated request has no effect
+    version: int
+    restores_state: bool = False
+    dropped_state: tuple[str, ...] = ()  # state fields that the earlier code lacks, and that may be dropped
 
 
 class OutputLocation(msgspec.Struct):
@@ -80,14 +136,17 @@ class OutputLocation(msgspec.Struct):
 
 
 class TimelinePoint(msgspec.Struct, kw_only=True, gc=False):
-    """A sample of one job or of the fleet, with the same keys as the timeline of report.json."""
+    """The maxima of one job or of the fleet since the previous point. A point without values marks an outage."""
 
     t_s: float
     source_rate: float | None = None
     backlog: int | None = None
-    freshness_s: float | None = None  # the maximum since the previous point
+    freshness_s: float | None = None
     node_count: int | None = None
     parallelism: Parallelism = {}
+    reserved_slots: float | None = None
+    mean_node_count: float | None = None
+    sample_count: int = 1
 
     @classmethod
     def from_status(cls, time_s: float, status: JobStatus, parallelism: Parallelism) -> Self:
@@ -97,6 +156,7 @@ class TimelinePoint(msgspec.Struct, kw_only=True, gc=False):
             backlog=status.backlog,
             freshness_s=status.freshness_s,
             parallelism=parallelism,
+            reserved_slots=status.reserved_slots,
         )
 
 
@@ -107,6 +167,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     slot_count: int = 0
     reserved_slots: float = 0.0
     jobs: list[str] = []
+    speed: float = 1.0  # measured, relative to a normal node; 0 if it cannot reach the store or a peer
 
 
 class NodeLedgerEntry(msgspec.Struct, kw_only=True):
@@ -126,9 +187,14 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     slot_count: int
     reserved_slots: float
     worst_freshness_s: float | None
-    # Over the last day of curve time: the most nodes held, and the node time saved against holding them throughout.
+    # Over the last day: the most nodes held, the nodes that the jobs' static allocations would need, and the node
+    # time saved against those.
     peak_node_count: int
+    static_node_count: int
     machine_saving: float
+    spare_slots: int  # on ready nodes
+    spare_target_slots: float
+    spare_reason: str
     max_evaluation_age_s: float  # the longest time for which a running job has not been evaluated
     # Decisions not applied since the cluster was created, by reason.
     deferred: dict[str, int]

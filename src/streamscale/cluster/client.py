@@ -12,7 +12,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster import api
-from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.errors import ClusterUnavailableError, InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
 from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials
@@ -59,6 +59,9 @@ class ClusterClient:
     def get_history(self, name: str) -> list[api.HistoryEntry]:
         return self._send_request("GET", f"{_get_job_path(name)}/history", list[api.HistoryEntry])
 
+    def get_logs(self, name: str) -> list[api.LogLine]:
+        return self._send_request("GET", f"{_get_job_path(name)}/logs", list[api.LogLine])
+
     def get_output_location(self, name: str) -> api.OutputLocation:
         return self._send_request("GET", f"{_get_job_path(name)}/output-location", api.OutputLocation)
 
@@ -97,10 +100,12 @@ class ClusterClient:
             raise InvalidInputError(f"the request has {len(body)} bytes; the limit is {api.MAX_REQUEST_BYTES}")
         deadline_s = time.monotonic() + self._timeout_s
         while True:
-            failures = []
-            for url in sorted(self._get_urls(), key=lambda url: url != self.leader_url):
+            failures, urls = [], self._get_urls()
+            # A single URL may be a load balancer. With several, the client finds the leader itself.
+            headers = self._headers | ({api.NO_FORWARD_HEADER: "1"} if len(urls) > 1 else {})
+            for url in sorted(urls, key=lambda url: url != self.leader_url):
                 try:
-                    status, content = self._send_attempt(url, method, path, body)
+                    status, content = self._send_attempt(url, method, path, body, headers)
                 except ssl.SSLCertVerificationError as error:
                     raise InvalidInputError(f"the certificate of {url} is invalid: {error.verify_message}") from error
                 except (OSError, http.client.HTTPException) as error:
@@ -110,14 +115,17 @@ class ClusterClient:
                     self.leader_url = url
                     return _decode_response(url, content, response_type)
                 if status < HTTPStatus.INTERNAL_SERVER_ERROR:
-                    raise InvalidInputError(_decode_response(url, content, api.ErrorResponse).error)
+                    error_type = NotFoundError if status == HTTPStatus.NOT_FOUND else InvalidInputError
+                    raise error_type(_decode_response(url, content, api.ErrorResponse).error)
                 failures.append(f"{url}: HTTP {status} {content.decode(errors='replace')[:200]}")
             if time.monotonic() >= deadline_s:
                 details = "; ".join(failures) or "no controller has started"
                 raise ClusterUnavailableError(f"no controller answered within {self._timeout_s:g} s ({details})")
             time.sleep(RETRY_INTERVAL_S)
 
-    def _send_attempt(self, url: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+    def _send_attempt(
+        self, url: str, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> tuple[int, bytes]:
         parts = urlsplit(url)
         timeout_s = min(ATTEMPT_TIMEOUT_S, self._timeout_s)
         tls_context = self.credentials.get_client_context(parts.hostname or "")
@@ -130,7 +138,7 @@ class ClusterClient:
             else http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
         )
         try:
-            connection.request(method, api.API_PREFIX + path, body, self._headers)
+            connection.request(method, api.API_PREFIX + path, body, headers)
             response = connection.getresponse()
             return response.status, response.read()
         finally:

@@ -114,6 +114,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     recovered_at_s: float = 0.0  # when the coordinator replaced an outdated record with the one in the log
     # Read only by controllers.
     versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first
+    static_slots: float | None = None  # what the job would hold without autoscaling; None estimates it
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it
@@ -176,7 +177,6 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
     watermark_lag_s: float | None = None  # of the operator whose watermark is oldest; None without event time
     dead_letter_count: int = 0  # committed, over the job's life
-    rejecting_partitions: tuple[str, ...] = ()  # "source/partition", where most recent records were rejected
     events: tuple[JobEvent, ...] = ()  # see RecentEvents
 
 

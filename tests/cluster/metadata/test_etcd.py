@@ -169,5 +169,6 @@ async def test_slow_authentication_is_sent_once_and_an_outage_keeps_the_token(et
     monkeypatch.setattr(etcd_client, "_FIRST_ATTEMPT_TIMEOUT_S", 0.02)
     monkeypatch.setattr(rpc, "AuthStub", lambda _: SimpleNamespace(Authenticate=authenticate_slowly))
     async with open_store(etcd_url) as store:
+        store._client.report_failure = lambda _: None  # each member has a token of its own
         assert await asyncio.gather(*(store._client.call(fail_once) for _ in range(5))) == ["token"] * 5
     assert len(requests) == 1

@@ -1,4 +1,4 @@
-"""What a leader passes on to its successor: learned policy state, decision history and timelines.
+"""What a leader passes on to its successor: learned policy state, decision history, logs and timelines.
 
 It is kept in the checkpoint store, one object per job, so that it adds no load to the metadata store.
 """
@@ -6,14 +6,16 @@ It is kept in the checkpoint store, one object per job, so that it adds no load 
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import structlog
 
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
-from streamscale.cluster.api import HistoryEntry
+from streamscale.cluster.api import HistoryEntry, LogLine
 from streamscale.cluster.controller.timeline import Timeline
+from streamscale.cluster.records import JobEvent
 from streamscale.scheduler.demand import JobDemand
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
 
@@ -21,6 +23,7 @@ ARCHIVE_PREFIX = "controller"
 ARCHIVE_FORMAT_VERSION = 1
 FLEET_NAME = "_fleet"  # not a valid job name
 MAX_HISTORY_LENGTH = 200
+MAX_LOG_BYTES = 64 << 10  # of each of ArchiveRecord.events and ArchiveRecord.output
 IO_THREAD_COUNT = 16
 LOAD_BATCH_SIZE = 500
 RETRY_INTERVAL_S = 1.0
@@ -40,6 +43,9 @@ class ArchiveRecord(msgspec.Struct):
     timeline: Timeline = msgspec.field(default_factory=Timeline)
     deferred: dict[str, int] = {}
     refused: dict[str, int] = {}
+    # Ordered sets of encoded JobEvents. They are separate, so that much output cannot displace a crash.
+    events: dict[bytes, None] = {}
+    output: dict[bytes, None] = {}
 
 
 class Archive:
@@ -60,6 +66,26 @@ class Archive:
                 del history[next(iter(history))]
             self.unsaved_names.add(job)
             logger.info("decision", job=job, **msgspec.to_builtins(entry))
+
+    def add_events(self, job: str, encoded_events: Iterable[bytes]) -> None:
+        """Keep the events that are new. Crashes and recoveries also enter the job's history."""
+        record = self.records[job]
+        for encoded in encoded_events:
+            if encoded not in record.events and encoded not in record.output:
+                event = msgspec.msgpack.decode(encoded, type=JobEvent)
+                (record.output if event.kind == "output" else record.events)[encoded] = None
+                if event.kind in ("crash", "recovery"):
+                    self._add_event_entry(job, event)
+        for log in (record.events, record.output):
+            excess_bytes = sum(map(len, log)) - MAX_LOG_BYTES
+            while excess_bytes > 0:
+                excess_bytes -= len(oldest := next(iter(log)))
+                del log[oldest]
+
+    def get_log(self, job: str) -> list[LogLine]:
+        record = self.records[job]
+        lines = (LogLine(*msgspec.msgpack.decode(encoded)) for encoded in (*record.events, *record.output))
+        return sorted(lines, key=lambda line: line.time_s)
 
     def get_entry(self, job: str, entry_id: str) -> HistoryEntry | None:
         encoded = self.records[job].history.get(entry_id)
@@ -98,6 +124,23 @@ class Archive:
             self.unsaved_names.add(name)
             logger.warning("cannot save an archive record", error=str(error))
 
+    async def delete_record(self, name: str) -> None:
+        self.records.pop(name, None)
+        self.unsaved_names.discard(name)
+        await asyncio.get_running_loop().run_in_executor(_executor, self._store.delete, self._paths[name])
+        del self._paths[name]
+
+    def _add_event_entry(self, job: str, event: JobEvent) -> None:
+        """A crash that repeats updates one entry, so that a failing job keeps the rest of its history."""
+        reason = event.text.partition("\n")[0]
+        entry = HistoryEntry(
+            entry_id=f"{event.kind}-{event.time_s}", time_s=event.time_s, action=event.kind, reason=reason
+        )
+        latest = self.get_entry(job, next(reversed(self.records[job].history), ""))
+        if latest and (latest.action, latest.reason) == ("crash", reason):
+            entry = msgspec.structs.replace(latest, outcome_reason=f"repeated for {event.time_s - latest.time_s:.0f} s")
+        self.add_entry(job, entry)
+
     async def _load_missing_records(self, loaded_names: set[str]) -> bool:
         """Add to loaded_names, and return whether it is complete."""
         loop = asyncio.get_running_loop()
@@ -113,6 +156,8 @@ class Archive:
             for name, record in zip(names, records, strict=True):
                 if record:
                     record.history |= self.records[name].history
+                    record.events |= self.records[name].events
+                    record.output |= self.records[name].output
                     self.records[name] = record
                     loaded_names.add(name)
         return loaded_names.issuperset(missing_names)

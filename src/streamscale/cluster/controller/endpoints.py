@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from streamscale.autoscaler.settings import DAY_S, JobSettings
+from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
 from streamscale.cluster.controller.job_changes import (
@@ -20,6 +20,7 @@ from streamscale.cluster.controller.job_changes import (
 )
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
 from streamscale.cluster.controller.saving import compute_saving
+from streamscale.cluster.controller.status_reason import describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord, choose_shard, encode_program
 from streamscale.cluster.submission import SubmitRequest
@@ -36,6 +37,7 @@ class Endpoint:
     method: str
     path: str
     handler: Callable[..., Awaitable[object]]
+    is_private: bool  # the response can hold secrets, so the viewer token is refused
 
     @property
     def request_type(self) -> Any:
@@ -49,9 +51,9 @@ class Endpoint:
 ENDPOINTS: list[Endpoint] = []
 
 
-def register_endpoint(method: str, path: str) -> Callable[[Handler], Handler]:
+def register_endpoint(method: str, path: str, *, is_private: bool = False) -> Callable[[Handler], Handler]:
     def register_handler(handler: Handler) -> Handler:
-        ENDPOINTS.append(Endpoint(method, api.API_PREFIX + path, handler))
+        ENDPOINTS.append(Endpoint(method, api.API_PREFIX + path, handler, is_private))
         return handler
 
     return register_handler
@@ -61,7 +63,8 @@ def register_endpoint(method: str, path: str) -> Callable[[Handler], Handler]:
 async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
     """Get the fleet's totals."""
     now_s, statuses, fleet = time.time(), leader.list_job_statuses(), leader.archive.records[FLEET_NAME]
-    peak_node_count, saving = compute_saving(leader.nodes.get_ledger(), now_s - DAY_S / leader.config.time_scale, now_s)
+    node_slot_count, spares = leader.driver.loop.settings.node_capacity.slot_count, leader.driver.loop.spare_status
+    peak_count, static_count, saving = compute_saving(fleet.timeline, leader.static_slots, node_slot_count, now_s)
     evaluated_at_s = min((job.evaluated_at_s for job in leader.table.jobs.values() if job.is_active), default=now_s)
     return api.ClusterStatus(
         time_s=now_s,
@@ -72,7 +75,11 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
         slot_count=sum(leader.nodes.get_capacity(node_id).slot_count for node_id in leader.nodes.nodes),
         reserved_slots=sum(status.reserved_slots for status in statuses if status.backend == "streamscale"),
         worst_freshness_s=get_worst_freshness_s(statuses),
-        peak_node_count=peak_node_count,
+        peak_node_count=peak_count,
+        static_node_count=static_count,
+        spare_slots=spares.ready_slots,
+        spare_target_slots=spares.target_slots,
+        spare_reason=spares.reason,
         machine_saving=saving,
         max_evaluation_age_s=now_s - evaluated_at_s,
         deferred=fleet.deferred,
@@ -83,7 +90,7 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
 @register_endpoint("GET", "/timeline")
 async def get_fleet_timeline(leader: Leader) -> list[api.TimelinePoint]:
     """Get the fleet's traffic, nodes, backlog and worst freshness over the last day."""
-    return leader.archive.records[FLEET_NAME].timeline.points
+    return leader.archive.records[FLEET_NAME].timeline.get_points_with_gaps()
 
 
 @register_endpoint("GET", "/nodes")
@@ -126,11 +133,13 @@ async def list_jobs(leader: Leader) -> list[api.JobStatus]:
 async def get_job(leader: Leader, name: str) -> api.JobDetail:
     """Get a job's graph, settings and status, and why each operator has its parallelism."""
     if name in leader.external.jobs:
-        return leader.external.jobs[name].get_detail(time.time())
+        detail = leader.external.jobs[name].get_detail(time.time())
+        return replace(detail, lag_cause=describe_lag_cause(detail, ""))
     if (job := leader.table.jobs.get(name)) is None:
         raise NotFoundError(f"there is no job {name!r}")
     decision = leader.driver.get_decision(name)
-    return api.JobDetail(
+    metrics = job.summary.metrics.operators if job.summary and job.summary.metrics else {}
+    detail = api.JobDetail(
         status=leader.driver.build_status(job, time.time()),
         graph=job.get_deployed_graph(),
         settings=job.record.settings,
@@ -139,12 +148,24 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         decision_action=decision.action if decision else "",
         decision_reason=decision.reason if decision else "",
         decision_time_s=decision.time_s if decision else None,
+        version=job.record.version,
+        busy_fractions={name: operator.max_busy_fraction for name, operator in metrics.items()},
+        headroom=decision.headroom if decision else None,
+        spare_reason=leader.driver.loop.spare_status.reason,
     )
+    return replace(detail, lag_cause=describe_lag_cause(detail, leader.nodes.provisioning_error))
+
+
+@register_endpoint("GET", "/jobs/{name}/logs", is_private=True)
+async def get_logs(leader: Leader, name: str) -> list[api.LogLine]:
+    """List a job's latest failures and recoveries, and the latest lines that its code printed, oldest first."""
+    await get_job(leader, name)
+    return leader.archive.get_log(name)
 
 
 @register_endpoint("GET", "/jobs/{name}/history")
 async def get_history(leader: Leader, name: str) -> list[api.HistoryEntry]:
-    """List a job's latest decisions, oldest first."""
+    """List a job's latest decisions, code versions, crashes and recoveries, oldest first."""
     await get_job(leader, name)
     return leader.archive.get_history(name)
 
@@ -153,7 +174,7 @@ async def get_history(leader: Leader, name: str) -> list[api.HistoryEntry]:
 async def get_job_timeline(leader: Leader, name: str) -> list[api.TimelinePoint]:
     """Get a job's traffic, parallelism, backlog and freshness over the last day."""
     await get_job(leader, name)
-    return leader.archive.records[name].timeline.points
+    return leader.archive.records[name].timeline.get_points_with_gaps()
 
 
 @register_endpoint("GET", "/jobs/{name}/output-location")

@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 from http import HTTPStatus
+from urllib.parse import urlsplit
 
 import msgspec
-from aiohttp import web
+from aiohttp import ClientError, ClientSession, ClientTimeout, web
 from aiohttp.typedefs import Handler
 
 from streamscale.cluster import api
@@ -24,6 +25,7 @@ from streamscale.web.pages import render_dashboard
 
 # Shorter than the client's timeout for one attempt, so that the client gets the reason.
 HANDLER_TIMEOUT_S = 4.0
+FORWARD_TIMEOUT_S = 4.5
 PROBE_PATHS = ("/healthz", "/readyz")  # these need no token
 RESPONSE_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff", "X-Frame-Options": "DENY"}
 
@@ -94,6 +96,10 @@ class ApiServer:
         )
 
     async def _call_endpoint(self, endpoint: Endpoint, request: web.Request) -> web.Response:
+        if endpoint.is_private and not self._has_cluster_token(request):
+            raise web.HTTPForbidden(text=f"{request.path} can hold secrets, so it needs the cluster's token")
+        if not self._get_leader() and self._election.leader and api.NO_FORWARD_HEADER not in request.headers:
+            return await self._forward_request(request, self._election.leader.url)
         parameters: dict[str, object] = dict(request.match_info)
         if endpoint.request_type:
             try:
@@ -102,6 +108,20 @@ class ApiServer:
                 raise InvalidInputError(f"invalid request body: {error}") from error
         async with asyncio.timeout(HANDLER_TIMEOUT_S):
             return _create_json_response(await endpoint.handler(self._require_leader(), **parameters))
+
+    async def _forward_request(self, request: web.Request, leader_url: str) -> web.Response:
+        credentials = self._credentials if self._has_cluster_token(request) else self._viewer_credentials
+        headers = {"Authorization": f"Bearer {credentials.token}", api.NO_FORWARD_HEADER: "1"}
+        url, body = leader_url + request.rel_url.raw_path, await request.read()
+        tls_context = self._credentials.get_client_context(urlsplit(url).hostname or "") or True
+        try:
+            async with (
+                ClientSession(headers=headers, timeout=ClientTimeout(total=FORWARD_TIMEOUT_S)) as session,
+                session.request(request.method, url, data=body, ssl=tls_context, allow_redirects=False) as response,
+            ):
+                return web.Response(body=await response.read(), status=response.status, content_type="application/json")
+        except (ClientError, TimeoutError) as error:
+            raise web.HTTPServiceUnavailable(text=f"the leader at {leader_url} did not answer") from error
 
     async def _get_dashboard(self, request: web.Request) -> web.Response:
         if "token" not in request.query:

@@ -6,6 +6,9 @@ from collections.abc import Callable
 
 import msgspec
 
+from streamscale.autoscaler.settings import DAY_S
+from streamscale.cluster.api import HistoryEntry
+from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.election import Term
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry
@@ -16,18 +19,23 @@ _header_decoder = msgspec.msgpack.Decoder(SummaryHeader)
 
 
 class JobTable:
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: Term, archive: Archive) -> None:
         self.jobs: dict[str, TrackedJob] = {}
         self.changed_names: set[str] = set()  # jobs of which the control loop has an outdated view
         self.priority_names: set[str] = set()  # see TrackedJob.has_priority
         self.job_counts = Counter[str]()  # by shard
         self.mirror = PrefixMirror(term.metadata, JOB_PREFIX, lambda _, entry: self._accept_entry(entry))
         self._term = term
+        self._archive = archive
+        self._removed_revisions: dict[str, int] = {}  # the last revision of each deleted job
 
     def accept_summary(self, encoded: bytes) -> None:
         header = _header_decoder.decode(encoded)
         if (job := self.jobs.get(header.name)) is None:
             return
+        if header.events:
+            self._archive.add_events(job.name, map(bytes, header.events))
+            header.events = ()
         if job.set_summary(header, encoded, time.time()) or job.request:
             self.changed_names.add(job.name)
         if job.has_priority:
@@ -42,9 +50,25 @@ class JobTable:
         self._accept_entry(entry)
         return entry is not None and entry.value == value
 
+    async def read_record(self, name: str) -> JobRecord | None:
+        self._accept_entry(await self._term.read_entry(JOB_PREFIX + name))
+        return self.jobs[name].record if name in self.jobs else None
+
+    async def find_deleted_names(self) -> list[str]:
+        """Return the jobs whose deletion a coordinator has completed, by removing their records."""
+        names = [job.name for job in self.jobs.values() if job.record.desired_state == "deleted"]
+        return [name for name in names if await self._term.read_entry(JOB_PREFIX + name) is None]
+
+    def remove_job(self, name: str) -> None:
+        job = self.jobs.pop(name)
+        self._removed_revisions[name] = job.revision
+        self.job_counts[job.record.shard] -= 1
+        self.changed_names.discard(name)
+        self.priority_names.discard(name)
+
     async def update_record(self, name: str, transform: Callable[[JobRecord | None], JobRecord]) -> bool:
         """Apply an idempotent transform to the record, or to None if there is none. Return whether it changed."""
-        self._accept_entry(await self._term.read_entry(JOB_PREFIX + name))
+        await self.read_record(name)
         while True:
             job = self.jobs.get(name)
             record = transform(job.record if job else None)
@@ -58,6 +82,8 @@ class JobTable:
         if entry is None:
             return
         name = entry.key.removeprefix(JOB_PREFIX)
+        if entry.revision <= self._removed_revisions.get(name, ABSENT_REVISION):
+            return
         job = self.jobs.get(name)
         if job is None:
             self.jobs[name] = TrackedJob(decode_record(entry.value, JobRecord), entry.revision, time.time())
@@ -67,3 +93,10 @@ class JobTable:
         else:
             return
         self.changed_names.add(name)
+        if (time_s := self.jobs[name].record.recovered_at_s) > time.time() - DAY_S:
+            reason = (
+                "The metadata store held an outdated record of the job, as after a restore from a snapshot. "
+                "It was replaced with the newer one in the checkpoint store."
+            )
+            notice = HistoryEntry(entry_id=f"record-{time_s}", time_s=time_s, action="recovery", reason=reason)
+            self._archive.add_entry(name, notice)

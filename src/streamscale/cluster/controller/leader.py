@@ -5,7 +5,7 @@ import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 
 import structlog
 from msgspec.structs import replace
@@ -18,12 +18,13 @@ from streamscale.cluster.controller.election import LeadershipLostError, Term
 from streamscale.cluster.controller.external_jobs import ExternalJobs
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
+from streamscale.cluster.controller.saving import compute_static_slots
 from streamscale.cluster.controller.subscriptions import follow_encoded_summaries
 from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
 from streamscale.cluster.time_slices import iterate_in_time_slices
-from streamscale.storage.base import ObjectStore
+from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.credentials import Credentials
 
 TICK_INTERVAL_S = 0.1
@@ -43,6 +44,7 @@ IDLE_EVALUATION_INTERVAL_S = 2.0
 MAX_HISTORY_WRITES_PER_S = 100
 MAX_PERIODIC_WRITES_PER_S = 10
 PERIODIC_WRITE_INTERVAL_S = 10.0
+STATIC_ESTIMATES_PER_S = 100.0
 EXPIRY_INTERVAL_S = 5.0
 MANUAL_RESCALE_TIMEOUT_S = 60.0  # plus three node start-ups
 
@@ -60,11 +62,12 @@ class Leader:
     ) -> None:
         self.config = config
         self.store = store
-        self.table = JobTable(term)
         self.nodes = NodeManager(config, term, create_provider(config), credentials, tasks)
         self.archive = Archive(store, term.revision)
+        self.table = JobTable(term, self.archive)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, tasks)
         self.external = ExternalJobs(term, self.archive)
+        self.static_slots = 0.0  # see compute_static_slots
         self._loop_lock = asyncio.Lock()
 
     def list_job_statuses(self) -> list[JobStatus]:
@@ -88,6 +91,7 @@ class Leader:
             tasks.create_task(self._sample_fleet())
             tasks.create_task(self._save_archive())
             tasks.create_task(self._expire_records())
+            tasks.create_task(self._update_static_slots())
 
     async def _evaluate_jobs(self, names: Collection[str], rate_per_s: float, max_pass_duration_s: float) -> None:
         """names is a live view. The first pass is not paced, because every job has waited through the election."""
@@ -98,7 +102,8 @@ class Leader:
                 age_s = abs(time.time() - job.evaluated_at_s)  # the clock can be set back
                 if age_s >= IDLE_EVALUATION_INTERVAL_S or job.has_new_metrics:
                     async with self._loop_lock:
-                        self.driver.evaluate_job(job, time.time())
+                        if job.name in self.table.jobs:
+                            self.driver.evaluate_job(job, time.time())
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _plan_cycles(self) -> None:
@@ -122,16 +127,36 @@ class Leader:
                 source_rate=sum(status.source_rate or 0.0 for status in statuses),
                 backlog=sum(status.backlog or 0 for status in statuses),
                 freshness_s=get_worst_freshness_s(statuses),
-                node_count=len(self.nodes.nodes),
+                node_count=sum(node.state not in ("lost", "releasing") for node in self.nodes.nodes.values()),
+                mean_node_count=len(self.nodes.nodes),
             )
             self.archive.records[FLEET_NAME].timeline.add_point(point)
             await asyncio.sleep(1.0)
+
+    async def _update_static_slots(self) -> None:
+        while True:
+            jobs, records, total_slots = list(self.table.jobs.values()), self.archive.records, 0.0
+            async for job in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S):
+                if job.name in records:
+                    timeline, fleet = records[job.name].timeline, records[FLEET_NAME].timeline
+                    total_slots += compute_static_slots(timeline, job.record.static_slots, fleet, time.time())
+            self.static_slots = total_slots
+            await asyncio.sleep(1.0)
+
+    async def _remove_deleted_jobs(self) -> None:
+        for name in await self.table.find_deleted_names():
+            async with self._loop_lock:
+                self.driver.remove_job(name)
+                self.table.remove_job(name)
+            with suppress(StoreError):  # The next job of that name replaces the record.
+                await self.archive.delete_record(name)
 
     async def _save_archive(self) -> None:
         """Save changed histories within a second, and all other records in rotation at a bounded rate."""
         saved_at_s: dict[str, float] = {}
         while True:
             await asyncio.sleep(1.0)
+            await self._remove_deleted_jobs()  # here, so that no write of their records is in flight
             now_s = time.monotonic()
             names = [FLEET_NAME, *self.external.jobs, *(job.name for job in self.table.jobs.values() if job.is_active)]
             due = [name for name in names if now_s - saved_at_s.setdefault(name, now_s) >= PERIODIC_WRITE_INTERVAL_S]

@@ -32,7 +32,10 @@ def build_openapi_description() -> dict[str, Any]:
         }
         return {"summary": summary, "responses": responses}
 
-    paths = {path: {"get": describe_operation(summary, contents[Health])} for path, summary in HEALTH_PATHS.items()}
+    paths: dict[str, dict[str, Any]] = {
+        path: {"get": describe_operation(summary, contents[Health]) | {"security": []}}
+        for path, summary in HEALTH_PATHS.items()
+    }
     paths["/metrics"] = {"get": describe_operation("Get Prometheus metrics.", {"text/plain": {}})}
     for endpoint in ENDPOINTS:
         operation = describe_operation(endpoint.handler.__doc__, contents[endpoint.response_type])

@@ -1,29 +1,40 @@
-"""The controller's Prometheus metrics. The number of series does not grow with the number of jobs or nodes."""
+"""The controller's Prometheus metrics. The set of series changes only when a job is submitted or cancelled."""
 
-import heapq
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Mapping
 
 from prometheus_client import PROCESS_COLLECTOR, CollectorRegistry, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
-from streamscale.cluster.api import ClusterStatus, JobStatus
+from streamscale.cluster.api import UNHEALTHY_CONDITIONS, ClusterStatus, JobStatus
 from streamscale.cluster.controller.endpoints import get_cluster_status
 from streamscale.cluster.controller.leader import Leader
+from streamscale.cluster.time_slices import iterate_in_time_slices
 
-# Only this many jobs get series of their own: the unhealthy ones first, then the largest.
-MAX_LABELLED_JOB_COUNT = 100
-UNHEALTHY_STATES = ("stalled", "failing", "unknown")
-JOB_STATES = ("pending", "starting", "running", "rescaling", "cancelling", "cancelled", *UNHEALTHY_STATES)
+JOB_STATES = (
+    "pending",
+    "starting",
+    "running",
+    "rescaling",
+    "stalled",
+    "failing",
+    "unknown",
+    "cancelling",
+    "cancelled",
+    "deleting",
+)
 NODE_STATES = ("starting", "ready", "draining", "lost", "releasing")
-# JobStatus field -> metric name and help text.
-JOB_GAUGES = {
-    "freshness_s": ("job_freshness_seconds", "Age of the oldest source event that no commit covers."),
-    "freshness_target_s": ("job_freshness_target_seconds", "The job's freshness target."),
-    "source_rate": ("job_source_records_per_second", "Arrival rate at the job's sources."),
-    "backlog": ("job_backlog_records", "Unread source records."),
-    "subtask_count": ("job_subtasks", "The job's subtasks."),
-    "reserved_slots": ("job_reserved_slots", "Slots reserved for the job."),
+# Metric name -> help text, and the value for a job.
+JOB_METRICS: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
+    "healthy": ("0 if stalled, failing, unknown or unhealthy.", lambda job: job.condition not in UNHEALTHY_CONDITIONS),
+    "freshness_seconds": ("Age of the oldest uncovered event or unpublished output.", lambda job: job.freshness_s),
+    "freshness_target_seconds": ("The job's freshness target.", lambda job: job.freshness_target_s),
+    "watermark_lag_seconds": ("Age of the oldest watermark.", lambda job: job.watermark_lag_s),
+    "dead_letters_total": ("Rejected records.", lambda job: job.dead_letter_count),
+    "source_records_per_second": ("Arrival rate at the job's sources.", lambda job: job.source_rate),
+    "backlog_records": ("Unread source records.", lambda job: job.backlog),
+    "subtasks": ("The job's subtasks.", lambda job: job.subtask_count),
+    "reserved_slots": ("Slots reserved for the job.", lambda job: job.reserved_slots),
 }
 
 
@@ -39,13 +50,12 @@ class _Snapshot(CollectorRegistry):
 async def render_metrics(leader: Leader | None) -> bytes:
     """Return the text exposition format. A standby has only the metrics of its own process."""
     metrics = [*PROCESS_COLLECTOR.collect(), _create_gauge("controller_leader", "1 on the leader.", leader is not None)]
+    statuses = leader.list_job_statuses() if leader else []
     if leader:
-        statuses = leader.list_job_statuses()
-        metrics += [
-            *_get_fleet_metrics(leader, await get_cluster_status(leader), statuses),
-            *_get_job_metrics(statuses),
-        ]
-    return generate_latest(_Snapshot(metrics))
+        metrics += _get_fleet_metrics(leader, await get_cluster_status(leader), statuses)
+    active = [status for status in statuses if status.state != "cancelled"]
+    families = [_render_job_family(name, active) async for name in iterate_in_time_slices(JOB_METRICS)]
+    return generate_latest(_Snapshot(metrics)) + "".join(families).encode()
 
 
 def _get_fleet_metrics(leader: Leader, cluster: ClusterStatus, statuses: list[JobStatus]) -> list[Metric]:
@@ -61,9 +71,13 @@ def _get_fleet_metrics(leader: Leader, cluster: ClusterStatus, statuses: list[Jo
         _create_gauge("max_nodes", "The most nodes that the controller may hold.", cluster.max_nodes),
         _create_gauge("slots", "Slots of all held nodes.", cluster.slot_count),
         _create_gauge("reserved_slots", "Slots reserved for jobs.", cluster.reserved_slots),
-        _create_gauge("machine_saving_ratio", "Node time saved against the last day's peak.", cluster.machine_saving),
+        _create_gauge("spare_slots", "Spare slots on ready nodes.", cluster.spare_slots),
+        _create_gauge("spare_target_slots", "Spare slots that the cluster aims to hold.", cluster.spare_target_slots),
+        _create_gauge("machine_saving_ratio", "Node time saved against static allocations.", cluster.machine_saving),
         _create_gauge("worst_freshness_seconds", "The worst freshness of any job.", cluster.worst_freshness_s or 0.0),
-        _create_gauge("jobs_over_freshness_target", "Jobs over their target.", sum(map(_is_over_target, statuses))),
+        _create_gauge(
+            "jobs_over_freshness_target", "Jobs over their target.", sum(job.is_over_target for job in statuses)
+        ),
         _create_gauge("evaluation_age_seconds", "Age of the oldest job evaluation.", cluster.max_evaluation_age_s),
         _create_gauge(
             "provisioning_failing", "1 if the latest node request failed.", bool(leader.nodes.provisioning_error)
@@ -75,22 +89,13 @@ def _get_fleet_metrics(leader: Leader, cluster: ClusterStatus, statuses: list[Jo
     ]
 
 
-def _get_job_metrics(statuses: list[JobStatus]) -> Iterator[Metric]:
-    def get_priority(status: JobStatus) -> tuple[bool, bool, float, str]:
-        return status.state in UNHEALTHY_STATES, _is_over_target(status), status.reserved_slots, status.name
-
-    active = (status for status in statuses if status.state != "cancelled")
-    labelled = heapq.nlargest(MAX_LABELLED_JOB_COUNT, active, key=get_priority)
-    # Prometheus reserves the label `job` for the scrape configuration.
-    health = {status.name: status.state not in UNHEALTHY_STATES for status in labelled}
-    yield _create_family(GaugeMetricFamily, "job_healthy", "0 if stalled, failing or unknown.", "job_name", health)
-    for field, (name, description) in JOB_GAUGES.items():
-        values = {status.name: value for status in labelled if (value := getattr(status, field)) is not None}
-        yield _create_family(GaugeMetricFamily, name, description, "job_name", values)
-
-
-def _is_over_target(status: JobStatus) -> bool:
-    return (status.freshness_s or 0.0) > status.freshness_target_s
+def _render_job_family(suffix: str, jobs: list[JobStatus]) -> str:
+    """prometheus_client is too slow for a series per job. Names need no escaping, and the label `job` is reserved."""
+    name, (description, get_value) = f"streamscale_job_{suffix}", JOB_METRICS[suffix]
+    header = f"# HELP {name} {description}\n# TYPE {name} {'counter' if name.endswith('_total') else 'gauge'}\n"
+    return header + "".join(
+        f'{name}{{job_name="{job.name}"}} {float(value)}\n' for job in jobs if (value := get_value(job)) is not None
+    )
 
 
 def _create_gauge(name: str, description: str, value: float) -> Metric:

@@ -1,18 +1,58 @@
 """The text that explains an engine job's state in its status."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from streamscale.autoscaler.decision import Parallelism
-from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.cluster.api import JobDetail
+from streamscale.cluster.records import JobSummary
 from streamscale.graph.spec import JobGraph
 
+# The constraints that keep an operator from getting faster.
+_LIMITS = (
+    "max_parallelism",
+    "partition_count",
+    "partition_backlog",
+    "hot_key",
+    "external_limit",
+    "slot_quota",
+    "cluster_capacity",
+)
 
-def describe_input_problems(job: str, graph: JobGraph, parallelism: Parallelism, metrics: JobMetrics) -> Iterator[str]:
+
+def describe_input_warnings(summary: JobSummary) -> Iterator[str]:
+    """Yield what makes a running job unhealthy."""
+    for name, operator in summary.metrics.operators.items() if summary.metrics else ():
+        if operator.source_warning:
+            yield f"Source {name!r}, {operator.source_warning}."
+
+
+def describe_missing_output(graph: JobGraph, parallelism: Parallelism, summary: JobSummary) -> Iterator[str]:
     """Yield the reasons why a running job has less output than its input suggests."""
     for name in graph.sources:
-        source, subtask_count = metrics.operators.get(name), parallelism.get(graph.group_names[name])
-        if source and source.subtask_count == subtask_count and not source.partition_count:
+        source = summary.metrics.operators.get(name) if summary.metrics else None
+        if source and source.subtask_count == parallelism.get(graph.group_names[name]) and not source.partition_count:
             yield f"Source {name!r} has found no input yet. For files, check its directory and name pattern."
-    if count := sum(operator.dead_letter_count for operator in metrics.operators.values()):
-        command = f"streamscale read {job} --dead-letters"
-        yield f"Records rejected since the last start or rescale: {count:,}. See `{command}`."
+    if summary.dead_letter_count:
+        yield f"Records rejected: {summary.dead_letter_count:,}. See `streamscale read {summary.name} --dead-letters`."
+
+
+def describe_lag_cause(job: JobDetail, provisioning_error: str) -> str:
+    """Return why a running job is over its freshness target, or "" if it is not."""
+    if not job.status.is_over_target or job.status.state not in ("running", "rescaling"):
+        return ""
+    if not (rows := [row for row in job.operators if row.utilization is not None]):
+        return "Its operators have not been measured yet."
+    loads = defaultdict[str, float](float)
+    for row in rows:
+        loads[row.group] += row.utilization or 0.0
+    row = max(rows, key=lambda row: (row.constraint in _LIMITS, loads[row.group], row.utilization))
+    cause = f"Traffic needs {loads[row.group]:.0%} of {row.operator!r} at parallelism {row.current_parallelism}"
+    if row.constraint in _LIMITS:
+        cause += f", which is bound by {row.constraint.replace('_', ' ')}" + (f" ({row.detail})" if row.detail else "")
+    cause += "."
+    if job.status.backlog:
+        cause += f" {job.status.backlog:,} records are unread."
+    if job.status.autoscaling != "on":
+        cause += f" Autoscaling is {job.status.autoscaling}."
+    return f"{cause} New nodes do not start: {provisioning_error}" if provisioning_error else cause

@@ -10,7 +10,7 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.api import JobStatus, get_autoscaling_mode
 from streamscale.cluster.controller.job_changes import get_changed_bounds
-from streamscale.cluster.controller.status_reason import describe_input_problems
+from streamscale.cluster.controller.status_reason import describe_input_warnings, describe_missing_output
 from streamscale.cluster.controller.subscriptions import decode_summary
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import JobRecord, JobSummary, RescaleRequest, apply_bounds
@@ -22,6 +22,8 @@ from streamscale.scheduler.demand import JobDemand
 
 # A job whose coordinator has been silent for this long has an unknown state.
 SUMMARY_TIMEOUT_S = 6.0
+# Summaries are sent once a second. After this long, no commit is assumed to have followed the latest one.
+LATE_SUMMARY_S = 2.0
 # How long a cleared request still counts as in flight, unless a summary shows a new generation.
 OUTCOME_TIMEOUT_S = 1.5
 # Workers report once a second, so the first metrics of an attempt or a generation are normally incomplete.
@@ -40,6 +42,7 @@ class SummaryHeader(msgspec.Struct, gc=False):
     lost_nodes: tuple[str, ...] = ()
     failed_nodes: tuple[str, ...] = ()
     last_rescale: msgspec.Raw = msgspec.Raw()
+    events: tuple[msgspec.Raw, ...] = ()
 
 
 class TrackedJob:
@@ -218,20 +221,23 @@ class TrackedJob:
 
     def get_cached_status(self, now_s: float) -> JobStatus | None:
         """Return the last result of build_status, with the latest freshness, if the job has run unchanged since."""
-        return self._running_status if now_s - self._summary_received_at_s <= SUMMARY_TIMEOUT_S else None
+        return self._running_status if now_s - self._summary_received_at_s <= LATE_SUMMARY_S else None
 
     def build_status(self, reserved_slots: float, pending_reason: str, now_s: float) -> JobStatus:
         state, reason = self._get_state(now_s)
         is_measured = state not in ("cancelled", "unknown", "pending", "failing")
         freshness_s = self.summary.freshness_s if self.summary and self.is_active else None
-        if freshness_s is not None and state == "unknown":
-            freshness_s += now_s - self._summary_received_at_s
+        summary_age_s = now_s - self._summary_received_at_s
+        if freshness_s is not None and (summary_age_s > LATE_SUMMARY_S or state not in ("running", "rescaling")):
+            freshness_s += summary_age_s
+        warnings = list(describe_input_warnings(self.summary)) if self.summary and is_measured else []
         if state == "pending" and not self.request:
             reason = pending_reason
         elif state == "stalled" and self.summary and self.summary.lost_nodes:
             reason = f"{reason}. {pending_reason}"
-        elif state == "running" and not reason and self.summary and self.summary.metrics:
-            reason = "\n".join(describe_input_problems(self.name, self.graph, self.parallelism, self.summary.metrics))
+        elif state in ("running", "rescaling") and self.summary:
+            notes = describe_missing_output(self.graph, self.parallelism, self.summary)
+            reason = "\n".join(filter(None, (reason, *warnings, *notes)))
         status = JobStatus(
             name=self.name,
             state=state,
@@ -243,11 +249,16 @@ class TrackedJob:
             freshness_s=freshness_s,
             freshness_target_s=self.record.settings.freshness_target_s,
             autoscaling=get_autoscaling_mode(self.record.settings),
+            dead_letter_count=self.summary.dead_letter_count if self.summary else None,
+            watermark_lag_s=self.summary.watermark_lag_s if self.summary and self.is_active else None,
+            has_input_warning=bool(warnings),
         )
         self._running_status = status if state == "running" else None
         return status
 
     def _get_state(self, now_s: float) -> tuple[str, str]:
+        if self.record.desired_state == "deleted":
+            return "deleting", ""
         if self.record.desired_state == "cancelled":
             return "cancelling" if self.placement else "cancelled", ""
         if (silence_s := now_s - self._summary_received_at_s) > SUMMARY_TIMEOUT_S:
