@@ -42,3 +42,32 @@ A process that is stopped inside a write transaction blocks all other writers un
 transactions, every process would hold that lock several times per lease period. A renewal therefore touches a file, and
 a failing compare-and-swap takes no lock. The window remains for real writes. It delays takeovers and rescales, but not
 the commits of running coordinators, which never write metadata per checkpoint.
+
+## A password and an outage
+
+With a password, 0 of 60 clients of a one-core etcd had recovered 48 s after a 2 s outage. `Authenticate` hashes the
+password with bcrypt, and does not stop when the client gives up. The client sent it inside each attempt's 0.6 s deadline,
+once for each concurrent request, and discarded its token after any error. Sixty hashes at once take several seconds, so every
+one timed out and was sent again.
+
+Now a client has one `Authenticate` per member in flight, without a deadline, and discards a token only when etcd rejects
+it. All 60 had a reply within 8 s, and etcd had used 4.8 s of CPU by then (measured, one run, a busy 8-core machine). The two
+changes were not measured apart. Back-off with jitter was not built: it lowers the rate, but a hash that takes longer than
+the deadline is still wasted.
+
+## SQLite's WAL reset
+
+Before 3.51.3, a write that resets the WAL during another connection's checkpoint can corrupt the database. Python links
+the system's SQLite, here 3.40.1. The corruption was not reproduced.
+
+| Option | Outcome |
+| --- | --- |
+| A rollback journal | Rejected: a paused reader would block all writers, and every role reads 20 times a second |
+| A wheel with its own SQLite | Rejected: a compiled dependency for one race |
+| A file lock from BEGIN until COMMIT returns | Chosen. The automatic checkpoint runs inside COMMIT, so no write overlaps it |
+
+## A full disk
+
+`up`, the controller and the coordinator all exited. The stores were not the cause, since both already report a failed write as
+an outage: the log line about that outage raised `OSError`. Log writes now drop their line, and `up` retries a restart that fails.
+With the cluster directory full for 32 s, `up` kept running and all 4,500 records were right (measured, one run).

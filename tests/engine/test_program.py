@@ -2,6 +2,7 @@ import pytest
 
 from streamscale.engine.program import format_job_traceback, load_job, read_program
 from streamscale.errors import InvalidInputError
+from streamscale.redaction import reveal_text
 
 PREAMBLE = """from streamscale import Job, get_context
 from tests.support.workers import ListSource
@@ -36,14 +37,15 @@ def test_forward_groups_intersect_their_bounds(tmp_path):
         ("def", "SyntaxError"),
         ("events.sink(object())", "line 5: an operator's first argument has type object; expected its name"),
         ("events.map('parse', str, min_parallelism='2')", "min_parallelism of 'parse' is '2'; expected an integer"),
-        ("import sibling_module", "only the job file is submitted"),
+        ("import sibling_module", "install the module here and on every node"),
         ("get_context().parameters['input']", "KeyError: 'input'; parameters given with -p NAME=VALUE: name"),
         pytest.param("#" * 2**20, "the limit is 1048576", id="too-large"),
     ],
 )
 def test_invalid_job_file_names_the_cause(tmp_path, line, message):
-    with pytest.raises(InvalidInputError, match=message):
+    with pytest.raises(InvalidInputError) as caught:
         load_graph(tmp_path, (PREAMBLE + line).encode())
+    assert message in reveal_text(str(caught.value))
 
 
 def test_traceback_starts_in_the_job_file(tmp_path):

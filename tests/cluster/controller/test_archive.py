@@ -1,10 +1,8 @@
-import pytest
+import msgspec
 
-from streamscale.cluster.api import NodeLedgerEntry, TimelinePoint
 from streamscale.cluster.controller.archive import MAX_HISTORY_LENGTH, Archive
-from streamscale.cluster.controller.saving import compute_saving
-from streamscale.cluster.controller.timeline import MAX_POINT_COUNT, Timeline
 from streamscale.cluster.decision_history import create_entry
+from streamscale.cluster.records import JobEvent
 from streamscale.storage.base import StoreUnavailableError
 
 
@@ -60,17 +58,23 @@ async def test_loading_continues_after_a_failed_batch(object_store, monkeypatch)
     assert ([len(successor.get_history(name)) for name in "abcde"], len(paths)) == ([1] * 5, 6)
 
 
-def test_timeline_covers_a_day_and_keeps_a_freshness_spike():
-    timeline = Timeline()
-    for time_s in range(0, 3 * 86400, 20):
-        timeline.add_point(TimelinePoint(t_s=time_s, freshness_s=60 if time_s == 200_000 else 1))
-    assert len(timeline.points) <= MAX_POINT_COUNT
-    assert timeline.points[-1].t_s - timeline.points[0].t_s >= 86400
-    assert [point.freshness_s for point in timeline.points].count(60) == 1
+def encode_events(*events):
+    return [msgspec.msgpack.encode(JobEvent(*event)) for event in events]
 
 
-def test_saving_counts_only_node_time_inside_the_interval():
-    intervals = [(0, None), (0, 50), (0, 50), (90, 110), (110, 120)]
-    ledger = [NodeLedgerEntry(node_id="", requested_at_s=from_s, released_at_s=to_s) for from_s, to_s in intervals]
-    assert compute_saving(ledger, 100, 200) == (2, pytest.approx(0.4))
-    assert compute_saving([], 100, 200) == (0, 0)
+async def test_repeated_events_are_kept_once_and_output_displaces_no_crash(object_store):
+    archive = await load_archive(object_store, 1)
+    crashes = [(time_s, "crash", "KeyError\ntraceback") for time_s in (1.0, 2.0, 5.0)]
+    for count in (1, 2, 3, 3):
+        archive.add_events("job", encode_events(*crashes[:count]))
+    archive.add_events("job", encode_events((6.0, "recovery", "running")))
+    archive.add_events("job", encode_events(*((7.0 + index, "output", "x" * 100) for index in range(5000))))
+    await archive.save_record("job")
+    successor = await load_archive(object_store, 2)
+    history = [(entry.action, entry.reason, entry.outcome_reason) for entry in successor.get_history("job")]
+    assert history == [("crash", "KeyError", "repeated for 4 s"), ("recovery", "running", "")]
+    log = successor.get_log("job")
+    assert [line.time_s for line in (*log[:4], log[-1])] == [1, 2, 5, 6, 5006]
+    assert len(log) < 1000
+    await successor.delete_record("job")
+    assert not object_store.list_objects("controller")

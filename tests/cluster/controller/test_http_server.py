@@ -10,12 +10,13 @@ from pathlib import Path
 import pytest
 
 from streamscale.cluster.api import MAX_REQUEST_BYTES
+from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.controller.endpoints import ENDPOINTS
-from streamscale.cluster.controller.prometheus import MAX_LABELLED_JOB_COUNT
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.cluster.viewer_token import derive_viewer_credentials
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
+from streamscale.redaction import mark_private
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import GRAPH, build_report, send_request
 from tests.support.waiting import wait_until
@@ -47,7 +48,7 @@ def test_every_path_but_the_probes_needs_a_token_and_the_viewer_token_cannot_wri
     for method, path in routes:
         url = client.leader_url + path
         assert [send_request(url, token, method)[0] for token in (None, "wrong", "é")] == [401] * 3
-        expected = 403 if method != "GET" else 404 if "absent" in path else 200
+        expected = 403 if method != "GET" or re.search("/logs|/versions/", path) else 404 if "absent" in path else 200
         assert send_request(url, viewer_token, method)[0] == expected
 
 
@@ -62,6 +63,18 @@ def test_standby_is_healthy_but_not_ready_and_names_the_leader(cluster, client):
     wait_until(names_leader)
     assert json.loads(send_request(f"{standby_url}/healthz", None)[1])["is_leader"] is False
     assert b"streamscale_controller_leader 0" in send_request(f"{standby_url}/metrics", client.credentials.token)[1]
+
+
+def test_standby_forwards_requests_with_the_rights_of_their_token(cluster, client):
+    [standby_url] = set(cluster.controller_urls) - {client.leader_url}
+    report = build_report("forwarded", f"ValueError: {mark_private('a secret')}")
+    ClusterClient(lambda: [standby_url], client.credentials, 60).report_external_job(report)
+    viewer_credentials = derive_viewer_credentials(client.credentials)
+    for url in cluster.controller_urls:
+        for credentials, expected in ((client.credentials, "a secret"), (viewer_credentials, "[redacted]")):
+            response = json.loads(send_request(f"{url}/api/v1/jobs/forwarded", credentials.token)[1])
+            assert response["status"]["reason"] == f"ValueError: {expected}"
+    assert not any("a secret" in process.log_path.read_text() for process in cluster.controllers)
 
 
 def test_paused_leader_is_replaced_and_returns_as_a_standby(cluster, client):
@@ -111,13 +124,15 @@ def test_external_job_receives_its_controls(client):
         client.cancel_job("external")
 
 
-def test_metrics_pass_promtool_have_bounded_cardinality_and_cover_the_alerts(client):
-    for index in range(MAX_LABELLED_JOB_COUNT + 20):
+def test_metrics_pass_promtool_keep_their_series_and_cover_the_alerts(client):
+    for index in range(120):
         client.report_external_job(build_report(f"large-{index}", reserved_slots=5.0))
+    client.report_external_job(build_report("small"))
+    series = re.findall(r"(?m)^\w+{.*}", call_leader(client, "/metrics")[1].decode())
     client.report_external_job(build_report("small", state="failing"))
     text = call_leader(client, "/metrics")[1].decode()
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-    assert len(set(re.findall(r'job_name="(.+?)"', text))) == MAX_LABELLED_JOB_COUNT
+    assert re.findall(r"(?m)^\w+{.*}", text) == series
     assert 'streamscale_job_healthy{job_name="small"} 0' in text
     alert_metrics = set(re.findall(r"streamscale_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
     assert alert_metrics <= set(re.findall(r"# TYPE (\w+)", text))

@@ -1,6 +1,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import JobRecord, JobSummary, ProgramRef, RescaleRequest
@@ -104,3 +105,23 @@ def test_job_that_waited_long_for_its_start_does_not_lack_metrics():
     job = TrackedJob(replace(RECORD, rescale=REQUEST), 1, 0)
     receive_summary(job, 0, state="pending", placement={})
     assert job.awaits_first_metrics(100)
+
+
+def test_freshness_includes_the_age_of_a_late_summary():
+    job = TrackedJob(RECORD, 1, 0)
+    receive_summary(job, 0)
+    assert job.build_status(0, "", 0).freshness_s == 1
+    assert job.get_cached_status(5) is None
+    status = job.build_status(0, "", 5)
+    assert (status.state, status.freshness_s, status.condition) == ("running", 6, "lagging")
+
+
+def test_job_that_rejects_most_of_a_partition_is_unhealthy():
+    job = TrackedJob(RECORD, 1, 0)
+    operators = {"events": OperatorMetrics(source_warning="partition 'a': 98% are malformed")}
+    receive_summary(
+        job, 0, dead_letter_count=37, metrics=JobMetrics(time_s=0, attempt=2, generation=1, operators=operators)
+    )
+    status = job.build_status(0, "", 0)
+    assert (status.condition, status.dead_letter_count) == ("unhealthy", 37)
+    assert status.reason.startswith("Source 'events', partition 'a': 98% are malformed.\nRecords rejected: 37.")
