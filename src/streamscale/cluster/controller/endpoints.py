@@ -105,6 +105,7 @@ async def list_nodes(leader: Leader) -> list[api.NodeStatus]:
             slot_count=leader.nodes.get_capacity(node_id).slot_count,
             reserved_slots=sum(footprint.reserved_slots for footprint in footprints[node_id].values()),
             jobs=sorted(footprints[node_id]),
+            speed=leader.driver.get_node_speed(node_id),
         )
         for node_id, node in leader.nodes.nodes.items()
     ]
