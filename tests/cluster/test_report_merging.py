@@ -1,5 +1,5 @@
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import EpochDone, KeyGroupLoad
+from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport
 
 
 def build_report(*values):
@@ -9,13 +9,16 @@ def build_report(*values):
         attempt=1,
         epoch=1,
         work_s=max(values),
-        records_read=max(values),
+        origins={"events": OriginReport(max(values), max(values), sum(values), sum(values))},
+        due_ranges={"count": [DueRange(5, 5, sum(values))]},
         total_records_read=sum(values),
         unread_count=sum(values),
         offsets={"events": {value: value for value in values}},
         discovered_partitions={"events": list(map(str, values))},
-        active_watermark_ms=min(values),
-        idle_watermark_ms=max(values),
+        active_watermarks_ms={"events": min(values)},
+        idle_watermarks_ms={"events": max(values)},
+        partition_states={"events": dict.fromkeys(values, b"state")},
+        unread_since_s=min(values),
         segments=list(values),
         outputs=list(values),
         handover_bytes=sum(values),

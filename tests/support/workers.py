@@ -21,6 +21,7 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.runtime import WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark
 from streamscale.storage.factory import open_store
 
 
@@ -69,7 +70,7 @@ class WorkerHarness:
         self.attempt = self.generation = self.epoch = self.committed_epoch = self.message_count = 0
         self.links_opened = Future()
         self.links_opened.set_result(None)
-        self.watermarks = {0: protocol.NO_WATERMARK_MS}
+        self.watermarks = {0: NO_WATERMARK_MS}
         self.events, self.segments, self.offsets = [], [], defaultdict(dict)
         self.output = defaultdict(lambda: defaultdict(list))
 
@@ -96,21 +97,26 @@ class WorkerHarness:
         for link in [link for link in self.links if str(slot.index) in link]:
             del self.links[link]
 
-    def start_epoch(self, watermark_ms=protocol.NO_WATERMARK_MS, is_checkpoint=False, record_limit=10**9, **fields):
+    def start_epoch(self, watermark_ms=NO_WATERMARK_MS, is_checkpoint=False, record_limit=10**9, **fields):
         self.epoch += 1
         self.watermarks[self.epoch] = watermark_ms
-        command = protocol.StartEpoch(
-            self.attempt, self.epoch, self.assignment.generation, is_checkpoint, watermark_ms, record_limit, **fields
-        )
+        watermark = protocol.EpochWatermark(self.watermarks[self.epoch - 1], Watermark(watermark_ms), watermark_ms)
+        fields.setdefault("watermarks", dict.fromkeys(self.graph.operators_by_name, watermark))
+        fields["record_limits"] = dict.fromkeys(self.graph.sources, record_limit)
+        command = protocol.StartEpoch(self.attempt, self.epoch, self.assignment.generation, is_checkpoint, **fields)
         self._broadcast(command, None if "handover_since_epoch" in fields else sorted(self.assignment.get_slots()))
+        return command
 
-    def prefetch(self, assignment, is_peer_copy=False):
+    def start_prefetch(self, assignment, is_peer_copy=False):
         for slot in sorted(assignment.get_slots() - self.workers.keys()):
             self._deploy_worker(slot)
         addresses = _list_addresses(assignment)
         origin = {"peer_copy": protocol.PeerCopy(0, 0.0, 3)} if is_peer_copy else {"segments": list(self.segments)}
         generation, epoch = assignment.generation, self.committed_epoch
         self._broadcast(protocol.Prefetch(self.attempt, generation, epoch, assignment, addresses, **origin))
+
+    def prefetch(self, assignment, is_peer_copy=False):
+        self.start_prefetch(assignment, is_peer_copy)
         self.run_until(
             lambda: len(self.get_events(protocol.Prefetched, generation=assignment.generation)) == len(self.workers)
         )
@@ -119,16 +125,19 @@ class WorkerHarness:
         self._broadcast(protocol.CancelPrefetch(self.attempt))
         self._stop_unused_workers()
 
-    def checkpoint(self, watermark_ms=protocol.NO_WATERMARK_MS):
+    def checkpoint(self, watermark_ms=NO_WATERMARK_MS):
         """Start a checkpoint epoch, and commit everything up to it."""
         self.start_epoch(watermark_ms, is_checkpoint=True)
         worker_count = len(self.assignment.get_slots())
         self.run_until(lambda: len(self.get_events(protocol.EpochDone, epoch=self.epoch)) == worker_count)
-        for epoch in range(self.committed_epoch + 1, self.epoch + 1):
+        self.commit_epochs(self.epoch)
+
+    def commit_epochs(self, last_epoch):
+        for epoch in range(self.committed_epoch + 1, last_epoch + 1):
             for done in self.get_events(protocol.EpochDone, epoch=epoch):
                 self._commit_report(done)
-        self.committed_epoch = self.epoch
-        self._broadcast(protocol.Commit(self.attempt, self.epoch, self.assignment.generation, self.epoch))
+        self.committed_epoch = last_epoch
+        self._broadcast(protocol.Commit(self.attempt, last_epoch, self.assignment.generation, last_epoch))
         self._stop_unused_workers()
 
     def get_events(self, event_type, **fields):
@@ -138,6 +147,12 @@ class WorkerHarness:
             if isinstance(event, event_type)
             and all(getattr(event, name) == value for name, value in {"attempt": self.attempt, **fields}.items())
         ]
+
+    def wait_for_metrics(self):
+        """Return the operators of the next MetricsReport."""
+        report_count = len(self.get_events(protocol.MetricsReport))
+        self.run_until(lambda: len(self.get_events(protocol.MetricsReport)) > report_count)
+        return self.get_events(protocol.MetricsReport)[-1].operators
 
     def run_until(self, is_done, timeout_s=120.0):
         deadline_s = time.monotonic() + timeout_s
@@ -202,7 +217,6 @@ class WorkerHarness:
             self.assignment,
             _list_addresses(self.assignment),
             self.committed_epoch,
-            self.watermarks[self.committed_epoch],
             self.partitions,
             {source: dict(offsets) for source, offsets in self.offsets.items()},
             list(self.segments) if slot in self.assignment.get_slots() else [],

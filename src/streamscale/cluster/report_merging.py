@@ -1,9 +1,10 @@
 """Merges an epoch's EpochDone events: an agent those of its workers, and a coordinator those of its nodes."""
 
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from typing import Generic, TypeVar
 
-from streamscale.engine.protocol import EpochDone, KeyGroupLoad
+from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport
 
 _LOAD_DECAY = 0.9  # per epoch
 
@@ -12,28 +13,45 @@ Load = TypeVar("Load", int, float)
 
 
 class ReportMerger(Generic[Sender]):
-    """Use one per generation. It takes work_s and records_read from the senders with the most in recent epochs.
+    """Use one per generation. It takes work times and record counts from the senders that recently had the most.
 
     In a wide job a different worker is the slowest in each epoch. That adds latency, but does not limit throughput.
     """
 
     def __init__(self) -> None:
-        self._recent_records: dict[Sender, float] = {}
-        self._recent_work_s: dict[Sender, float] = {}
+        # By origin, with "" for the whole worker.
+        self._recent_records: defaultdict[str, dict[Sender, float]] = defaultdict(dict)
+        self._recent_work_s: defaultdict[str, dict[Sender, float]] = defaultdict(dict)
 
     def merge_reports(self, reports: Mapping[Sender, EpochDone]) -> EpochDone:
         first = next(iter(reports.values()))
         if len(reports) == 1:
             return first
-        work_s = _select_load({sender: each.work_s for sender, each in reports.items()}, self._recent_work_s)
-        count = _select_load({sender: each.records_read for sender, each in reports.items()}, self._recent_records)
-        total = EpochDone(first.attempt, first.epoch, work_s, count)
-        for report in reports.values():
+        work_s = _select_load({sender: each.work_s for sender, each in reports.items()}, self._recent_work_s[""])
+        total = EpochDone(first.attempt, first.epoch, work_s)
+        origins: dict[str, dict[Sender, OriginReport]] = {}
+        for sender, report in reports.items():
             _add_report(total, report)
-        active_ms = [each.active_watermark_ms for each in reports.values() if each.active_watermark_ms is not None]
-        idle_ms = [each.idle_watermark_ms for each in reports.values() if each.idle_watermark_ms is not None]
-        total.active_watermark_ms, total.idle_watermark_ms = min(active_ms, default=None), max(idle_ms, default=None)
+            for name, origin in report.origins.items():
+                origins.setdefault(name, {})[sender] = origin
+        total.origins = {name: self._merge_origin(name, parts) for name, parts in origins.items()}
+        total.due_ranges = {name: _merge_equal_ranges(ranges) for name, ranges in total.due_ranges.items()}
         return total
+
+    def _merge_origin(self, name: str, parts: Mapping[Sender, OriginReport]) -> OriginReport:
+        return OriginReport(
+            _select_load({sender: each.work_s for sender, each in parts.items()}, self._recent_work_s[name]),
+            _select_load({sender: each.record_count for sender, each in parts.items()}, self._recent_records[name]),
+            sum([each.total_count for each in parts.values()]),
+            sum([each.backlog_count for each in parts.values()]),
+        )
+
+
+def _merge_equal_ranges(ranges: list[DueRange]) -> list[DueRange]:
+    counts = Counter[tuple[int, int]]()
+    for each in ranges:
+        counts[each.first_ms, each.last_ms] += each.count
+    return [DueRange(*times_ms, count) for times_ms, count in counts.items()]
 
 
 def _add_report(total: EpochDone, report: EpochDone) -> None:
@@ -46,8 +64,18 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     total.handover_wait_s = max(total.handover_wait_s, report.handover_wait_s)
     for source, offsets in report.offsets.items():
         total.offsets.setdefault(source, {}).update(offsets)
+    for source, states in report.partition_states.items():
+        total.partition_states.setdefault(source, {}).update(states)
+    if (since_s := report.unread_since_s) is not None:
+        total.unread_since_s = since_s if total.unread_since_s is None else min(since_s, total.unread_since_s)
     for source, names in report.discovered_partitions.items():
         total.discovered_partitions.setdefault(source, []).extend(names)
+    for source, time_ms in report.active_watermarks_ms.items():
+        total.active_watermarks_ms[source] = min(time_ms, total.active_watermarks_ms.get(source, time_ms))
+    for source, time_ms in report.idle_watermarks_ms.items():
+        total.idle_watermarks_ms[source] = max(time_ms, total.idle_watermarks_ms.get(source, time_ms))
+    for operator, ranges in report.due_ranges.items():
+        total.due_ranges.setdefault(operator, []).extend(ranges)
     for group, part in report.loads.items():
         load = total.loads.setdefault(group, KeyGroupLoad(b"", b"", b""))
         load.key_groups += part.key_groups

@@ -4,15 +4,20 @@ import math
 import operator as standard_operator
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from functools import partial
 from numbers import Integral
-from typing import Any, TypedDict, Unpack
+from typing import Any, NamedTuple, TypedDict, Unpack, get_args
 
 from numpy.typing import DTypeLike
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.engine.batch import Array, Batch, Key
 from streamscale.engine.connectors.base import Sink, Source
+from streamscale.engine.operators.asynchronous import (
+    DEFAULT_CONCURRENCY,
+    DEFAULT_TIMEOUT_S,
+    AsyncMapOperator,
+    is_async_function,
+)
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.batch_state import BatchState, build_schema
 from streamscale.engine.operators.keyed import (
@@ -21,16 +26,21 @@ from streamscale.engine.operators.keyed import (
     RecordKeyedOperator,
     State,
     TimerFunction,
+    TimerOperator,
 )
 from streamscale.engine.operators.sink import SinkOperator
-from streamscale.engine.operators.stateless import MapOperator, filter_records, flat_map_records, map_records
+from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
+from streamscale.engine.operators.step import ErrorPolicy
+from streamscale.engine.operators.value_codec import ValueCodec
 from streamscale.engine.operators.window import (
     AddBatchFunction,
+    BatchWindowOperator,
+    RecordWindowOperator,
     ResultBatchFunction,
     Window,
     WindowOperator,
-    build_record_window,
 )
+from streamscale.engine.state.schema import encode_schema
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorKind, OperatorSpec, Partitioning, validate_name
 
@@ -45,18 +55,35 @@ class Bounds(TypedDict, total=False):
     initial_parallelism: int | None
 
 
+class OperatorOptions(Bounds, total=False):
+    # Called once in each worker that runs the operator, before its first record there. It may be `async def`.
+    setup: Callable[[], object]
+
+
+class StatelessOptions(OperatorOptions, total=False):
+    on_error: ErrorPolicy
+    # For an `async def` function: the most calls in progress per subtask, and the time limit of each.
+    concurrency: int
+    timeout_s: float
+
+
+class RecordKeyFunction(NamedTuple):
+    get_key: Callable[[Any], Key]
+
+
 @dataclass(frozen=True)
 class Input:
     upstream: str
     partitioning: Partitioning | None = None  # None: hash for stateful operators, otherwise forward
-    get_keys: KeyFunction | None = None
+    get_keys: KeyFunction | RecordKeyFunction | None = None
 
 
 @dataclass(frozen=True)
 class Vertex:
     spec: OperatorSpec
-    implementation: Source | Operator
+    implementation: Source | Operator | AsyncMapOperator
     inputs: tuple[Input, ...]
+    setup: Callable[[], object] | None = None
 
 
 class Job:
@@ -96,7 +123,8 @@ class Stream:
         if key is None:
             return self._replace_inputs(partitioning="hash")
         get_key = standard_operator.itemgetter(key) if isinstance(key, str) else key
-        return self.key_batches_by(lambda batch: [get_key(record) for record in batch.to_records()])
+        _refuse_async_functions("key_by", get_key)
+        return self._replace_inputs(partitioning="hash", get_keys=RecordKeyFunction(get_key))
 
     def key_batches_by(self, get_keys: KeyFunction) -> "Stream":
         """Partition by the keys that get_keys returns for a batch."""
@@ -110,19 +138,20 @@ class Stream:
         """Run the next operator in the same subtasks as this one."""
         return self._replace_inputs(partitioning="forward")
 
-    def map(self, name: str, function: Callable[[Any], Any], **bounds: Unpack[Bounds]) -> "Stream":
-        return self.map_batches(name, partial(map_records, function), **bounds)
+    def map(self, name: str, function: Callable[[Any], Any], **options: Unpack[StatelessOptions]) -> "Stream":
+        return self._add_stateless_operator(name, function, "map", **options)
 
-    def filter(self, name: str, predicate: Callable[[Any], object], **bounds: Unpack[Bounds]) -> "Stream":
-        return self.map_batches(name, partial(filter_records, predicate), **bounds)
+    def filter(self, name: str, predicate: Callable[[Any], object], **options: Unpack[StatelessOptions]) -> "Stream":
+        return self._add_stateless_operator(name, predicate, "filter", **options)
 
-    def flat_map(
-        self, name: str, function: Callable[[Any], Iterable[Any] | None], **bounds: Unpack[Bounds]
+    def flat_map(self, name: str, function: Callable[[Any], Any], **options: Unpack[StatelessOptions]) -> "Stream":
+        return self._add_stateless_operator(name, function, "flat_map", **options)
+
+    def map_batches(
+        self, name: str, function: Callable[[Batch], Batch], **options: Unpack[OperatorOptions]
     ) -> "Stream":
-        return self.map_batches(name, partial(flat_map_records, function), **bounds)
-
-    def map_batches(self, name: str, function: Callable[[Batch], Batch], **bounds: Unpack[Bounds]) -> "Stream":
-        return self._add_operator(name, "map", MapOperator(function), bounds)
+        _refuse_async_functions(name, function)
+        return self._add_operator(name, "map", BatchMapOperator(function), options)
 
     def process(
         self,
@@ -131,10 +160,19 @@ class Stream:
         *,
         state: type[State],
         on_timer: TimerFunction[State] | None = None,
-        **bounds: Unpack[Bounds],
+        on_error: ErrorPolicy = "fail",
+        **options: Unpack[OperatorOptions],
     ) -> "Stream":
         """Call function(record, context) for each key's records in source order; emit what it yields."""
-        return self._add_operator(name, "keyed", RecordKeyedOperator(function, state, on_timer), bounds)
+        _validate_error_policy(name, on_error)
+        _refuse_async_functions(name, function, on_timer)
+        codec = ValueCodec(state, name)
+        implementation = (
+            TimerOperator(function, on_timer, codec, on_error)
+            if on_timer
+            else RecordKeyedOperator(function, codec, on_error)
+        )
+        return self._add_operator(name, "keyed", implementation, options, state_schema=encode_schema(state))
 
     def process_batches(
         self,
@@ -144,14 +182,15 @@ class Stream:
         state: Mapping[str, DTypeLike],
         initial_keys: Callable[[], Iterable[Array]] = tuple,
         initialize: Callable[[BatchState], None] = lambda state: None,
-        **bounds: Unpack[Bounds],
+        **options: Unpack[OperatorOptions],
     ) -> "Stream":
         """Call function(batch, state) for each epoch's records, in source order.
 
         Before a new job's first record, initialize receives the state of each array from initial_keys().
         """
+        _refuse_async_functions(name, function, initial_keys, initialize)
         implementation = BatchKeyedOperator(function, build_schema(state), initial_keys, initialize)
-        return self._add_operator(name, "keyed", implementation, bounds)
+        return self._add_operator(name, "keyed", implementation, options)
 
     def window(
         self,
@@ -161,11 +200,15 @@ class Stream:
         state: type[State],
         add: Callable[[State, Any], State],
         result: Callable[[Window, State], Any],
-        **bounds: Unpack[Bounds],
+        on_error: ErrorPolicy = "fail",
+        **options: Unpack[OperatorOptions],
     ) -> "Stream":
         """Fold each key's records per tumbling window, starting from state(); emit result when it closes."""
         size_ms = _convert_window_size(name, size_s)
-        return self._add_operator(name, "window", build_record_window(size_ms, state, add, result), bounds, size_ms)
+        _validate_error_policy(name, on_error)
+        _refuse_async_functions(name, add, result)
+        implementation = RecordWindowOperator(size_ms, state, add, result, ValueCodec(state, name), on_error)
+        return self._add_operator(name, "window", implementation, options, state_schema=encode_schema(state))
 
     def window_batches(
         self,
@@ -175,12 +218,13 @@ class Stream:
         state: Mapping[str, DTypeLike],
         add: AddBatchFunction,
         result: ResultBatchFunction,
-        **bounds: Unpack[Bounds],
+        **options: Unpack[OperatorOptions],
     ) -> "Stream":
         """The batch form of window. Each entry of the state is one (key, window)."""
         size_ms = _convert_window_size(name, size_s)
-        implementation = WindowOperator(size_ms, build_schema(state), add, result)
-        return self._add_operator(name, "window", implementation, bounds, size_ms)
+        _refuse_async_functions(name, add, result)
+        implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
+        return self._add_operator(name, "window", implementation, options)
 
     def sink(
         self,
@@ -188,33 +232,68 @@ class Stream:
         connector: Sink | None = None,
         *,
         transform: Callable[[Batch], Batch] | None = None,
-        **bounds: Unpack[Bounds],
+        **options: Unpack[OperatorOptions],
     ) -> None:
         """Commit the records, after transform, as output; connector also publishes them externally."""
         if name == DEAD_LETTER_OUTPUT:
             raise InvalidInputError(f"sink name {name!r} is reserved")
         if not isinstance(connector, Sink | None):
             raise InvalidInputError(f"connector of sink {name!r} is {connector!r}; expected a Sink")
-        self._add_operator(name, "sink", SinkOperator(connector, transform), bounds)
+        _refuse_async_functions(name, transform)
+        self._add_operator(name, "sink", SinkOperator(connector, transform), options)
 
     def _replace_inputs(self, **changes: Any) -> "Stream":
         return Stream(self.job, tuple(replace(input_, **changes) for input_ in self.inputs))
 
+    def _add_stateless_operator(
+        self,
+        name: str,
+        function: Callable[[Any], Any],
+        result_kind: ResultKind,
+        on_error: ErrorPolicy = "fail",
+        concurrency: int = DEFAULT_CONCURRENCY,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        _validate_error_policy(name, on_error)
+        if not is_async_function(function):
+            if (concurrency, timeout_s) != (DEFAULT_CONCURRENCY, DEFAULT_TIMEOUT_S):
+                raise InvalidInputError(f"concurrency and timeout_s of {name!r} need an `async def` function")
+            return self._add_operator(name, "map", RecordMapOperator(function, result_kind, on_error), options)
+        if not isinstance(concurrency, int) or concurrency < 1:
+            raise InvalidInputError(f"concurrency of {name!r} is {concurrency!r}; expected an integer of at least 1")
+        if not isinstance(timeout_s, int | float) or not timeout_s > 0:
+            raise InvalidInputError(f"timeout_s of {name!r} is {timeout_s!r}; expected a positive number")
+        implementation = AsyncMapOperator(function, result_kind, on_error, concurrency, timeout_s)
+        return self._add_operator(name, "map", implementation, options)
+
     def _add_operator(
-        self, name: str, kind: OperatorKind, implementation: Operator, bounds: Bounds, window_size_ms: int = 0
+        self,
+        name: str,
+        kind: OperatorKind,
+        implementation: Operator | AsyncMapOperator,
+        options: OperatorOptions,
+        **spec_fields: Any,
     ) -> "Stream":
         if not isinstance(name, str):
             raise InvalidInputError(f"an operator's first argument has type {type(name).__name__}; expected its name")
+        bounds: dict[str, Any] = {option: value for option, value in options.items() if option != "setup"}
+        if unknown := bounds.keys() - Bounds.__annotations__:
+            raise InvalidInputError(f"operator {name!r} does not accept the option {min(unknown)}")
+        if (setup := options.get("setup")) is not None and not callable(setup):
+            raise InvalidInputError(f"setup of {name!r} has type {type(setup).__name__}; expected a function")
         _validate_integers(name, bounds)
         default_partitioning: Partitioning = "forward"
-        signature = [f"window of {window_size_ms} ms"] if window_size_ms else []
+        signature = [f"window of {implementation.size_ms} ms"] if isinstance(implementation, WindowOperator) else []
         if isinstance(implementation, StatefulOperator):
             default_partitioning = "hash"
             signature += [f"{column}: {dtype}" for column, dtype in implementation.schema.items()]
         edges = tuple(Edge(input_.upstream, input_.partitioning or default_partitioning) for input_ in self.inputs)
         publishes = isinstance(implementation, SinkOperator) and implementation.connector is not None
-        spec = OperatorSpec(name, kind, edges, state_signature=", ".join(signature), publishes=publishes, **bounds)
-        self.job.vertices.append(Vertex(spec, implementation, self.inputs))
+        spec = OperatorSpec(
+            name, kind, edges, state_signature=", ".join(signature), publishes=publishes, **bounds, **spec_fields
+        )
+        self.job.vertices.append(Vertex(spec, implementation, self.inputs, setup))
         return Stream(self.job, (Input(name),))
 
 
@@ -222,6 +301,16 @@ def _validate_integers(name: str, options: Mapping[str, object]) -> None:
     for option, value in options.items():
         if not isinstance(value, Integral | None):
             raise InvalidInputError(f"{option} of {name!r} is {value!r}; expected an integer")
+
+
+def _validate_error_policy(name: str, on_error: ErrorPolicy) -> None:
+    if on_error not in get_args(ErrorPolicy):
+        raise InvalidInputError(f"on_error of {name!r} is {on_error!r}; expected 'fail' or 'dead_letter'")
+
+
+def _refuse_async_functions(name: str, *functions: object) -> None:
+    if any(map(is_async_function, filter(callable, functions))):
+        raise InvalidInputError(f"a function of {name!r} is `async def`; only map, filter and flat_map accept one")
 
 
 def _convert_window_size(name: str, size_s: float) -> int:

@@ -18,6 +18,7 @@ from streamscale.engine.batch import Array, Batch, concatenate_batches
 from streamscale.engine.grouping import group_identities, invert_permutation, scatter_rows
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.spec import MAX_SOURCE_COUNT
+from streamscale.graph.watermark import compute_firing_order
 
 _OFFSET_BITS = 45
 _SOURCE_SHIFT = 59
@@ -25,6 +26,10 @@ MAX_OFFSET = 2**_OFFSET_BITS - 1
 MAX_PARTITION_COUNT = 2 ** (_SOURCE_SHIFT - _OFFSET_BITS)
 _FIRED_POSITION_BASE = np.uint64((MAX_SOURCE_COUNT << _SOURCE_SHIFT) + 2 ** (_SOURCE_SHIFT - 1))
 _LEVELS_PER_OPERATOR = 3
+# The most significant level. It has the low bits of the partition index, and the offset, of a merged record.
+_LOCATION_LEVEL = -(2**15)
+_LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
+_MERGE_TIME_SHIFT = 16
 
 
 @dataclass(slots=True)
@@ -82,6 +87,20 @@ class OrderedBatch:
         paths = {**self.paths, -operator_index: np.full(len(self), input_index, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
 
+    def locate_record(self, index: int) -> tuple[int, int, int] | None:
+        """Return a record's (source index, partition index, offset), or None if it derives from a window or timer."""
+        position = int(self.positions[index])
+        if (source_index := position >> _SOURCE_SHIFT) == MAX_SOURCE_COUNT:
+            return None
+        if _LOCATION_LEVEL in self.paths and (location := int(self.paths[_LOCATION_LEVEL][index])):
+            low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
+            return (
+                source_index,
+                position % 2**_MERGE_TIME_SHIFT << _LOCATION_INDEX_BITS | low_bits,
+                location & MAX_OFFSET,
+            )
+        return source_index, (position >> _OFFSET_BITS) % MAX_PARTITION_COUNT, position & MAX_OFFSET
+
     def _attach_order(self, batch: Batch, indexes: Array) -> "OrderedBatch":
         paths = {level: column.take(indexes) for level, column in self.paths.items()}
         return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.lazy_columns), self.positions.take(indexes), paths)
@@ -97,14 +116,39 @@ def order_source_records(
     return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, {})
 
 
+def order_merged_records(
+    batch: Batch,
+    source_index: int,
+    partition_indexes: list[int],
+    record_counts: ArrayLike,
+    offsets: ArrayLike,
+    merge_times_ms: Array,
+) -> OrderedBatch:
+    """Like order_source_records, but by (source, merge time, partition, offset), for any number of partitions."""
+    indexes = np.array(partition_indexes, np.uint64).repeat(np.asarray(record_counts, np.intp))
+    positions = merge_times_ms.view(np.uint64) << _MERGE_TIME_SHIFT | indexes >> _LOCATION_INDEX_BITS
+    positions |= source_index << _SOURCE_SHIFT
+    # The top bit tells it from the 0 of a record without this level.
+    locations = indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | 1 << 63
+    return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, {_LOCATION_LEVEL: locations})
+
+
 def order_fired_records(batch: Batch, operator_index: int) -> OrderedBatch:
-    """Order window results or timers, whose (time, key) pairs are distinct. String keys sort by their hash."""
+    """Order window results or timers, whose (time, key) pairs are distinct, as a Watermark covers them."""
     hashes, tags = hash_keys(batch.keys)
-    is_integer = tags == 0
-    hashes[is_integer] = batch.keys[is_integer].astype(np.int64).view(np.uint64) ^ np.uint64(2**63)
     level = operator_index * _LEVELS_PER_OPERATOR
     positions = batch.times_ms.astype(np.uint64) + _FIRED_POSITION_BASE
-    return OrderedBatch(batch, positions, {level: tags, level + 1: hashes})
+    return OrderedBatch(batch, positions, {level: compute_firing_order(hashes), level + 1: tags})
+
+
+def count_source_records(records: OrderedBatch, source_index: int) -> int:
+    """Return how many of records derive from the source."""
+    return int(np.count_nonzero(records.positions >> np.uint64(_SOURCE_SHIFT) == source_index))
+
+
+def count_fired_records(records: OrderedBatch, operator_index: int) -> int:
+    """Return how many of records derive from the operator's windows or timers."""
+    return int(np.count_nonzero(records.paths.get(operator_index * _LEVELS_PER_OPERATOR, ())))
 
 
 def concatenate_ordered(parts: Sequence[OrderedBatch | None]) -> OrderedBatch | None:

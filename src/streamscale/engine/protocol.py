@@ -4,10 +4,15 @@ import msgspec
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.work import GroupWork
+from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.assignment_change import AssignmentChange
+from streamscale.graph.watermark import NO_WATERMARK_MS as NO_WATERMARK_MS
+from streamscale.graph.watermark import Watermark
 
-NO_WATERMARK_MS = -(2**62)
+# Workers report the timers that are due up to this long after EpochWatermark.input_ms.
+TIMER_LOOKAHEAD_MS = 10_000
 # A peer copy is sent in parts: records wait while one is encoded, and behind it on the connection.
 COPY_PART_BYTES = 4 << 20
 
@@ -15,6 +20,8 @@ COPY_PART_BYTES = 4 << 20
 Offsets = dict[str, dict[int, int]]
 # Source name -> partition names. A partition's index is its position in the job's append-only list.
 PartitionNames = dict[str, list[str]]
+# Source name -> partition index -> what its reader checkpoints beside the offset.
+PartitionStates = dict[str, dict[int, bytes]]
 
 
 class JobProgram(msgspec.Struct, frozen=True):
@@ -48,7 +55,6 @@ class Deploy(Message):
     assignment: Assignment
     addresses: list[tuple[Slot, str]]
     epoch: int
-    watermark_ms: int
     partitions: PartitionNames
     offsets: Offsets
     segments: list[SegmentRef]  # the live segments of this worker's key groups, oldest first
@@ -56,6 +62,16 @@ class Deploy(Message):
     variables: dict[str, str]
     # False loads all state before the first record, as the restart rescale mode does.
     lazy_restore: bool = True
+    lineage: Lineage = Lineage()
+    partition_states: PartitionStates = {}
+
+
+class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
+    """Event time in one epoch, for an operator with windows or timers."""
+
+    previous_ms: int = NO_WATERMARK_MS  # a record whose window ends by this time is late
+    current: Watermark = Watermark()  # what it covers fires after the epoch's records
+    input_ms: int = NO_WATERMARK_MS  # the watermark of the inputs; what is due by it and not covered is backlog
 
 
 class StartEpoch(Message):
@@ -68,8 +84,8 @@ class StartEpoch(Message):
     epoch: int
     generation: int
     is_checkpoint: bool
-    watermark_ms: int  # windows and timers up to it fire after the epoch's records
-    record_limit: int  # for each source of a worker, however many of its subtasks share that worker's thread
+    watermarks: dict[str, EpochWatermark] = {}  # by operator
+    record_limits: dict[str, int] = {}  # by source, for each worker, however many subtasks share its thread
     new_partitions: PartitionNames = {}  # appended before the cut
     # False while a rescale is in flight: new owners would have to load a rewritten key group again.
     # Only a small, fragmented store then writes bases.
@@ -79,7 +95,7 @@ class StartEpoch(Message):
     # Loads are comparable only if all workers count the same epochs (journal/wide-rescale.md).
     reports_loads: bool = False
     is_leaving: bool = False  # at the switch: the receiver is not in the new generation
-    # The largest EpochDone.unread_count of any worker, or 0. A worker with a smaller one lowers its record_limit.
+    # The largest EpochDone.unread_count of any worker, or 0. A worker with a smaller one lowers its limits.
     max_unread_count: int = 0
 
 
@@ -117,6 +133,7 @@ class Prefetch(Message):
     # A worker may run estimate_read_cost(segments) / cost_per_concurrent_read reads of the store at once.
     cost_per_concurrent_read: float = 1.0
     peer_copy: PeerCopy | None = None  # only in the last rounds, which then go to every old and new worker
+    change: AssignmentChange | None = None  # only in the first round, relative to the current assignment
 
 
 class CancelPrefetch(Message):
@@ -138,6 +155,23 @@ class KeyGroupLoad(msgspec.Struct, array_like=True):
     state_bytes: bytes  # int64
 
 
+class OriginReport(msgspec.Struct, array_like=True, gc=False):
+    """An origin creates records: it is a source, or an operator's windows or timers. Each has its own work budget."""
+
+    work_s: float = 0.0  # the part of EpochDone.work_s spent on its records and on those derived from them
+    record_count: int = 0  # read or fired by the worker; after a merge, by the worker with the most
+    total_count: int = 0  # by all workers
+    backlog_count: int = 0  # left unread, or due and not fired
+
+
+class DueRange(msgspec.Struct, array_like=True, gc=False):
+    """count windows or timers are due at times that are spread evenly from first_ms to last_ms."""
+
+    first_ms: int
+    last_ms: int
+    count: int
+
+
 class EpochDone(Message):
     """Every operator of the worker has processed epoch. An upload can delay it past that of later epochs.
 
@@ -146,15 +180,18 @@ class EpochDone(Message):
 
     epoch: int
     work_s: float = 0.0  # wall-clock time spent on the epoch, and on publishing since the previous one
-    records_read: int = 0  # the most records that one source of this worker read
-    total_records_read: int = 0  # by all of its sources
-    unread_count: int = 0  # the estimated records that record_limit left unread
+    total_records_read: int = 0  # by all of the worker's sources
+    unread_count: int = 0  # the estimated records that record_limits left unread
+    origins: dict[str, OriginReport] = {}
     offsets: Offsets = {}  # the cuts of the partitions that advanced
+    partition_states: PartitionStates = {}  # those that changed, in a checkpoint epoch
+    unread_since_s: float | None = None  # the Unix time at which the oldest unread record arrived
     discovered_partitions: PartitionNames = {}  # repeated until a StartEpoch adds them
-    # The minimum over this worker's active partitions, and the maximum over its idle ones. The job's
-    # watermark is the minimum of the former or, if no partition is active, the maximum of the latter.
-    active_watermark_ms: int | None = None
-    idle_watermark_ms: int | None = None
+    # By source: the minimum over this worker's active partitions, and the maximum over its idle ones.
+    active_watermarks_ms: dict[str, int] = {}
+    idle_watermarks_ms: dict[str, int] = {}
+    # For every operator with windows or timers: its open windows, or its timers up to TIMER_LOOKAHEAD_MS.
+    due_ranges: dict[str, list[DueRange]] = {}
     segments: list[SegmentRef] = []
     outputs: list[OutputRef] = []
     # Small writes. The agent stores them in the node's bundles and moves them to segments and outputs.
@@ -184,6 +221,10 @@ class Published(Message):
     """This worker has published all of its parts of epoch."""
 
     epoch: int
+
+
+class CheckpointRequest(Message):
+    """A sink must commit dead letters before it can publish. Repeated until they are committed."""
 
 
 class MetricsReport(Message):
@@ -234,6 +275,7 @@ WorkerEvent = (
     | SourceBacklog
     | Prefetched
     | Published
+    | CheckpointRequest
     | MetricsReport
     | Progress
     | Printed

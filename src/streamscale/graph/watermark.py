@@ -31,5 +31,10 @@ class Watermark(NamedTuple):
         return np.asarray(due_times_ms < self.time_ms + is_below_bound)
 
 
+def compute_firing_order(key_hashes: Hashes) -> Hashes:
+    """Return the values by which results with equal due times sort. Their high bits are the firing hash."""
+    return key_hashes << np.uint64(64 - FIRING_HASH_BITS) | key_hashes >> np.uint64(FIRING_HASH_BITS)
+
+
 # By operator name. An absent operator has Watermark().
 Watermarks = dict[str, Watermark]

@@ -58,7 +58,7 @@ class ScriptedCoordinator:
         )
 
     def start_checkpoint(self, *jobs):
-        commands = [Deploy(1, Assignment(1, {}, {}), [], 0, 0, {}, {}, [], [], {}), StartEpoch(1, 1, 1, True, 0, 0)]
+        commands = [Deploy(1, Assignment(1, {}, {}), [], 0, {}, {}, [], [], {}), StartEpoch(1, 1, 1, True)]
         relays = [protocol.Relay(job, 1, self._slot_indexes[job], command) for command in commands for job in jobs]
         self.send_commands(*relays)
 

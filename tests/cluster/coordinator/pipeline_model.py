@@ -4,6 +4,12 @@ import heapq
 import math
 import random
 
+from streamscale.engine.protocol import EpochDone, OriginReport
+
+
+def build_report(record_count, work_s, is_limited):
+    return EpochDone(1, 1, work_s, origins={"events": OriginReport(work_s, record_count, record_count, is_limited)})
+
 
 class PipelineModel:
     def __init__(self, pacer, depth, arrival_rate, record_cost_s, fixed_cost_s=0.001, backlog=0, noise=0.0):
@@ -20,18 +26,20 @@ class PipelineModel:
         self._running = []  # a heap of (end time, start time, span, record count, work, is_limited)
         self._epoch = 0
         self._started_at_s = self.now_s
-        pacer.configure(1.0, depth, reader_count=1, worker_count=depth)
+        pacer.configure(1.0, depth, {"events": 1}, worker_count=depth)
 
     def run_for(self, duration_s):
         """Return (latency_s, record_count, is_limited) for each epoch that completed."""
         end_s, completed = self.now_s + duration_s, []
         while self.now_s < end_s:
             running_count = len(self._running)
-            start_s = self.pacer.get_next_start_s(running_count) if self.pacer.has_room(running_count, 0) else math.inf
+            start_s = (
+                self.pacer.get_next_start_s(running_count) if self.pacer.can_admit_epoch(running_count, 0) else math.inf
+            )
             if self._running and self._running[0][0] <= start_s:
                 self.now_s, started_at_s, span_s, record_count, work_s, is_limited = heapq.heappop(self._running)
                 self.pacer.record_backlog(is_limited, int(self.backlog))
-                self.pacer.record_epoch(record_count, work_s, span_s, is_limited)
+                self.pacer.record_epoch(build_report(record_count, work_s, is_limited), span_s)
                 completed.append((self.now_s - started_at_s, record_count, is_limited))
             else:
                 self.now_s = max(self.now_s, start_s)
@@ -43,7 +51,7 @@ class PipelineModel:
         span_s, self._started_at_s = self.now_s - self._started_at_s, self.now_s
         self.backlog += self.arrival_rate * span_s
         self.pacer.start_epoch(self.now_s)
-        record_count = min(int(self.backlog), self.pacer.get_record_limit(self._epoch))
+        record_count = min(int(self.backlog), self.pacer.get_record_limits(self._epoch)["events"])
         self.backlog -= record_count
         work_s, time_s = self._fixed_cost_s + record_count * self.record_cost_s, self.now_s
         work_s *= self._random.lognormvariate(-(self._noise**2) / 2, self._noise)

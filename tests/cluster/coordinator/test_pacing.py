@@ -1,9 +1,12 @@
 import itertools
+import math
+from collections import deque
 
 import pytest
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
-from tests.cluster.coordinator.pipeline_model import PipelineModel
+from streamscale.engine.protocol import EpochDone, OriginReport
+from tests.cluster.coordinator.pipeline_model import PipelineModel, build_report
 
 
 def test_small_job_has_one_epoch_per_checkpoint():
@@ -58,7 +61,7 @@ def test_queues_stay_short_while_traffic_rises_past_the_capacity():
 
 def test_checkpoints_are_due_once_early_and_then_at_multiples_of_the_interval():
     pacer = EpochPacer()
-    pacer.configure(interval_s=5.0, depth=2, reader_count=1, worker_count=1)
+    pacer.configure(interval_s=5.0, depth=2, reader_counts={"events": 1}, worker_count=1)
     pacer.start_epoch(101.3)
     checkpoint_times_s = [time_s for _ in range(12) if pacer.start_epoch(time_s := pacer.get_next_start_s(0))]
     assert checkpoint_times_s == [103, 105, 110]
@@ -71,8 +74,8 @@ def test_busy_job_has_longer_epochs_if_it_is_wide_and_its_stages_share_workers(
     worker_count, subtasks_per_worker, expected_s
 ):
     pacer = EpochPacer()
-    pacer.record_epoch(records_read=1000, work_s=2.0, span_s=2.0, is_limited=False)
-    pacer.configure(1.0, 8, 1, worker_count, subtasks_per_worker)
+    pacer.record_epoch(build_report(1000, work_s=2.0, is_limited=False), span_s=2.0)
+    pacer.configure(1.0, 8, {"events": 1}, worker_count, subtasks_per_worker)
     assert pacer.epoch_length_s == expected_s
 
 
@@ -81,14 +84,14 @@ def test_busy_job_has_longer_epochs_if_it_is_wide_and_its_stages_share_workers(
 )
 def test_limits_are_proportional_only_in_a_wide_job_with_a_backlog(worker_count, limited_source_count, expected_count):
     pacer = EpochPacer()
-    pacer.configure(1.0, 8, reader_count=4, worker_count=worker_count)
+    pacer.configure(1.0, 8, reader_counts={"events": 4}, worker_count=worker_count)
     pacer.record_backlog(limited_source_count, max_unread_count=500)
     assert pacer.max_unread_count == expected_count
 
 
 def test_few_late_sources_of_a_wide_job_start_no_early_epochs():
     pacer = EpochPacer()
-    pacer.configure(1.0, 8, reader_count=200, worker_count=3000)
+    pacer.configure(1.0, 8, reader_counts={"events": 200}, worker_count=3000)
     pacer.start_epoch(100.0)
     for limited_source_count, expected_start_s in [(20, 101.0), (150, 100.15)]:
         pacer.record_backlog(limited_source_count, max_unread_count=500)
@@ -97,7 +100,7 @@ def test_few_late_sources_of_a_wide_job_start_no_early_epochs():
 
 def test_burst_of_epochs_in_a_wide_job_has_an_additional_checkpoint():
     pacer = EpochPacer()
-    pacer.configure(1.0, 8, reader_count=200, worker_count=3000)
+    pacer.configure(1.0, 8, reader_counts={"events": 200}, worker_count=3000)
     pacer.start_epoch(99.0)
     assert [index for index in range(11) if pacer.start_epoch(100 + index / 10)] == [0, 6, 10]
 
@@ -105,8 +108,8 @@ def test_burst_of_epochs_in_a_wide_job_has_an_additional_checkpoint():
 @pytest.mark.parametrize("span_s", [0.15, 2.0])
 def test_checkpoints_of_a_backlogged_wide_job_hold_a_whole_interval_of_work(span_s):
     pacer = EpochPacer()
-    pacer.record_epoch(records_read=1000, work_s=2.0, span_s=2.0, is_limited=True)
-    pacer.configure(1.0, 8, reader_count=200, worker_count=3000)
+    pacer.record_epoch(build_report(1000, work_s=2.0, is_limited=True), span_s=2.0)
+    pacer.configure(1.0, 8, reader_counts={"events": 200}, worker_count=3000)
     pacer.record_backlog(200, max_unread_count=500)
     indexes = [index for index in range(60) if pacer.start_epoch(100 + index * span_s)]
     assert {later - earlier for earlier, later in itertools.pairwise(indexes)} in ({5}, {6}, {5, 6})
@@ -114,8 +117,46 @@ def test_checkpoints_of_a_backlogged_wide_job_hold_a_whole_interval_of_work(span
 
 def test_total_record_limit_falls_with_a_large_scale_down():
     pacer = EpochPacer()
-    pacer.configure(1.0, 8, reader_count=1, worker_count=1000)
-    pacer.record_epoch(records_read=1000, work_s=0.1, span_s=0.25, is_limited=False)
-    previous_limit = pacer.get_record_limit(2)
-    pacer.configure(1.0, 8, reader_count=1, worker_count=100)
-    assert pacer.get_record_limit(2) < 0.2 * previous_limit
+    pacer.configure(1.0, 8, reader_counts={"events": 1}, worker_count=1000)
+    pacer.record_epoch(build_report(1000, work_s=0.1, is_limited=False), span_s=0.25)
+    previous_limit = pacer.get_record_limits(2)["events"]
+    pacer.configure(1.0, 8, reader_counts={"events": 1}, worker_count=100)
+    assert pacer.get_record_limits(2)["events"] < 0.2 * previous_limit
+
+
+@pytest.mark.parametrize(("worker_indexes", "utilization"), [((0, 1), 0.75), ((0, 1), 0.9), ((0, 0), 0.4)])
+@pytest.mark.parametrize(("late_source", "other_source"), [("costly", "cheap"), ("cheap", "costly")])
+def test_backlog_of_one_source_does_not_delay_another(worker_indexes, utilization, late_source, other_source):
+    rates, pacer = {"cheap": 100_000, "costly": 1000}, EpochPacer()
+    pacer.configure(1.0, 2, dict.fromkeys(rates, 1), 4)
+    now_s = started_at_s = max_lag_s = 0.0
+    backlogs, free_at_s, running, has_burst = dict.fromkeys(rates, 0.0), [0.0, 0.0], deque(), False
+    epoch = 0
+    while now_s < 400:
+        epoch += 1
+        while True:
+            start_s = pacer.get_next_start_s(len(running)) if pacer.can_admit_epoch(len(running), 0) else math.inf
+            if not running or running[0][0] > start_s:
+                break
+            now_s, report, span_s = running.popleft()
+            pacer.record_backlog(sum(origin.backlog_count > 0 for origin in report.origins.values()), 0)
+            pacer.record_epoch(report, span_s)
+        now_s = max(now_s, start_s)
+        span_s, started_at_s = now_s - started_at_s, now_s
+        if now_s > 100 and not has_burst:
+            has_burst, backlogs[late_source] = True, 20 * rates[late_source]
+        origins, work_times_s = {}, [0.0, 0.0]
+        for (source, limit), worker_index in zip(pacer.get_record_limits(epoch).items(), worker_indexes, strict=True):
+            backlogs[source] += rates[source] * span_s
+            count = min(int(backlogs[source]), limit)
+            backlogs[source] -= count
+            work_s = 0.001 + count * utilization / rates[source]
+            work_times_s[worker_index] += work_s
+            origins[source] = OriginReport(work_s, count, count, int(backlogs[source]))
+        pacer.start_epoch(now_s)
+        free_at_s = [max(time_s, now_s) + work_s for time_s, work_s in zip(free_at_s, work_times_s, strict=True)]
+        running.append((max(free_at_s), EpochDone(1, epoch, max(work_times_s), origins=origins), span_s))
+        if has_burst:
+            max_lag_s = max(max_lag_s, backlogs[other_source] / rates[other_source] + max(free_at_s) - now_s)
+    assert max_lag_s < 2
+    assert backlogs[late_source] < 1

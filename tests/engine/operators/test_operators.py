@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from streamscale import Job, Sink
-from streamscale.engine.protocol import MetricsReport, Published
+from streamscale.engine.protocol import Published
 from tests.support.workers import ListSource, WorkerFailedError
 
 
@@ -127,9 +127,7 @@ def test_sink_counts_records_when_it_publishes_them(start_workers):
                 raise ConnectionError("database is down")
 
     def wait_for_record_count():
-        report_count = len(harness.get_events(MetricsReport))
-        harness.run_until(lambda: len(harness.get_events(MetricsReport)) > report_count)
-        return harness.get_events(MetricsReport)[-1].operators["output"].records_in
+        return harness.wait_for_metrics()["output"].records_in
 
     sink = UnavailableSink()
     harness = start_workers(define_job([("a", 0, "x"), ("b", 0, "y")], lambda stream: stream, sink), parallelism=1)

@@ -8,7 +8,8 @@ import pytest
 from streamscale import Job
 from streamscale.engine.protocol import EpochDone, MetricsReport
 from streamscale.engine.state.store import StateStore
-from streamscale.engine.worker import attempt, runtime
+from streamscale.engine.worker import attempt, runtime, work_timer
+from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget, ThreadTimes
 from tests.support.workers import ListSource
 
 
@@ -44,8 +45,10 @@ def test_work_time_includes_the_time_between_consecutive_tasks(start_workers, mo
 
     monkeypatch.setattr(attempt, "time", clock)
     monkeypatch.setattr(attempt.Attempt, "_run_background_work", spend_one_second)
-    monkeypatch.setattr(attempt.BusyClock, "get_time_s", mock.Mock(side_effect=itertools.count()))
-    monkeypatch.setattr(attempt.SlotBudget, "charge_busy_time", lambda *_: 0.0)
+    monkeypatch.setattr(work_timer, "time", clock)
+    times = (ThreadTimes(busy_s, 0, 0) for busy_s in itertools.count())
+    monkeypatch.setattr(BusyClock, "read_times", mock.Mock(side_effect=times))
+    monkeypatch.setattr(SlotBudget, "charge_busy_time", lambda *_: 0.0)
     harness.checkpoint()
     (report,) = harness.get_events(EpochDone, epoch=2)
     assert report.work_s == len(harness.graph.operators) - 1

@@ -50,7 +50,7 @@ class EpochReportCollector:
         return events
 
     def _update_backlog(self, slot_index: int, report: EpochDone) -> list[OutgoingEvent]:
-        if report.unread_count and report.records_read:
+        if report.unread_count and report.total_records_read:
             self._unread_counts[slot_index] = report.unread_count
         else:
             self._unread_counts.pop(slot_index, None)

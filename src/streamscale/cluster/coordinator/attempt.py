@@ -37,7 +37,7 @@ class Attempt:
     def __init__(self, context: JobContext, lazy_restore: bool, now_s: float) -> None:
         committed = context.committed
         self.assignment = context.deployment.assignment  # of the latest epoch
-        self.epochs = EpochTracker(committed, now_s)
+        self.epochs = EpochTracker(context.record.graph, committed, now_s)
         self.started_at_s = now_s
         self.restored_epoch = committed.epoch
         # The latest checkpoint that is committed, or that needed no commit because nothing changed.
@@ -133,7 +133,7 @@ class Attempt:
         if epoch.start.generation == self.assignment.generation:
             # The first epoch's work includes loading state, so it says nothing about the cost of records.
             if total.epoch > self.restored_epoch + 1:
-                context.pacer.record_epoch(total.records_read, total.work_s, epoch.span_s, total.unread_count > 0)
+                context.pacer.record_epoch(total, epoch.span_s)
             context.measurements.add_loads(total.loads, context.record.graph.key_group_count)
         self._submit_checkpoints(now_s)
 
@@ -191,7 +191,6 @@ class Attempt:
             assignment=self.assignment,
             addresses=self._addresses,
             epoch=context.committed.epoch,
-            watermark_ms=self.epochs.watermark_ms,
             partitions={source: list(names) for source, names in self.epochs.partitions.items()},
             offsets={source: dict(offsets) for source, offsets in context.committed.offsets.items()},
             segments=[],
@@ -208,10 +207,11 @@ class Attempt:
         self._recipients = group_by_node(self.slots)
         self._backlogs = {node_id: each for node_id, each in self._backlogs.items() if node_id in self._recipients}
         self._addresses = context.workers.list_addresses(self.slots)
-        reader_count = sum(len(set(assignment.placement[graph.group_names[source]])) for source in graph.sources)
+        self._worker_counts = {name: len(set(assignment.placement[group])) for name, group in graph.group_names.items()}
+        reader_counts = {source: self._worker_counts[source] for source in graph.sources}
         interval_s = context.record.checkpoint_interval_s
         subtasks_per_worker = sum(map(len, assignment.placement.values())) / len(self.slots)
-        context.pacer.configure(interval_s, graph.depth, reader_count, len(self.slots), subtasks_per_worker)
+        context.pacer.configure(interval_s, graph.depth, reader_counts, len(self.slots), subtasks_per_worker)
         self._update_backlog()
 
     def _update_backlog(self) -> None:
@@ -226,7 +226,7 @@ class Attempt:
             (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
             or (running_count and epochs.processed_epoch == 0)  # epoch 1 loads the initial state
             or len(self._publications) > MAX_UNPUBLISHED_CHECKPOINT_COUNT
-            or not pacer.has_room(running_count, self._uncommitted_checkpoint_count)
+            or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)
         ):
             return math.inf
         return -math.inf if self._needs_checkpoint() else pacer.get_next_start_s(running_count)
@@ -237,7 +237,9 @@ class Attempt:
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
-        record_limit = context.pacer.get_record_limit(epoch)
+        watermarks = self.epochs.watermarks.plan_epoch(lambda name: self._get_firing_limit(name, epoch), now_s)
+        suspended_limits = dict.fromkeys(self.epochs.watermarks.get_suspended_sources(), 1)
+        record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
         is_checkpoint = context.pacer.start_epoch(now_s) or self._needs_checkpoint()
         previous_slots, handover_since_epoch = self.slots, 0
         if (switch := self._switch) and self.last_checkpoint_epoch == epoch - 1:
@@ -248,8 +250,8 @@ class Attempt:
             epoch=epoch,
             generation=self.assignment.generation,
             is_checkpoint=is_checkpoint,
-            watermark_ms=self.epochs.watermark_ms,
-            record_limit=record_limit,
+            watermarks=watermarks,
+            record_limits=record_limits,
             new_partitions={} if self._is_rescaling else self.epochs.admit_partitions(),
             allow_new_bases=not self._is_rescaling,
             handover_since_epoch=handover_since_epoch,
@@ -266,6 +268,10 @@ class Attempt:
         if previous_slots is not self.slots:
             leaving = msgspec.structs.replace(start, is_leaving=True)
             context.workers.broadcast_command(group_by_node(previous_slots - self.slots), leaving)
+
+    def _get_firing_limit(self, operator: str, epoch: int) -> int:
+        worker_count = self._worker_counts[operator]
+        return worker_count * self._context.pacer.get_limit(operator, epoch, worker_count)
 
     def _submit_checkpoints(self, now_s: float) -> None:
         while self.switch_checkpoint is None and (draft := self.epochs.take_checkpoint()):

@@ -6,8 +6,11 @@ from dataclasses import dataclass, field
 from streamscale.checkpoint.manifest import EpochCut
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.cluster.coordinator.watermarks import WatermarkTracker
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import NO_WATERMARK_MS, EpochDone, PartitionNames, StartEpoch
+from streamscale.engine.protocol import EpochDone, PartitionNames, PartitionStates, StartEpoch
+from streamscale.graph.spec import JobGraph
+from streamscale.graph.watermark import NO_WATERMARK_MS
 
 
 @dataclass(slots=True)
@@ -30,30 +33,33 @@ class CheckpointDraft:
     cut_time_s: float = 0.0
     records_read: int = 0
     unread_count: int = 0  # at cut_time_s
+    unread_since_s: float | None = None  # when the oldest unread record arrived
     due_since_s: float | None = None  # when the oldest window or timer that has not fired became due
     cuts: list[EpochCut] = field(default_factory=list)
     new_partitions: PartitionNames = field(default_factory=dict)
+    partition_states: PartitionStates = field(default_factory=dict)
     segments: list[SegmentRef] = field(default_factory=list)
     outputs: list[OutputRef] = field(default_factory=list)
     handover_bytes: int = 0
     handover_wait_s: float = 0.0
 
     def has_changes(self) -> bool:
-        return bool(self.segments or self.outputs or self.new_partitions or any(cut.offsets for cut in self.cuts))
+        has_new_positions = self.new_partitions or self.partition_states or any(cut.offsets for cut in self.cuts)
+        return bool(self.segments or self.outputs or has_new_positions)
 
 
 class EpochTracker:
-    def __init__(self, committed: CommittedJob, now_s: float) -> None:
+    def __init__(self, graph: JobGraph, committed: CommittedJob, now_s: float) -> None:
         self.started_epoch = committed.epoch
         # Every worker has processed the epochs up to this one; earlier ones may still be uploading.
         self.processed_epoch = committed.epoch
         self.progress_at_s = now_s
-        self.watermark_ms = NO_WATERMARK_MS if committed.watermark_ms is None else committed.watermark_ms
+        self.watermarks = WatermarkTracker(graph, committed)
         self.partitions = {source: list(names) for source, names in committed.partitions.items()}
         self._open: dict[int, OpenEpoch] = {}
         self._generation, self._merger = 0, ReportMerger[str]()
         self._draft = CheckpointDraft()
-        self._cut_watermark_ms = self.watermark_ms
+        self._cut_watermarks = committed.watermarks
         self._started_at_s = now_s
         self._discovered: dict[str, dict[str, None]] = {}  # ordered sets
 
@@ -90,7 +96,9 @@ class EpochTracker:
         if epoch.unreported_node_ids:
             return None
         epoch.total = epoch.merger.merge_reports(epoch.reports)
-        self.processed_epoch = max(self.processed_epoch, report.epoch)
+        if report.epoch > self.processed_epoch:
+            self.processed_epoch = report.epoch
+            self.watermarks.add_report(epoch.start, epoch.total)
         self.progress_at_s = now_s
         return epoch
 
@@ -99,14 +107,14 @@ class EpochTracker:
         while (epoch := self.get_oldest_epoch()) and epoch.total:
             del self._open[epoch.start.epoch]
             self._add_to_draft(epoch, epoch.total)
-            self._advance_watermark(epoch.total)
+            self._record_discoveries(epoch.total)
             if epoch.start.is_checkpoint:
                 draft, self._draft = self._draft, CheckpointDraft()
                 return draft
         return None
 
     def carry_over(self, skipped: CheckpointDraft) -> None:
-        """Keep the watermark of a checkpoint that is not logged, because it decides which later records are late."""
+        """Keep the watermarks of a checkpoint that is not logged, because they decide which later records are late."""
         self._draft.cuts[:0] = skipped.cuts[-1:]
 
     def _add_to_draft(self, epoch: OpenEpoch, total: EpochDone) -> None:
@@ -115,6 +123,9 @@ class EpochTracker:
         draft.cut_time_s = epoch.started_at_s
         draft.records_read += total.total_records_read
         draft.unread_count = total.unread_count
+        draft.unread_since_s = total.unread_since_s or (0.0 if total.unread_count else None)
+        for source, states in total.partition_states.items():
+            draft.partition_states.setdefault(source, {}).update(states)
         draft.segments += total.segments
         draft.outputs += total.outputs
         draft.handover_bytes += total.handover_bytes
@@ -122,19 +133,15 @@ class EpochTracker:
         offsets = {source: cuts for source, cuts in total.offsets.items() if cuts}
         for source, names in start.new_partitions.items():
             draft.new_partitions.setdefault(source, []).extend(names)
-        if offsets or start.watermark_ms != self._cut_watermark_ms:
-            draft.cuts.append(EpochCut(start.epoch, start.watermark_ms, offsets))
-            self._cut_watermark_ms = start.watermark_ms
+        watermarks, draft.due_since_s = self.watermarks.close_epoch(start, total)
+        if offsets or watermarks != self._cut_watermarks:
+            min_time_ms = min([each.complete_time_ms for each in watermarks.values()], default=NO_WATERMARK_MS)
+            draft.cuts.append(EpochCut(start.epoch, min_time_ms, offsets, watermarks))
+            self._cut_watermarks = watermarks
 
-    def _advance_watermark(self, total: EpochDone) -> None:
-        discoveries = [item for item in total.discovered_partitions.items() if item[1]]
-        for source, names in discoveries:
+    def _record_discoveries(self, total: EpochDone) -> None:
+        for source, names in total.discovered_partitions.items():
             known = set(self.partitions.get(source, ()))
             for name in names:
                 if name not in known:
                     self._discovered.setdefault(source, {})[name] = None
-        if discoveries:
-            return  # A partition that has not been read yet may hold earlier events.
-        watermark_ms = total.idle_watermark_ms if total.active_watermark_ms is None else total.active_watermark_ms
-        if watermark_ms is not None:
-            self.watermark_ms = max(self.watermark_ms, watermark_ms)

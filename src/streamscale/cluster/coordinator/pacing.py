@@ -4,12 +4,15 @@ This is the job's only backpressure. See journal/epoch-admission.md.
 """
 
 import math
-import statistics
-from collections import deque
+from collections import defaultdict
+from collections.abc import Mapping
 from typing import NamedTuple
 
+from streamscale.cluster.coordinator.origin_cost import OriginCost
+from streamscale.engine.protocol import EpochDone
+
 INITIAL_RECORD_LIMIT = 64
-MAX_RECORD_LIMIT = 120_000
+MAX_RECORD_LIMIT = 120_000  # per worker; it bounds an epoch's memory
 _MAX_EPOCH_LENGTH_S = 1.0
 _MIN_EPOCH_LENGTH_S = 0.1
 # The messages of an epoch grow with the workers, and so does its minimum length, up to that of a wide job.
@@ -32,10 +35,7 @@ _RECOVERY_RAMP_FACTORS = (1.0, 0.25, 0.5, 1.0, 1.0)
 # Every fourth epoch is small, which reveals the fixed cost. The mean is below 1, so completions admit epochs.
 _BACKLOG_WORK_FACTORS = (0.3, 1.1, 1.1, 1.1)
 _MIN_BACKLOG_WORK_S = 0.5
-_RATE_HORIZON_S = 3.0
-_MIN_FIXED_COST_SAMPLE_COUNT = 5
 _RARE_MEASUREMENT_INTERVAL = 8 * len(_BACKLOG_WORK_FACTORS)  # epochs
-_RETAINED_WEIGHT = 0.2  # of the measurements of earlier attempts and generations
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -87,13 +87,13 @@ class EpochPacer:
     """One per job. Its estimates outlive rollbacks and rescales."""
 
     def __init__(self) -> None:
-        self.is_backlogged = False
         self.max_unread_count = 0  # for StartEpoch
+        self._has_unread_input = False
         self._parameters = _NARROW
         self._uncheckpointed_epoch_count = 0
         self._interval_s = 1.0
         self._depth = 1
-        self._reader_count = 1  # pairs of a source and a worker that runs it
+        self._reader_counts: Mapping[str, int] = {}  # by source: the workers that run it
         self._worker_count = 1
         self._min_length_s = 0.1
         self._epochs_per_checkpoint = 1
@@ -104,51 +104,49 @@ class EpochPacer:
         self._is_near_record_limit = False  # the latest completed epoch read over half of MAX_RECORD_LIMIT
         self._is_first_epoch = True
         self._ramp_factors: tuple[float, ...] = ()
-        self._limited_work_s = 0.0  # of the latest consecutive epochs that left input unread
-        # Decayed sums over the epochs that read records. The work is that of the busiest worker.
-        self._epoch_sum = 0.0
-        self._record_sum = 0.0
-        self._work_sum_s = 0.0
-        self._fixed_cost_s = 0.0
-        self._fixed_cost_samples_s: deque[float] = deque(maxlen=21)
-        self._previous_limited_epoch: tuple[int, float] | None = None
+        self._costs = defaultdict[str, OriginCost](OriginCost)  # by origin
+        # The fraction of an epoch's work that each origin with a backlog gets: below 1 if others use its workers.
+        self._backlog_share = 1.0
 
     def configure(
         self,
         interval_s: float,
         depth: int,
-        reader_count: int,
+        reader_counts: Mapping[str, int],
         worker_count: int,
         subtasks_per_worker: float = 1.0,
     ) -> None:
         """Adopt a new attempt or generation. Earlier measurements keep their ratio but lose most of their weight."""
-        self._interval_s, self._reader_count = interval_s, reader_count
+        self._interval_s, self._reader_counts = interval_s, reader_counts
         # Stages that share a worker each take only a part of an epoch's length, so longer epochs, with fewer in
         # flight, have the same latency.
         max_length_s = min(_SHARED_WORKER_EPOCH_LENGTH_S, _WIDE_EPOCH_LENGTH_S * max(1.0, subtasks_per_worker / 2))
         self._min_length_s = min(max_length_s, max(_MIN_EPOCH_LENGTH_S, _EPOCH_LENGTH_PER_WORKER_S * worker_count))
         self._parameters = _WIDE if self._min_length_s >= _WIDE_EPOCH_LENGTH_S else _NARROW
         self._depth = math.ceil(depth * min(1.0, _WIDE_EPOCH_LENGTH_S / self._min_length_s))
-        self._epoch_sum *= _RETAINED_WEIGHT
         # After a large scale-down the old rate would fill every epoch in flight with several lengths of work.
-        tolerance = self._parameters.scale_down_tolerance
-        self._record_sum *= _RETAINED_WEIGHT * min(1.0, tolerance * worker_count / self._worker_count)
+        rate_factor = min(1.0, self._parameters.scale_down_tolerance * worker_count / self._worker_count)
+        for cost in self._costs.values():
+            cost.discount_measurements(rate_factor)
         self._worker_count = worker_count
-        self._work_sum_s *= _RETAINED_WEIGHT
-        self._previous_limited_epoch = None
         self._adapt_epoch_length()
 
     def start_attempt(self) -> None:
         """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon."""
         self._is_first_epoch = True
-        self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._record_sum else ()
+        self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() else ()
+
+    @property
+    def is_backlogged(self) -> bool:
+        firing_costs = (cost for origin, cost in self._costs.items() if origin not in self._reader_counts)
+        return self._has_unread_input or any(cost.is_limited for cost in firing_costs)
 
     @property
     def epoch_length_s(self) -> float:
         return self._interval_s / self._epochs_per_checkpoint
 
-    def has_room(self, running_epoch_count: int, uncommitted_checkpoint_count: int) -> bool:
-        if not self._record_sum and running_epoch_count > 1:
+    def can_admit_epoch(self, running_epoch_count: int, uncommitted_checkpoint_count: int) -> bool:
+        if not self._is_measured() and running_epoch_count > 1:
             return False
         transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
         max_epoch_count = transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
@@ -184,76 +182,71 @@ class EpochPacer:
             self._adapt_epoch_length()
         return True
 
-    def get_record_limit(self, epoch: int) -> int:
-        """Return the number of records that each source of a worker may read in epoch."""
-        if not self._record_sum:
+    def get_record_limits(self, epoch: int) -> dict[str, int]:
+        """Return the number of records that each source may read in epoch, in each of its workers."""
+        return {source: self.get_limit(source, epoch, count) for source, count in self._reader_counts.items()}
+
+    def get_limit(self, origin: str, epoch: int, worker_count: int) -> int:
+        """Return the number of records that each of an origin's worker_count workers may read or fire in epoch."""
+        cost = self._costs.get(origin)
+        if cost is None or not cost.is_measured:
             return INITIAL_RECORD_LIMIT
-        factor = self._parameters.steady_work_factor
-        if self._is_first_epoch:
-            factor = _FIRST_EPOCH_WORK_FACTOR
-        elif self.is_backlogged and self._limited_work_s >= _MIN_BACKLOG_WORK_S:
-            factors = _BACKLOG_WORK_FACTORS if self._measures_fixed_cost(epoch) else (_OVERLOAD_WORK_FACTOR,)
-            factor = factors[epoch % len(factors)]
-        elif self._queued_work_s > self.epoch_length_s / 2:
-            factor = _OVERLOAD_WORK_FACTOR
-        elif self.is_backlogged:
-            # A small epoch would renew a backlog that is about to end.
-            factor = max(_BACKLOG_WORK_FACTORS)
-        if self._ramp_factors:
-            factor *= self._ramp_factors[0]
-        length_s = max(self._get_min_length_s(), _TARGET_PIPELINE_LATENCY_S / self._depth)
-        record_work_s = max(self._work_sum_s - self._fixed_cost_s * self._epoch_sum, 0.2 * self._work_sum_s)
-        record_rate = self._record_sum / record_work_s / self._reader_count
-        record_count = factor * (length_s - self._fixed_cost_s) * record_rate
+        factor = self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
+        length_s = max(self._get_min_length_s(cost), _TARGET_PIPELINE_LATENCY_S / self._depth)
+        record_count = factor * (length_s - cost.fixed_cost_s) * cost.get_record_rate() / worker_count
         return min(MAX_RECORD_LIMIT, math.ceil(record_count))
 
     def record_backlog(self, limited_source_count: int, max_unread_count: int) -> None:
         """Call it as soon as a source reports. A whole epoch completes too late: admission would oscillate."""
-        min_count = self._parameters.min_backlog_fraction * self._reader_count
-        self.is_backlogged = limited_source_count > min_count
-        is_proportional = self.is_backlogged and self._parameters.has_proportional_limits
+        min_count = self._parameters.min_backlog_fraction * min(self._reader_counts.values(), default=0)
+        self._has_unread_input = limited_source_count > min_count
+        is_proportional = self._has_unread_input and self._parameters.has_proportional_limits
         self.max_unread_count = max_unread_count if is_proportional else 0
 
-    def record_epoch(self, records_read: int, work_s: float, span_s: float, is_limited: bool) -> None:
+    def record_epoch(self, total: EpochDone, span_s: float) -> None:
         """Learn from a completed epoch. span_s is the time from the previous epoch's start to its own."""
-        self._is_near_record_limit = records_read > MAX_RECORD_LIMIT / 2
-        self._limited_work_s = self._limited_work_s + work_s if is_limited else 0.0
+        work_s, origins = total.work_s, total.origins
+        self._is_near_record_limit = any(each.record_count > MAX_RECORD_LIMIT / 2 for each in origins.values())
         self._queued_work_s = min(max(0.0, self._queued_work_s + work_s - span_s), self.epoch_length_s)
         weight = min(1.0, max(span_s, work_s) / 2.0)
         utilization = min(1.0, work_s / max(span_s, 1e-3))
         self._utilization += weight * (utilization - self._utilization)
-        self._estimate_fixed_cost(records_read, work_s, is_limited)
-        if records_read:
-            decay = 0.95 * math.exp(-work_s / _RATE_HORIZON_S)
-            self._epoch_sum = self._epoch_sum * decay + 1
-            self._record_sum = self._record_sum * decay + records_read * self._reader_count
-            self._work_sum_s = self._work_sum_s * decay + max(work_s, 1e-4)
+        for removed_origin in self._costs.keys() - origins.keys():
+            del self._costs[removed_origin]
+        for name, origin in origins.items():
+            # A firing is not limited in each worker, but by a watermark for all of them.
+            record_count = origin.record_count if name in self._reader_counts else origin.total_count
+            reader_count = self._reader_counts.get(name, 1)
+            self._costs[name].record_epoch(record_count, reader_count, origin.work_s, origin.backlog_count > 0)
+        if limited_times_s := [each.work_s for each in origins.values() if each.backlog_count]:
+            equal_share = 1 / sum(each.total_count + each.backlog_count > 0 for each in origins.values())
+            self._backlog_share = min(1.0, max(equal_share, max(limited_times_s) / max(work_s, 1e-6)))
 
-    def _measures_fixed_cost(self, epoch: int) -> bool:
-        """Small epochs prolong a backlog, so they are rare while the fixed cost is known not to matter."""
-        samples_s = self._fixed_cost_samples_s
-        limit_s = _MAX_FIXED_COST_FRACTION * self._min_length_s
-        is_negligible = len(samples_s) >= _MIN_FIXED_COST_SAMPLE_COUNT and statistics.mean(samples_s) < limit_s
-        return not is_negligible or epoch % _RARE_MEASUREMENT_INTERVAL == 0
+    def _is_measured(self) -> bool:
+        return any(cost.is_measured for cost in self._costs.values())
 
-    def _estimate_fixed_cost(self, records_read: int, work_s: float, is_limited: bool) -> None:
-        previous, self._previous_limited_epoch = self._previous_limited_epoch, None
-        if is_limited:
-            self._previous_limited_epoch = (records_read, work_s)
-            if previous and abs(records_read - previous[0]) > 0.5 * max(records_read, previous[0]):
-                record_cost_s = (work_s - previous[1]) / (records_read - previous[0])
-                self._fixed_cost_samples_s.append(work_s - record_cost_s * records_read)
-                if len(self._fixed_cost_samples_s) >= _MIN_FIXED_COST_SAMPLE_COUNT:
-                    # The samples are noisy, and an overestimate adds latency, so use the lower quartile.
-                    self._fixed_cost_s = max(0.0, statistics.quantiles(self._fixed_cost_samples_s)[0])
-            elif previous and records_read <= 2:
-                # The limit cannot shrink further, so all of the work is independent of it.
-                self._fixed_cost_s = min(work_s, previous[1])
-        if records_read:
-            self._fixed_cost_s = min(self._fixed_cost_s, work_s)
+    def _get_work_factor(self, cost: OriginCost, epoch: int) -> float:
+        if self._is_first_epoch:
+            return _FIRST_EPOCH_WORK_FACTOR
+        if not cost.is_limited and any(other.is_limited for other in self._costs.values()):
+            return self._parameters.steady_work_factor
+        share = self._backlog_share if cost.is_limited else 1.0
+        if self.is_backlogged and cost.limited_work_s >= _MIN_BACKLOG_WORK_S:
+            # Small epochs prolong a backlog, so they are rare while the fixed cost is known not to matter.
+            is_negligible = cost.is_fixed_cost_below(_MAX_FIXED_COST_FRACTION * self._min_length_s)
+            if is_negligible and epoch % _RARE_MEASUREMENT_INTERVAL:
+                return share * _OVERLOAD_WORK_FACTOR
+            return share * _BACKLOG_WORK_FACTORS[epoch % len(_BACKLOG_WORK_FACTORS)]
+        if self._queued_work_s > self.epoch_length_s / 2:
+            return share * _OVERLOAD_WORK_FACTOR
+        # A small epoch would renew a backlog that is about to end.
+        return share * (max(_BACKLOG_WORK_FACTORS) if self.is_backlogged else self._parameters.steady_work_factor)
 
-    def _get_min_length_s(self) -> float:
-        return max(self._min_length_s, self._fixed_cost_s / _MAX_FIXED_COST_FRACTION)
+    def _get_min_length_s(self, *other_costs: OriginCost) -> float:
+        """The fixed cost of a window's results matters only while they fire."""
+        costs = [cost for origin, cost in self._costs.items() if origin in self._reader_counts or cost.is_limited]
+        fixed_cost_s = max([cost.fixed_cost_s for cost in (*costs, *other_costs)], default=0.0)
+        return max(self._min_length_s, fixed_cost_s / _MAX_FIXED_COST_FRACTION)
 
     def _adapt_epoch_length(self) -> None:
         ideal_count = self._depth * self._utilization * self._interval_s / _TARGET_PIPELINE_LATENCY_S

@@ -24,6 +24,8 @@ from streamscale.graph.key_groups import get_key_groups, hash_keys
 
 Routing = Literal["local", "key", "even"]
 
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
+
 
 def plan_routing(job: Job) -> dict[str, list[Routing]]:
     """Return the routing of each operator's inputs.
@@ -60,14 +62,17 @@ class Shuffle:
         sender_index: int,
         addresses: list[str],
         hops: list[RelayHop],
-        receivers_by_key_group: Array | None,
+        receivers_by_key_group: Array,
+        is_keyed: bool,
     ) -> None:
-        """receivers_by_key_group holds indexes into addresses; None spreads the records evenly."""
+        """receivers_by_key_group holds indexes into addresses. Unless is_keyed, it sets only each receiver's share."""
         self._operator_index = operator_index
         self._input_index = input_index
         self._sender_index = sender_index
         self._addresses = addresses
         self._receivers_by_key_group = receivers_by_key_group
+        self._is_keyed = is_keyed
+        self._cumulative_key_group_counts = np.bincount(receivers_by_key_group, minlength=len(addresses)).cumsum()
         self._relays = [
             (hop, msgspec.Raw(encode_message([addresses[index] for index in hop.receiver_indexes]))) for hop in hops
         ]
@@ -105,10 +110,12 @@ class Shuffle:
         receiver_count = len(self._addresses)
         if receiver_count == 1:
             return records, [len(records)]
-        if self._receivers_by_key_group is None:
-            # The remainder rotates over the receivers.
-            rotation = (np.arange(receiver_count) + self._sender_index + epoch) % receiver_count
-            return records, ((len(records) + rotation) // receiver_count).tolist()
+        if not self._is_keyed:
+            # The rounding varies with the sender and the epoch, so that small batches also reach every receiver.
+            key_group_count = len(self._receivers_by_key_group)
+            rounding = int((self._sender_index + epoch) * _GOLDEN_RATIO % 1 * key_group_count)
+            ends = (self._cumulative_key_group_counts * len(records) + rounding) // key_group_count
+            return records, np.diff(ends, prepend=0).tolist()
         key_groups = get_key_groups(hash_keys(records.batch.keys)[0], len(self._receivers_by_key_group))
         receivers = self._receivers_by_key_group.take(key_groups)
         grouped = records.permute_records(receivers.argsort(kind="stable"))

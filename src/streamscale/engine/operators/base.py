@@ -2,10 +2,9 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
-from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from streamscale.engine.connectors.base import DeadLetter
+from streamscale.engine.operators.step import OperatorStep as OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.graph.assignment import KeyGroupMask
 
@@ -13,24 +12,10 @@ if TYPE_CHECKING:
     from streamscale.engine.state.store import StateStore
 
 
-@dataclass(slots=True)
-class OperatorStep:
-    """One operator's processing of one epoch."""
-
-    operator_index: int
-    previous_watermark_ms: int
-    watermark_ms: int
-    dead_letters: list[DeadLetter]
-
-
 class Operator(ABC):
     @abstractmethod
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch | None:
         """Process an epoch's input, which is not empty. It is sorted unless the operator is stateless."""
-
-    def fire_timers(self, step: OperatorStep) -> OrderedBatch | None:
-        """Emit what is due at step.watermark_ms. Called for every epoch, after process_records."""
-        return None
 
 
 class StatefulOperator(Operator):

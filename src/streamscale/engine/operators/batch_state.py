@@ -47,7 +47,7 @@ class BatchState:
         self._schema = operator.schema
         self._rows = rows
         self._grouping = grouping
-        self._is_deleted = np.zeros(len(rows), bool)
+        self.is_deleted = np.zeros(len(rows), bool)
         self.keys = keys
         # For each record of the batch, the index of its key in keys.
         self.key_indexes = grouping.compute_group_indexes()
@@ -60,6 +60,11 @@ class BatchState:
     def occurrences(self) -> Array:
         """For each record, the number of earlier records in the batch with the same key."""
         return self._grouping.rank_occurrences(self.key_indexes)
+
+    @cached_property
+    def first_indexes(self) -> Array:
+        """For each key, the index of its first record in the batch."""
+        return self._grouping.get_first_indexes()
 
     @cached_property
     def grouped_order(self) -> Array:
@@ -95,14 +100,14 @@ class BatchState:
 
     def delete(self, selection: Array | slice) -> None:
         """Remove the state of the selected keys when the function returns."""
-        self._is_deleted[selection] = True
+        self.is_deleted[selection] = True
 
     def __enter__(self) -> "BatchState":
         return self
 
     def __exit__(self, *exception: object) -> None:
-        if np.count_nonzero(self._is_deleted):
-            self._store.delete(self._rows[self._is_deleted])
+        if np.count_nonzero(self.is_deleted):
+            self._store.delete(self._rows[self.is_deleted])
 
 
 def open_state(operator: "StatefulOperator", keys: Array, window_ends_ms: Array | None = None) -> BatchState:
@@ -119,12 +124,6 @@ def open_state(operator: "StatefulOperator", keys: Array, window_ends_ms: Array 
     if window_ends_ms is not None:
         state.update(DUE_COLUMN, is_new, window_ends_ms[representatives[is_new]])
     return state
-
-
-def open_due_state(operator: "StatefulOperator", watermark_ms: int) -> BatchState | None:
-    """Return the state whose DUE_COLUMN is at most watermark_ms, or None if there is none."""
-    rows = operator.store.find_due_rows(DUE_COLUMN, watermark_ms)
-    return open_rows(operator, rows) if len(rows) else None
 
 
 def open_rows(operator: "StatefulOperator", rows: Array) -> BatchState:

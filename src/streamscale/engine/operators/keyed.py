@@ -1,5 +1,6 @@
 """Operators with state per key."""
 
+import copy
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -7,11 +8,14 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from streamscale.engine.batch import Array, Batch, Key, build_keys
-from streamscale.engine.operators.base import OperatorStep, StatefulOperator
-from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_due_state, open_state
-from streamscale.engine.operators.stateless import RecordCollector
+from streamscale.engine.operators.base import StatefulOperator
+from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
+from streamscale.engine.operators.stateless import copy_emitted, order_emitted
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
+from streamscale.engine.protocol import TIMER_LOOKAHEAD_MS
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 
@@ -62,59 +66,121 @@ class BatchKeyedOperator(StatefulOperator):
 
 
 class RecordKeyedOperator(StatefulOperator):
-    def __init__(self, function: RecordFunction[Any], state_type: Any, on_timer: TimerFunction[Any] | None) -> None:
-        self.schema = VALUE_SCHEMA | (TIMER_SCHEMA if on_timer else {})
-        self._function = function
-        self._on_timer = on_timer
-        self._codec = ValueCodec(state_type)
+    schema = VALUE_SCHEMA
+
+    def __init__(self, function: RecordFunction[Any], codec: ValueCodec, on_error: ErrorPolicy) -> None:
+        self._function = function if on_error == "fail" else _restore_context_on_error(function)
+        self._codec = codec
+        self._on_error = on_error
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
-        batch, function, collector = records.batch, self._function, RecordCollector()
+        batch, function = records.batch, self._function
+        emitted: list[Any] = []
+        indexes: list[int] = []
         with open_state(self, batch.keys) as state:
             contexts = self._read_contexts(state)
             inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
-            for index, (record, key_index, time_ms) in enumerate(inputs):
+            for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
                 context.time_ms = time_ms
-                collector.add_records(index, function(record, context))
+                try:
+                    for output in copy_emitted(function(record, context)):
+                        emitted.append(output)
+                        indexes.append(index)
+                except Exception as error:
+                    step.reject_record(error, self._on_error, records, index, record)
             self._write_contexts(state, contexts)
-        return records.order_output(collector.build_batch(batch), step.operator_index)
-
-    def fire_timers(self, step: OperatorStep) -> OrderedBatch | None:
-        if self._on_timer is None or (state := open_due_state(self, step.watermark_ms)) is None:
-            return None
-        keys: list[Key] = []
-        times_ms: list[int] = []
-        collector = RecordCollector()
-        with state:
-            contexts = self._read_contexts(state)
-            for context in contexts:
-                while (due_ms := context.timer_ms) is not None and due_ms <= step.watermark_ms:
-                    if keys and keys[-1] == context.key and due_ms <= times_ms[-1]:
-                        raise ValueError(f"on_timer set timer_ms to {due_ms}; expected a time after {times_ms[-1]}")
-                    context.time_ms, context.timer_ms = due_ms, None
-                    collector.add_records(len(keys), self._on_timer(context))
-                    keys.append(context.key)
-                    times_ms.append(due_ms)
-            self._write_contexts(state, contexts)
-        timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
-        return timers.order_output(collector.build_batch(timers.batch), step.operator_index)
+        return order_emitted(records, indexes, emitted, step)
 
     def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
-        contexts = list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
-        if self._on_timer is not None:
-            timers_ms = np.where(state.is_new, _NO_TIMER_MS, state[DUE_COLUMN])
-            for context, timer_ms in zip(contexts, timers_ms.tolist(), strict=True):
-                context.timer_ms = None if timer_ms == _NO_TIMER_MS else timer_ms
-        return contexts
+        return list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
 
     def _write_contexts(self, state: BatchState, contexts: list[KeyContext[Any]]) -> None:
         self._codec.write_values(state, [context.state for context in contexts])
-        timers_ms = [_NO_TIMER_MS if context.timer_ms is None else int(context.timer_ms) for context in contexts]
-        if self._on_timer is not None:
-            state[DUE_COLUMN] = np.array(timers_ms, np.int64)
-        elif min(timers_ms) != _NO_TIMER_MS:
-            raise ValueError("the function set timer_ms, but the operator has no on_timer function")
+        self._write_timers(state, [context.timer_ms for context in contexts])
         is_empty = [context.state is None and context.timer_ms is None for context in contexts]
         if any(is_empty):
             state.delete(np.array(is_empty))
+
+    def _write_timers(self, state: BatchState, timers_ms: list[int | None]) -> None:
+        if timers_ms.count(None) < len(timers_ms):
+            raise ValueError("the function set timer_ms, but the operator has no on_timer function")
+
+
+class TimerOperator(RecordKeyedOperator, TimedOperator):
+    schema = VALUE_SCHEMA | TIMER_SCHEMA
+
+    def __init__(
+        self, function: RecordFunction[Any], on_timer: TimerFunction[Any], codec: ValueCodec, on_error: ErrorPolicy
+    ) -> None:
+        super().__init__(function, codec, on_error)
+        self._on_timer = on_timer if on_error == "fail" else _restore_context_on_error(on_timer)
+
+    def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
+        watermark = step.watermark.current
+        if (state := self._open_due_state(watermark)) is None:
+            return None
+        keys: list[Key] = []
+        times_ms: list[int] = []
+        emitted: list[Any] = []
+        indexes: list[int] = []
+        is_covered = watermark.select_covered(np.array(watermark.time_ms), hash_keys(state.keys)[0])
+        with state:
+            contexts = self._read_contexts(state)
+            due_contexts = _iterate_due_timers(contexts, (watermark.time_ms - 1 + is_covered).tolist())
+            for index, context in step.track_progress(due_contexts):
+                keys.append(context.key)
+                times_ms.append(context.time_ms)
+                try:
+                    for output in copy_emitted(self._on_timer(context)):
+                        emitted.append(output)
+                        indexes.append(index)
+                except Exception as error:
+                    timer = order_fired_records(Batch.from_columns(keys[-1:], times_ms[-1:]), step.operator_index)
+                    step.reject_record(error, self._on_error, timer, 0, {"key": keys[-1], "timer_ms": times_ms[-1]})
+            self._write_contexts(state, contexts)
+        step.fired_count = len(keys)
+        timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
+        return order_emitted(timers, indexes, emitted, step)
+
+    def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
+        rows = self.store.find_due_rows(DUE_COLUMN, input_watermark_ms + TIMER_LOOKAHEAD_MS)
+        return np.unique(self.store.read(DUE_COLUMN, rows), return_counts=True) if len(rows) else (rows, rows)
+
+    def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
+        contexts = super()._read_contexts(state)
+        timers_ms = np.where(state.is_new, _NO_TIMER_MS, state[DUE_COLUMN])
+        for context, timer_ms in zip(contexts, timers_ms.tolist(), strict=True):
+            context.timer_ms = None if timer_ms == _NO_TIMER_MS else timer_ms
+        return contexts
+
+    def _write_timers(self, state: BatchState, timers_ms: list[int | None]) -> None:
+        state[DUE_COLUMN] = np.array([_NO_TIMER_MS if each is None else int(each) for each in timers_ms], np.int64)
+
+
+def _iterate_due_timers(contexts: list[KeyContext[Any]], limits_ms: list[int]) -> Iterator[KeyContext[Any]]:
+    """Yield each context, prepared for on_timer, for as long as its timer is at most its element of limits_ms."""
+    for context, limit_ms in zip(contexts, limits_ms, strict=True):
+        previous_ms = None
+        while (due_ms := context.timer_ms) is not None and due_ms <= limit_ms:
+            if previous_ms is not None and due_ms <= previous_ms:
+                raise ValueError(
+                    f"on_timer set timer_ms of key {context.key!r} to {due_ms}; expected a time after {previous_ms}"
+                )
+            context.time_ms, context.timer_ms, previous_ms = due_ms, None, due_ms
+            yield context
+
+
+def _restore_context_on_error(function: Callable[..., Iterable[Any] | None]) -> Callable[..., list[Any]]:
+    """Wrap a function whose last argument is a KeyContext, so that a call that raises leaves it unchanged."""
+
+    def call_function(*arguments: Any) -> list[Any]:
+        context = arguments[-1]
+        state, timer_ms = copy.deepcopy(context.state), context.timer_ms
+        try:
+            return copy_emitted(function(*arguments))
+        except Exception:
+            context.state, context.timer_ms = state, timer_ms
+            raise
+
+    return call_function

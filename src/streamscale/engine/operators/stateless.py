@@ -1,17 +1,21 @@
 """Map, filter and flat-map."""
 
 from collections.abc import Callable, Iterable
-from typing import Any
-
-import msgspec
+from typing import Any, Literal
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import encode_value
-from streamscale.engine.operators.base import Operator, OperatorStep
+from streamscale.engine.encoding import copy_value
+from streamscale.engine.operators.base import Operator
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 
+# What a per-record function returns: the new record, whether to keep the record, or any number of records.
+ResultKind = Literal["map", "filter", "flat_map"]
+# In place of the result for a record that became a dead letter.
+REJECTED: Any = object()
 
-class MapOperator(Operator):
+
+class BatchMapOperator(Operator):
     def __init__(self, function: Callable[[Batch], Batch]) -> None:
         self._function = function
 
@@ -19,37 +23,55 @@ class MapOperator(Operator):
         return records.order_output(self._function(records.batch), step.operator_index)
 
 
-class RecordCollector:
-    """Gathers the records that a per-record function emits for each record of a batch."""
+class RecordMapOperator(Operator):
+    def __init__(self, function: Callable[[Any], Any], result_kind: ResultKind, on_error: ErrorPolicy) -> None:
+        self._function = (lambda record: copy_emitted(function(record))) if result_kind == "flat_map" else function
+        self._result_kind = result_kind
+        self._on_error = on_error
 
-    def __init__(self) -> None:
-        self._records: list[Any] = []
-        self._input_indexes: list[int] = []
-
-    def add_records(self, input_index: int, emitted: Iterable[Any] | None) -> None:
-        if emitted is None:
-            return
-        if isinstance(emitted, (dict, str, bytes)):
-            raise TypeError(f"the function returned the record {emitted!r}; yield it or return a list of records")
-        for record in emitted:
-            # Copied, because the function may emit an object, such as its state, and then change it.
-            self._records.append(msgspec.msgpack.decode(encode_value(record)))
-            self._input_indexes.append(input_index)
-
-    def build_batch(self, input_batch: Batch) -> Batch:
-        return input_batch.select().take(self._input_indexes).with_records(self._records)
+    def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        results = call_per_record(self._function, records, step, self._on_error)
+        return build_output(records, results, self._result_kind, step)
 
 
-def map_records(function: Callable[[Any], Any], batch: Batch) -> Batch:
-    return batch.with_records([function(record) for record in batch.to_records()])
+def call_per_record(
+    function: Callable[[Any], Any], records: OrderedBatch, step: OperatorStep, on_error: ErrorPolicy
+) -> list[Any]:
+    """Return function's result for each record, or REJECTED."""
+    results = []
+    for index, record in step.track_progress(records.batch.to_records()):
+        try:
+            results.append(function(record))
+        except Exception as error:
+            step.reject_record(error, on_error, records, index, record)
+            results.append(REJECTED)
+    return results
 
 
-def filter_records(predicate: Callable[[Any], object], batch: Batch) -> Batch:
-    return batch.take([index for index, record in enumerate(batch.to_records()) if predicate(record)])
+def copy_emitted(emitted: Iterable[Any] | None) -> list[Any]:
+    """Copy each record when it is emitted: a function may emit an object, such as its state, and then change it."""
+    if isinstance(emitted, (dict, str, bytes)):
+        raise TypeError(f"the function returned the record {emitted!r}; yield it or return a list of records")
+    return [] if emitted is None else [*map(copy_value, emitted)]
 
 
-def flat_map_records(function: Callable[[Any], Iterable[Any] | None], batch: Batch) -> Batch:
-    collector = RecordCollector()
-    for index, record in enumerate(batch.to_records()):
-        collector.add_records(index, function(record))
-    return collector.build_batch(batch)
+def build_output(
+    records: OrderedBatch, results: list[Any], result_kind: ResultKind, step: OperatorStep
+) -> OrderedBatch:
+    """Turn the results of a per-record function, one for each of records, into the operator's output."""
+    if result_kind == "filter":
+        indexes = [index for index, result in enumerate(results) if result and result is not REJECTED]
+        return records.order_output(records.batch.take(indexes), step.operator_index)
+    if result_kind == "map":
+        if not step.dead_letters:
+            return records.order_output(records.batch.with_records(results), step.operator_index)
+        indexes = [index for index, result in enumerate(results) if result is not REJECTED]
+        return order_emitted(records, indexes, [results[index] for index in indexes], step)
+    indexes = [index for index, emitted in enumerate(results) if emitted is not REJECTED for _ in emitted]
+    flattened = [record for emitted in results if emitted is not REJECTED for record in emitted]
+    return order_emitted(records, indexes, flattened, step)
+
+
+def order_emitted(inputs: OrderedBatch, indexes: list[int], emitted: list[Any], step: OperatorStep) -> OrderedBatch:
+    """emitted[i] derives from inputs[indexes[i]]."""
+    return inputs.order_output(inputs.batch.select().take(indexes).with_records(emitted), step.operator_index)

@@ -1,14 +1,20 @@
 """Tumbling event-time windows."""
 
+import copy
+from abc import abstractmethod
+from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
 from numpy.typing import ArrayLike
 
-from streamscale.engine.batch import RECORD_COLUMN, Array, Batch, Key, build_object_array
+from streamscale.engine.batch import Array, Batch, Key
 from streamscale.engine.connectors.base import DeadLetter
-from streamscale.engine.operators.base import OperatorStep, StatefulOperator
-from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_due_state, open_state
+from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
+from streamscale.engine.operators.stateless import REJECTED, build_output
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
 
@@ -23,54 +29,127 @@ class Window(NamedTuple):
     end_ms: int
 
 
-class WindowOperator(StatefulOperator):
+class WindowOperator(TimedOperator):
     """Keeps state per (key, window). A window closes when the watermark reaches its end."""
 
-    def __init__(self, size_ms: int, schema: dict[str, str], add: AddBatchFunction, result: ResultBatchFunction):
+    def __init__(self, size_ms: int, schema: dict[str, str]) -> None:
         self.schema = schema | TIMER_SCHEMA
-        self._size_ms = size_ms
-        self._add = add
-        self._result = result
+        self.size_ms = size_ms
+        self._open_counts = Counter[int]()  # by window end
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
-        batch = records.batch
-        ends_ms = (batch.times_ms // self._size_ms + 1) * self._size_ms
-        is_late = ends_ms <= step.previous_watermark_ms
-        if is_late.any():
-            for record, end_ms in zip(batch.take(is_late).to_records(), ends_ms[is_late].tolist(), strict=True):
+        ends_ms = (records.batch.times_ms // self.size_ms + 1) * self.size_ms
+        is_late = ends_ms <= step.watermark.previous_ms
+        if np.count_nonzero(is_late):
+            for record, end_ms in zip(records.batch.take(is_late).to_records(), ends_ms[is_late].tolist(), strict=True):
                 step.dead_letters.append(DeadLetter(f"late record: its window closed at {end_ms} ms", record))
-            batch, ends_ms = batch.take(~is_late), ends_ms[~is_late]
-        if len(batch):
-            with open_state(self, batch.keys, ends_ms) as state:
-                self._add(batch, state)
+            records = records.order_output(records.batch.take(~is_late), step.operator_index)
+            ends_ms = ends_ms[~is_late]
+        if records:
+            with open_state(self, records.batch.keys, ends_ms) as state:
+                self._update_counts(ends_ms[state.first_indexes[state.is_new]], 1)
+                self._add_records(records, state, step)
+                self._update_counts(ends_ms[state.first_indexes[state.is_deleted]], -1)
 
-    def fire_timers(self, step: OperatorStep) -> OrderedBatch | None:
-        if (state := open_due_state(self, step.watermark_ms)) is None:
+    def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
+        watermark = step.watermark.current
+        if not self._open_counts or min(self._open_counts) > watermark.time_ms:
+            return None
+        if (state := self._open_due_state(watermark)) is None:
             return None
         with state:
             ends_ms = state[DUE_COLUMN]
+            self._update_counts(ends_ms, -1)
             # A result's event time is the last millisecond of its window, so it is not late downstream.
-            results = Batch.from_columns(state.keys, ends_ms - 1, **self._result(state, ends_ms))
+            windows = order_fired_records(Batch.from_columns(state.keys, ends_ms - 1), step.operator_index)
+            results = self._build_results(windows, state, ends_ms, step)
             state.delete(slice(None))
-        return order_fired_records(results, step.operator_index)
+        step.fired_count = len(state)
+        return results
+
+    def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
+        ends_ms, counts = np.array(sorted(self._open_counts.items()), np.int64).reshape(-1, 2).T
+        return ends_ms, counts
+
+    def reset_counts(self) -> None:
+        self._open_counts.clear()
+        self._update_counts(self.store.read(DUE_COLUMN, self.store.find_due_rows(DUE_COLUMN, 2**63 - 2)), 1)
+
+    @abstractmethod
+    def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None: ...
+
+    @abstractmethod
+    def _build_results(
+        self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep
+    ) -> OrderedBatch: ...
+
+    def _update_counts(self, ends_ms: Array, sign: int) -> None:
+        if len(ends_ms):
+            distinct_ms, counts = np.unique(ends_ms, return_counts=True)
+            for end_ms, count in zip(distinct_ms.tolist(), counts.tolist(), strict=True):
+                self._open_counts[end_ms] += sign * count
+                if not self._open_counts[end_ms]:
+                    del self._open_counts[end_ms]
 
 
-def build_record_window(
-    size_ms: int, state_type: Any, add: Callable[[Any, Any], Any], result: Callable[[Window, Any], Any]
-) -> WindowOperator:
-    codec = ValueCodec(state_type)
+class BatchWindowOperator(WindowOperator):
+    def __init__(self, size_ms: int, schema: dict[str, str], add: AddBatchFunction, result: ResultBatchFunction):
+        super().__init__(size_ms, schema)
+        self._add = add
+        self._result = result
 
-    def add_batch(batch: Batch, state: BatchState) -> None:
-        values = [state_type() if value is None else value for value in codec.read_values(state)]
-        for record, key_index in zip(batch.to_records(), state.key_indexes.tolist(), strict=True):
-            values[key_index] = add(values[key_index], record)
-            if values[key_index] is None:
-                raise TypeError("the window's add function returned None; expected the new state")
-        codec.write_values(state, values)
+    def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
+        self._add(records.batch, state)
 
-    def build_results(state: BatchState, ends_ms: Array) -> dict[str, Array]:
-        closed = zip(state.keys.tolist(), ends_ms.tolist(), codec.read_values(state), strict=True)
-        records = [result(Window(key, end_ms - size_ms, end_ms), value) for key, end_ms, value in closed]
-        return {RECORD_COLUMN: build_object_array(records)}
+    def _build_results(
+        self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep
+    ) -> OrderedBatch:
+        return windows.order_output(windows.batch.with_columns(**self._result(state, ends_ms)), step.operator_index)
 
-    return WindowOperator(size_ms, VALUE_SCHEMA, add_batch, build_results)
+
+class RecordWindowOperator(WindowOperator):
+    def __init__(
+        self,
+        size_ms: int,
+        create_state: Callable[[], Any],
+        add: Callable[[Any, Any], Any],
+        result: Callable[[Window, Any], Any],
+        codec: ValueCodec,
+        on_error: ErrorPolicy,
+    ) -> None:
+        super().__init__(size_ms, VALUE_SCHEMA)
+        self._create_state = create_state
+        # A call that raises must not have modified the state.
+        self._add = add if on_error == "fail" else lambda value, record: add(copy.deepcopy(value), record)
+        self._result = result
+        self._codec = codec
+        self._on_error = on_error
+
+    def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
+        values, add = self._codec.read_values(state), self._add
+        inputs = zip(records.batch.to_records(), state.key_indexes.tolist(), strict=True)
+        for index, (record, key_index) in step.track_progress(inputs):
+            try:
+                value = add(self._create_state() if values[key_index] is None else values[key_index], record)
+                if value is None:
+                    raise TypeError("the window's add function returned None; expected the new state")
+                values[key_index] = value
+            except Exception as error:
+                step.reject_record(error, self._on_error, records, index, record)
+        self._codec.write_values(state, values)
+        if step.dead_letters:
+            state.delete(np.array([value is None for value in values]))
+
+    def _build_results(
+        self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep
+    ) -> OrderedBatch:
+        results = []
+        closed = zip(state.keys.tolist(), ends_ms.tolist(), self._codec.read_values(state), strict=True)
+        for index, (key, end_ms, value) in step.track_progress(closed):
+            window = Window(key, end_ms - self.size_ms, end_ms)
+            try:
+                results.append(self._result(window, value))
+            except Exception as error:
+                step.reject_record(error, self._on_error, windows, index, {**window._asdict(), "state": value})
+                results.append(REJECTED)
+        return build_output(windows, results, "map", step)

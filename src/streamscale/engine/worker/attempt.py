@@ -2,9 +2,9 @@
 
 import math
 import time
-from collections import Counter
 from collections.abc import Callable
 
+from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.engine.connectors.base import DeadLetter, Source
 from streamscale.engine.context import get_context
 from streamscale.engine.exchange.messages import StateCopy
@@ -18,9 +18,18 @@ from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.publisher import Publisher
-from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
-from streamscale.engine.worker.tasks import AcceptHandoverTask, Epoch, ProcessTask, SendHandoverTask, TaskQueue
+from streamscale.engine.worker.tasks import (
+    AcceptHandoverTask,
+    Epoch,
+    FinishCallsTask,
+    ProcessTask,
+    SendHandoverTask,
+    TaskQueue,
+)
 from streamscale.engine.worker.uploads import Uploader
+from streamscale.engine.worker.work_timer import WorkTimer
+
+_LONG_TASK_S = 1.0
 
 
 class Attempt:
@@ -28,8 +37,7 @@ class Attempt:
         self,
         environment: WorkerEnvironment,
         deploy: Deploy,
-        clock: BusyClock,
-        budget: SlotBudget,
+        timer: WorkTimer,
         report_progress: Callable[[], None],
     ) -> None:
         job, graph = environment.job, environment.graph
@@ -38,22 +46,18 @@ class Attempt:
         self.tasks = TaskQueue()
         # They can arrive before the Prefetch of their round.
         self.received_copies: list[StateCopy] = []
-        # The operator whose task ran last, for error messages.
-        self.current_operator = ""
         self._environment = environment
-        self._clock = clock
-        self._budget = budget
-        self._watermark_ms = deploy.watermark_ms
+        self._timer = timer
         self._epoch_started_at_s = time.monotonic()
-        self._resume_at_s = 0.0
-        self._publishing_s = 0.0
+        self._publishing_s: dict[str, float] = {}  # by sink, since the previous EpochDone
         self._processed_at_s: float | None = None  # the end of the previous step, if it was a ProcessTask
         self._dead_letters: list[DeadLetter] = []
         self._committed_generation = deploy.assignment.generation
         self._next_generation: NextGeneration | None = None
-        self._partition_counts = Counter({source: len(names) for source, names in deploy.partitions.items()})
+        self._partitions = {source: list(deploy.partitions.get(source, ())) for source in graph.sources}
         self._activate_plan(WorkerPlan(job, graph, environment.slot, deploy.assignment, dict(deploy.addresses)))
         environment.open_links(self.plan.get_peer_addresses(), 0.0)
+        environment.setups.start_setups(self.plan.operators)
 
         self.readers: dict[int, SourceReader] = {}
         sinks = {}
@@ -76,7 +80,7 @@ class Attempt:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
             self._publisher.add_part(part)
         self._executor = Executor(
-            environment, self.readers, self.tasks, self._uploader, self._publisher, report_progress
+            environment, self.readers, self._partitions, self.tasks, self._uploader, self._publisher, report_progress
         )
 
     def start_epoch(self, command: StartEpoch) -> None:
@@ -91,7 +95,6 @@ class Attempt:
         duration_s = now_s - self._epoch_started_at_s
         epoch = Epoch(
             command,
-            self._watermark_ms,
             duration_s,
             self.plan,
             self.meter,
@@ -104,12 +107,12 @@ class Attempt:
             self._dead_letters = []
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
-        self._watermark_ms, self._epoch_started_at_s = command.watermark_ms, now_s
+        self._epoch_started_at_s = now_s
         for index, reader in self.readers.items():
             source = self._environment.graph.operators[index].name
             if names := command.new_partitions.get(source):
                 reader.add_partitions(names, old_plan.get_owned_key_groups(index), command.epoch)
-                self._partition_counts[source] += len(names)
+                self._partitions[source] += names
         for index, handover in handovers.items():
             if handover.moved:
                 self.tasks.add_task(SendHandoverTask(index, epoch, handover.moved))
@@ -132,8 +135,9 @@ class Attempt:
     def start_prefetch(self, command: Prefetch) -> None:
         if self._next_generation is None or self._next_generation.generation != command.generation:
             self.cancel_prefetch()
+            partition_counts = {source: len(names) for source, names in self._partitions.items()}
             self._next_generation = NextGeneration(
-                self._environment, self.plan, command, self._partition_counts, self.committed_epoch
+                self._environment, self.plan, command, partition_counts, self.committed_epoch
             )
         self._next_generation.start_round(command)
 
@@ -151,8 +155,10 @@ class Attempt:
         background_due_s = self._run_background_work()
         start_s = time.monotonic()
         processed_at_s, self._processed_at_s = self._processed_at_s, None
-        if start_s < self._resume_at_s:
-            return min(background_due_s, self._resume_at_s)
+        if start_s < self._timer.resume_at_s:
+            return min(background_due_s, self._timer.resume_at_s)
+        if not self._environment.setups.are_finished(self.plan.operators):
+            return background_due_s
         if start_s >= self._publisher.get_due_time_s():
             self._publish_next(start_s)
         elif (task := self.tasks.pop_ready(start_s)) is None:
@@ -167,12 +173,27 @@ class Attempt:
             self._processed_at_s = time.monotonic()
         return 0.0
 
+    def measure_running_tasks(self) -> str:
+        """Add their work so far to the metrics. Return the operator of one that is long and makes progress, if any."""
+        long_running_operator, deadline_s = "", time.monotonic() - _LONG_TASK_S
+        for task in self.tasks.list_call_tasks():
+            if task.count_completed_calls() and task.started_at_s < deadline_s:
+                long_running_operator = task.epoch.plan.operators[task.operator_index].name
+        if self._environment.marker.operator:
+            self._timer.update_counters()
+            if self._timer.started_at_s < deadline_s and not self.get_stall_reason():
+                long_running_operator = self._environment.marker.operator
+        return long_running_operator
+
     def get_stall_reason(self) -> str:
         store_reasons = [store.stall_reason for store in self._environment.stores.values()]
         return self._uploader.stall_reason or self._publisher.stall_reason or max(store_reasons, default="")
 
     def close(self) -> None:
         self._uploader.cancel()
+        for task in self.tasks.list_call_tasks():
+            if task.calls:
+                task.calls.future.cancel()
 
     def _activate_plan(self, plan: WorkerPlan) -> None:
         self.plan = plan
@@ -193,44 +214,51 @@ class Attempt:
         due_s = self._next_generation.advance_round(self.received_copies) if self._next_generation else math.inf
         return 0.0 if has_more else due_s
 
-    def _process_task(self, task: ProcessTask, start_s: float) -> None:
-        epoch, busy_start_s = task.epoch, self._clock.get_time_s()
-        self.current_operator = epoch.plan.operators[task.operator_index].name
+    def _process_task(self, task: ProcessTask | FinishCallsTask, start_s: float) -> None:
+        epoch = task.epoch
+        plan = epoch.plan.operators[task.operator_index]
+        # Loading the initial state is not a cost of processing records.
+        is_measured = epoch.command.epoch != FIRST_EPOCH
+        counters = epoch.meter.counters[task.operator_index] if is_measured else OperatorMetrics()
+        previous_busy_s = counters.busy_s
+        self._start_task(plan.name, counters, start_s)
         # Epochs of the previous generation can still be queued after a switch.
         if get_context().generation != epoch.plan.assignment.generation:
             self._update_context(epoch.plan)
-        self._executor.process_task(task)
-        self.current_operator = ""
-        # Loading the initial state is not a cost of processing records.
-        if epoch.command.epoch != FIRST_EPOCH:
-            busy_s, work_s = self._charge_busy_time(start_s, busy_start_s)
-            epoch.meter.counters[task.operator_index].busy_s += busy_s
-            epoch.done.work_s += work_s
-        epoch.unprocessed_count -= 1
+        if isinstance(task, FinishCallsTask):
+            self._executor.finish_calls(task)
+            calls_s = task.counted.get_busy_s(task.calls.concurrency) if task.calls else 0.0
+            epoch.add_work(self._timer.finish_task(task.counted.cpu_s) + calls_s, plan.origin_shares)
+        else:
+            firing_s = self._executor.process_task(task)
+            work_s = self._timer.finish_task() if is_measured else 0.0
+            if firing_fraction := firing_s and firing_s / (time.monotonic() - start_s):
+                counters.firing_busy_s += firing_fraction * (counters.busy_s - previous_busy_s)
+                epoch.add_work(firing_fraction * work_s, {plan.name: 1.0})
+            epoch.add_work((1 - firing_fraction) * work_s, plan.origin_shares)
+        self._environment.marker.set_operator("")
         if epoch.unprocessed_count == 0:
-            epoch.done.work_s += self._publishing_s
-            self._publishing_s = 0.0
+            for each in epoch.plan.operators.values() if self._publishing_s else ():
+                epoch.add_work(self._publishing_s.get(each.name, 0.0), each.origin_shares)
+            self._publishing_s.clear()
             self._executor.finish_epoch(epoch)
 
     def _publish_next(self, start_s: float) -> None:
-        info, busy_start_s = self._publisher.get_next_part_info(), self._clock.get_time_s()
+        info = self._publisher.get_next_part_info()
+        index = list(self._environment.graph.operators_by_name).index(info.sink)
+        counters, operator = (
+            self.meter.counters.get(index, OperatorMetrics()),
+            self._environment.job.vertices[index].implementation,
+        )
+        self._start_task(info.sink, counters, start_s)
         if (completed_epoch := self._publisher.publish_next()) is not None:
             self._environment.emit(Published(self.number, completed_epoch))
+        self._environment.marker.set_operator("")
         if not self._publisher.stall_reason:
-            busy_s, work_s = self._charge_busy_time(start_s, busy_start_s)
-            self._publishing_s += work_s
-            for index, plan in self.plan.operators.items():
-                if plan.name == info.sink:
-                    self.meter.counters[index].busy_s += busy_s
-                    operator = self._environment.job.vertices[index].implementation
-                    if isinstance(operator, SinkOperator) and operator.counts_published_records:
-                        self.meter.counters[index].records_in += info.record_count
+            self._publishing_s[info.sink] = self._publishing_s.get(info.sink, 0.0) + self._timer.finish_task()
+            if isinstance(operator, SinkOperator) and operator.counts_published_records:
+                counters.records_in += info.record_count
 
-    def _charge_busy_time(self, start_s: float, busy_start_s: float) -> tuple[float, float]:
-        """Return the busy time, and the work time from which the coordinator sizes epochs."""
-        # A lazy restore's reads must shrink the next epochs, but are no cost for which to size the operator.
-        download_wait_s = sum(store.take_download_wait_s() for store in self._environment.stores.values())
-        busy_s, now_s = max(0.0, self._clock.get_time_s() - busy_start_s - download_wait_s), time.monotonic()
-        self._resume_at_s = now_s + self._budget.charge_busy_time(busy_s, now_s)
-        # Most of the wait for a contended core does not shrink with the epoch, so it must not shrink the epoch.
-        return busy_s, min(now_s - start_s, 2 * busy_s + download_wait_s) + self._resume_at_s - now_s
+    def _start_task(self, operator: str, counters: OperatorMetrics, start_s: float) -> None:
+        self._environment.marker.set_operator(operator)
+        self._timer.start_task(counters, start_s)

@@ -11,6 +11,8 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.store import StateStore
+from streamscale.engine.worker.progress import OperatorMarker
+from streamscale.engine.worker.setups import SetupRunner
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
 from streamscale.storage.base import ObjectStore
@@ -33,6 +35,10 @@ class WorkerEnvironment:
     wake: Callable[[], None]
     # By operator index.
     stores: dict[int, StateStore] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.marker = OperatorMarker(self.state_directory)
+        self.setups = SetupRunner(self.job, self.wake)
 
     def open_store(self, operator_index: int) -> StateStore:
         """Return a stateful operator's store, which is created on first use."""

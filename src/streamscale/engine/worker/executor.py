@@ -8,20 +8,41 @@ import msgspec
 import xxhash
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
-from streamscale.engine.batch import Batch, build_keys
+from streamscale.engine.api import RecordKeyFunction
+from streamscale.engine.batch import Array, Batch, build_keys
+from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks
-from streamscale.engine.operators.base import Operator, OperatorStep, StatefulOperator
+from streamscale.engine.operators.asynchronous import AsyncMapOperator
+from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.ordering import OrderedBatch, concatenate_ordered
-from streamscale.engine.protocol import NO_WATERMARK_MS
+from streamscale.engine.operators.stateless import call_per_record
+from streamscale.engine.operators.step import OperatorStep, SourceLocation
+from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
+from streamscale.engine.operators.window import WindowOperator
+from streamscale.engine.ordering import (
+    OrderedBatch,
+    concatenate_ordered,
+    count_fired_records,
+    count_source_records,
+)
+from streamscale.engine.protocol import EpochWatermark, PartitionNames
+from streamscale.engine.tagged_values import encode_tagged
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.plan import OutputEdge
 from streamscale.engine.worker.publisher import Publisher
-from streamscale.engine.worker.tasks import AcceptHandoverTask, Epoch, ProcessTask, SendHandoverTask, TaskQueue
+from streamscale.engine.worker.tasks import (
+    AcceptHandoverTask,
+    Epoch,
+    FinishCallsTask,
+    ProcessTask,
+    SendHandoverTask,
+    TaskQueue,
+)
 from streamscale.engine.worker.uploads import Uploader
+from streamscale.graph.watermark import NO_WATERMARK_MS
 
 FIRST_EPOCH = 1
 # With this fraction of the record limit, a source still keeps up while another has a far larger backlog.
@@ -33,6 +54,7 @@ class Executor:
         self,
         environment: WorkerEnvironment,
         readers: dict[int, SourceReader],
+        partitions: PartitionNames,
         tasks: TaskQueue,
         uploader: Uploader,
         publisher: Publisher,
@@ -40,10 +62,12 @@ class Executor:
     ) -> None:
         self._environment = environment
         self._readers = readers
+        self._partitions = partitions
         self._tasks = tasks
         self._uploader = uploader
         self._publisher = publisher
         self._report_progress = report_progress
+        self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -66,33 +90,45 @@ class Executor:
         done.handover_wait_s = max(done.handover_wait_s, time.monotonic() - wait_start_s)
 
     @defer_cycle_collection()
-    def process_task(self, task: ProcessTask) -> None:
+    def process_task(self, task: ProcessTask) -> float:
+        """Return the wall-clock time spent on firing windows or timers."""
         epoch, index = task.epoch, task.operator_index
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
-        inbox = self._tasks.inboxes.pop((epoch.command.epoch, index))
-        step = OperatorStep(index, epoch.previous_watermark_ms, epoch.command.watermark_ms, [])
+        step, records, firing_s = self._create_step(index, epoch), self._take_input(task), 0.0
+        counters.epoch_count += 1
+        if isinstance(operator, AsyncMapOperator):
+            calls = operator.start_calls(records, step, len(plan.subtask_indexes)) if records else None
+            if calls:
+                calls.future.add_done_callback(lambda _: self._environment.wake())
+            self._tasks.add_task(FinishCallsTask(index, epoch, calls))
+            return firing_s
         if isinstance(operator, Operator):
-            records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks, index)])
-            inbox.chunks.clear()
-            if records and plan.is_routed_by_key:
-                epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
             output = self._run_operator(operator, records, epoch, step)
         else:
-            records = output = self._read_source(epoch, step)
-        if not (isinstance(operator, SinkOperator) and operator.counts_published_records):
-            counters.records_in += len(records or ())
-        counters.records_out += len(output or ())
-        counters.dead_letter_count += len(step.dead_letters)
-        for letter in step.dead_letters:
-            epoch.dead_letters.append(msgspec.structs.replace(letter, operator=plan.name))
-        self._send_output(output, plan.outputs, epoch)
+            output = self._read_source(epoch, step)
+            counters.records_in += len(output or ())
+        if isinstance(operator, TimedOperator):
+            start_s = time.monotonic()
+            output = concatenate_ordered([output, self._fire_due(operator, epoch, step)])
+            firing_s = time.monotonic() - start_s if step.fired_count else 0.0
+        self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             if isinstance(operator, StatefulOperator):
                 for info, content in operator.store.checkpoint(epoch.command.allow_new_bases):
                     self._uploader.add_segment(epoch.done, info, content)
             elif isinstance(operator, SinkOperator) and (batch := operator.take_output()) is not None:
                 self._write_output(plan.name, batch, epoch)
+        return firing_s
+
+    def finish_calls(self, task: FinishCallsTask) -> None:
+        operator = self._environment.job.vertices[task.operator_index].implementation
+        assert isinstance(operator, AsyncMapOperator)
+        task.count_completed_calls()
+        if task.calls:
+            self._send_output(operator.finish_calls(task.calls), task.epoch, task.calls.step)
+        else:
+            self._send_output(None, task.epoch, self._create_step(task.operator_index, task.epoch))
 
     def finish_epoch(self, epoch: Epoch) -> None:
         """Report an epoch that every operator has processed."""
@@ -103,24 +139,91 @@ class Executor:
             epoch.done.loads = epoch.meter.build_loads(epoch.unreported_counts, self._environment.stores)
         self._uploader.finish_epoch(epoch.done)
 
+    def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:
+        watermark = epoch.command.watermarks.get(epoch.plan.operators[index].name, EpochWatermark())
+        return OperatorStep(index, watermark, self._locate_record, self._report_progress)
+
+    def _locate_record(self, records: OrderedBatch, index: int) -> SourceLocation | None:
+        if (position := records.locate_record(index)) is None:
+            return None
+        source_index, partition_index, offset = position
+        source = self._environment.graph.sources[source_index]
+        return SourceLocation(source, self._partitions[source][partition_index], offset)
+
+    def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
+        epoch, index, graph = task.epoch, task.operator_index, self._environment.graph
+        plan, inbox = epoch.plan.operators[index], self._tasks.inboxes.pop((epoch.command.epoch, index))
+        records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks, index)])
+        if records and plan.is_routed_by_key:
+            epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
+        if records and len(plan.origin_shares) > 1:
+            for origin in plan.origin_shares:
+                if origin in graph.sources:
+                    count = count_source_records(records, graph.sources.index(origin))
+                else:
+                    count = count_fired_records(records, list(graph.operators_by_name).index(origin))
+                plan.origin_shares[origin] = count / len(records)
+        return records
+
     def _run_operator(
         self, operator: Operator, records: OrderedBatch | None, epoch: Epoch, step: OperatorStep
     ) -> OrderedBatch | None:
+        index, generation = step.operator_index, epoch.command.generation
         if isinstance(operator, StatefulOperator):
             operator.store.begin_epoch(epoch.command.epoch)
             if epoch.command.epoch == FIRST_EPOCH:
-                for _ in operator.load_initial_state(epoch.plan.operators[step.operator_index].owned):
+                for _ in operator.load_initial_state(epoch.plan.operators[index].owned):
                     self._report_progress()
-        if records and self._environment.graph.operators[step.operator_index].kind != "map":
+        if isinstance(operator, TimedOperator) and self._counted_generations.get(index) != generation:
+            self._counted_generations[index] = generation
+            operator.reset_counts()
+        if not records:
+            return None
+        if self._environment.graph.operators[index].kind != "map":
             records = records.sort_records()
-        return concatenate_ordered(
-            [operator.process_records(records, step) if records else None, operator.fire_timers(step)]
-        )
+        if isinstance(operator, SinkOperator) and operator.counts_published_records:
+            operator.process_records(records, step)
+            return None
+        counters = epoch.meter.counters[index]
+        previous_count = counters.records_in
+
+        def count_records(count: int) -> None:
+            counters.records_in = previous_count + count
+
+        step.count_calls = count_records
+        output = operator.process_records(records, step)
+        step.count_calls = None
+        count_records(len(records))
+        return output
+
+    def _fire_due(self, operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
+        name, counters = epoch.plan.operators[step.operator_index].name, epoch.meter.counters[step.operator_index]
+        previous_count, input_ms = counters.fired_count, step.watermark.input_ms
+
+        def count_fired(count: int) -> None:
+            counters.fired_count = previous_count + count
+
+        step.count_calls = count_fired
+        output = operator.fire_due(step)
+        step.count_calls = None
+        count_fired(step.fired_count)
+        due_times_ms, counts = operator.count_by_due_time(input_ms)
+        epoch.done.due_ranges[name] = build_due_ranges(due_times_ms, counts)
+        next_index = int(due_times_ms.searchsorted(input_ms, "right"))
+        origin = epoch.get_origin_report(name)
+        origin.record_count = origin.total_count = step.fired_count
+        origin.backlog_count = counters.due_count = int(counts[:next_index].sum())
+        if isinstance(operator, WindowOperator):
+            has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
+            counters.window_s = operator.size_ms / 1000
+            counters.next_firing_in_s = (int(due_times_ms[next_index]) - input_ms) / 1000 if has_next else None
+            counters.next_firing_count = int(counts[next_index]) if has_next else 0
+        return output
 
     def _read_source(self, epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
         done, reader = epoch.done, self._readers[step.operator_index]
         plan = epoch.plan.operators[step.operator_index]
-        record_limit = epoch.command.record_limit
+        record_limit = epoch.command.record_limits[plan.name]
         if max_unread_count := epoch.command.max_unread_count:
             # With equal limits, the source with the most traffic would catch up last (journal/wide-catch-up.md).
             fraction = sum(map(_count_unread_records, self._readers.values())) / max_unread_count
@@ -130,25 +233,32 @@ class Executor:
         if cut.offsets:
             done.offsets[plan.name] = cut.offsets
         read_count = len(cut.records or ()) + len(cut.dead_letters)
-        done.records_read = max(done.records_read, read_count)
         done.total_records_read += read_count
+        origin = epoch.get_origin_report(plan.name)
+        origin.record_count = origin.total_count = read_count
         if cut.is_limited:
-            done.unread_count += max(1, _count_unread_records(reader))
+            origin.backlog_count = max(1, _count_unread_records(reader))
+            done.unread_count += origin.backlog_count
             epoch.meter.counters[step.operator_index].backpressured_s += epoch.duration_s * len(plan.subtask_indexes)
-        active_ms = [*reader.get_watermarks_ms(idle=False), done.active_watermark_ms]
-        idle_ms = [*reader.get_watermarks_ms(idle=True), done.idle_watermark_ms]
+        if active_ms := reader.get_watermarks_ms(idle=False):
+            done.active_watermarks_ms[plan.name] = min(active_ms)
+        if idle_ms := reader.get_watermarks_ms(idle=True):
+            done.idle_watermarks_ms[plan.name] = max(idle_ms)
         if plan.owned[0] and (names := reader.discover_partitions()):
             done.discovered_partitions[plan.name] = names
-            active_ms.append(NO_WATERMARK_MS)
-        done.active_watermark_ms = min((time_ms for time_ms in active_ms if time_ms is not None), default=None)
-        done.idle_watermark_ms = max((time_ms for time_ms in idle_ms if time_ms is not None), default=None)
         return cut.records
 
-    def _send_output(self, output: OrderedBatch | None, edges: list[OutputEdge], epoch: Epoch) -> None:
+    def _send_output(self, output: OrderedBatch | None, epoch: Epoch, step: OperatorStep) -> None:
+        """Complete the operator's part of epoch."""
+        plan, counters = epoch.plan.operators[step.operator_index], epoch.meter.counters[step.operator_index]
+        epoch.unprocessed_count -= 1
+        counters.records_out += len(output or ())
+        counters.dead_letter_count += len(step.dead_letters)
+        epoch.dead_letters += [_complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
         own_address = epoch.plan.addresses[self._environment.slot]
         remote_messages: list[tuple[str, PeerMessage]] = []
-        for edge in edges:
-            records = _replace_keys(output, edge) if output else None
+        for edge in plan.outputs:
+            records = _replace_keys(output, edge, step) if output else None
             if edge.shuffle is None:
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1
@@ -172,14 +282,38 @@ class Executor:
         self._publisher.add_part(OutputRef(info, content))
 
 
+def _complete_dead_letter(letter: DeadLetter, operator: str) -> DeadLetter:
+    try:
+        encode_tagged(record := letter.record)
+    except (TypeError, ValueError, RecursionError):
+        record = ascii(letter.record)
+    return msgspec.structs.replace(letter, record=record, operator=operator)
+
+
 def _count_unread_records(reader: SourceReader) -> int:
     return round(sum(map(reader.get_backlog, reader.partitions)))
 
 
-def _replace_keys(records: OrderedBatch, edge: OutputEdge) -> OrderedBatch:
+def _replace_keys(records: OrderedBatch, edge: OutputEdge, step: OperatorStep) -> OrderedBatch:
     if edge.get_keys is None:
         return records
-    keys = build_keys(edge.get_keys(records.batch))
+    if isinstance(edge.get_keys, RecordKeyFunction):
+        keys = _build_record_keys(edge.get_keys, records, step)
+    else:
+        keys = build_keys(edge.get_keys(records.batch))
     if keys.shape != (len(records),):
         raise ValueError(f"the key function returned keys of shape {keys.shape} for {len(records)} records")
     return OrderedBatch(Batch(keys, records.batch.times_ms, records.batch.columns), records.positions, records.paths)
+
+
+def _build_record_keys(function: RecordKeyFunction, records: OrderedBatch, step: OperatorStep) -> Array:
+    keys = call_per_record(function.get_key, records, step, "fail")
+    try:
+        return build_keys(keys)
+    except (TypeError, OverflowError):
+        for index, key in enumerate(keys):
+            try:
+                build_keys([key])
+            except (TypeError, OverflowError) as error:
+                step.reject_record(error, "fail", records, index, None)
+        raise

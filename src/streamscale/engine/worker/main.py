@@ -16,8 +16,9 @@ import msgspec
 import uvloop
 
 from streamscale.engine.exchange.peers import PeerNetwork
+from streamscale.engine.output_capture import capture_output
 from streamscale.engine.program import load_job
-from streamscale.engine.protocol import Deploy, Failed, WorkerCommand, WorkerEvent
+from streamscale.engine.protocol import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.environment import WorkerEnvironment
@@ -41,11 +42,11 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     inbox: SimpleQueue[Incoming | None] = SimpleQueue()
     loop = uvloop.new_event_loop()
     threading.Thread(target=loop.run_forever, name="io", daemon=True).start()
-    peers = PeerNetwork(config.credentials, inbox.put)
+    peers = PeerNetwork(config.credentials, inbox.put, lambda address: emit(PeerUnreachable(0, address)))
     decode_command = msgspec.msgpack.Decoder(WorkerCommand).decode
 
     async def start_network() -> Connection:
-        await peers.start(config.bind_host, config.advertise_host)
+        await peers.start(config.bind_host, config.advertise_host, config.ports)
         return await adopt_socket(
             agent_socket, lambda _, frame: inbox.put(decode_command(frame)), lambda _: os._exit(0)
         )
@@ -69,7 +70,8 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         budget = SlotBudget(config.budget_path, config.node_slot_count)
         if os.path.isdir(config.program.working_directory):
             os.chdir(config.program.working_directory)
-        job = load_job(config.program)
+        capture_output()
+        job = load_job(config.program, state_directory.parent / "program")
         job.name = config.job_name
         graph = job.build_graph()
     except InvalidInputError as error:

@@ -8,11 +8,13 @@ import msgspec
 import numpy as np
 
 from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.autoscaler.work import GroupWork
 from streamscale.engine.batch import Array
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.protocol import KeyGroupLoad
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.graph.assignment import Slot
 from streamscale.graph.key_groups import get_key_groups, get_partition_key_group, hash_keys
 
 _BUSY_WINDOW_REPORT_COUNT = 5
@@ -72,6 +74,25 @@ class Meter:
                 counters.state_bytes = int(stores[index].get_key_group_bytes()[self._plans[index].owned].sum())
         self._busy_history.append((now_s, {index: counters.busy_s for index, counters in self.counters.items()}))
         return {self._plans[index].name: msgspec.structs.replace(each) for index, each in self.counters.items()}
+
+    def build_work(self, slot: Slot) -> list[GroupWork]:
+        """Call it after build_metrics."""
+        groups: dict[str, list[OperatorMetrics]] = {}
+        for index, counters in self.counters.items():
+            groups.setdefault(self._plans[index].group, []).append(counters)
+        return [
+            GroupWork(
+                slot,
+                group,
+                members[0].elapsed_s / members[0].subtask_count,
+                members[0].records_in,
+                sum([each.busy_s for each in members]),
+                sum([each.cpu_s for each in members]),
+                sum([each.core_wait_s for each in members]),
+                any(each.hot_key for each in members),
+            )
+            for group, members in groups.items()
+        ]
 
     def build_loads(self, counts: Mapping[str, Array], stores: Mapping[int, StateStore]) -> dict[str, KeyGroupLoad]:
         state_bytes = {group: np.zeros(self._key_group_count, "<i8") for group in self._recent_counts}

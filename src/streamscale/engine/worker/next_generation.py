@@ -16,7 +16,9 @@ from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.engine.state.values import split_by_size
 from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.failures import describe_failure
 from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.setups import SetupError
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
@@ -69,11 +71,13 @@ class NextGeneration:
         committed_epoch: int,
     ) -> None:
         graph, addresses = environment.graph, current.addresses | dict(command.addresses)
-        assert command.assignment is not None
+        assignment = command.change.apply_to(current.assignment) if command.change else command.assignment
+        assert assignment is not None
         self.generation = command.generation
-        self.plan = WorkerPlan(environment.job, graph, environment.slot, command.assignment, addresses)
+        self.plan = WorkerPlan(environment.job, graph, environment.slot, assignment, addresses)
         self.handovers: dict[int, HandoverPlan] = {}  # by operator index
         self._environment = environment
+        environment.setups.start_setups(self.plan.operators)
         for index in sorted(current.operators.keys() | self.plan.operators.keys()):
             spec = graph.operators[index]
             # A source has something to hand over only in the key groups that hold a partition.
@@ -179,7 +183,14 @@ class NextGeneration:
 
     def _answer_if_loaded(self, command: Prefetch) -> None:
         stores = [self._environment.stores[index] for index in self._receiving]
-        if all(store.prefetched_epoch == command.epoch for store in stores):
+        try:
+            is_set_up = self._environment.setups.are_finished(self.plan.operators)
+        except SetupError as error:
+            failure = describe_failure(error)
+            self._environment.emit(Prefetched(command.attempt, self.generation, command.epoch, 0, failure))
+            self._unanswered = None
+            return
+        if is_set_up and all(store.prefetched_epoch == command.epoch for store in stores):
             loaded_bytes = sum(store.prefetched_bytes for store in stores)
             self._environment.emit(Prefetched(command.attempt, self.generation, command.epoch, loaded_bytes))
             self._unanswered = None

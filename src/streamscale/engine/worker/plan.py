@@ -4,9 +4,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from streamscale.engine.api import Job, KeyFunction
+from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Shuffle, plan_routing
+from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot
 from streamscale.graph.spec import JobGraph
 
@@ -15,7 +16,7 @@ from streamscale.graph.spec import JobGraph
 class OutputEdge:
     operator_index: int
     input_index: int
-    get_keys: KeyFunction | None
+    get_keys: KeyFunction | RecordKeyFunction | None
     shuffle: Shuffle | None  # None passes the batch itself to an operator in this worker
 
 
@@ -26,6 +27,8 @@ class OperatorPlan:
     subtask_indexes: list[int]
     owned: KeyGroupMask
     is_routed_by_key: bool
+    # By origin (see OriginReport): the fraction of the operator's latest input that derived from it.
+    origin_shares: dict[str, float]
     expected_message_count: int = 0
     outputs: list[OutputEdge] = field(default_factory=list)
 
@@ -46,7 +49,7 @@ class WorkerPlan:
             group: {worker: index for index, worker in enumerate(dict.fromkeys(slots))}
             for group, slots in assignment.placement.items()
         }
-        routing = plan_routing(job)
+        routing, input_origins = plan_routing(job), _list_input_origins(job)
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
             name = vertex.spec.name
@@ -55,7 +58,9 @@ class WorkerPlan:
             if slot in receivers:
                 subtasks = [subtask for subtask, worker in enumerate(assignment.placement[group]) if worker == slot]
                 owned = assignment.get_owned_mask(group, slot)
-                plans[name] = self.operators[index] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name])
+                shares = dict.fromkeys(input_origins[name], 1 / len(input_origins[name]))
+                plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares)
+                self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 senders = self._workers[graph.group_names[input_.upstream]]
                 if slot not in senders and slot not in receivers:
@@ -68,9 +73,11 @@ class WorkerPlan:
                     plans[name].expected_message_count += grid.count_relays(own_address) if grid else len(origins)
                     self._relay_receivers.update(grid.list_relayed_receivers(own_address) if grid else ())
                 if slot in senders:
-                    owners = self._get_owning_workers(group) if mode == "key" else None
+                    owners = self._get_owning_workers(group)
                     hops = grid.list_hops(own_address) if grid else []
-                    shuffle = Shuffle(index, input_index, origins.index(own_address), targets, hops, owners)
+                    shuffle = Shuffle(
+                        index, input_index, origins.index(own_address), targets, hops, owners, mode == "key"
+                    )
                     plans[input_.upstream].outputs.append(OutputEdge(index, input_index, input_.get_keys, shuffle))
         for plan in plans.values():
             # A function may modify its input, so only a sole consumer can get the batch without a copy.
@@ -97,3 +104,15 @@ class WorkerPlan:
     def _get_owning_workers(self, group: str) -> np.typing.NDArray[np.uint16]:
         worker_indexes = np.array([self._workers[group][slot] for slot in self.assignment.placement[group]], np.uint16)
         return worker_indexes[self.assignment.get_owners(group)]
+
+
+def _list_input_origins(job: Job) -> dict[str, set[str]]:
+    """Return, for each operator, the origins from which its input derives. A source is its own."""
+    inputs: dict[str, set[str]] = {}
+    outputs: dict[str, set[str]] = {}
+    for vertex in job.vertices:
+        name = vertex.spec.name
+        inputs[name] = outputs[name] = {origin for each in vertex.inputs for origin in outputs[each.upstream]} or {name}
+        if isinstance(vertex.implementation, TimedOperator):
+            outputs[name] = {name} if vertex.spec.kind == "window" else {name, *inputs[name]}
+    return inputs

@@ -1,12 +1,13 @@
 """The worker's compute thread: dispatches messages to the current attempt and reports on it."""
 
 import math
+import threading
 import time
 
 from streamscale.engine.context import get_context
 from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records, StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
-from streamscale.engine.program import format_job_traceback
+from streamscale.engine.output_capture import take_printed_lines
 from streamscale.engine.protocol import (
     CancelPrefetch,
     Commit,
@@ -14,6 +15,8 @@ from streamscale.engine.protocol import (
     Failed,
     MetricsReport,
     Prefetch,
+    Printed,
+    Progress,
     SetVariables,
     Stalled,
     StartEpoch,
@@ -21,7 +24,9 @@ from streamscale.engine.protocol import (
 )
 from streamscale.engine.worker.attempt import Attempt
 from streamscale.engine.worker.environment import WorkerEnvironment
-from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
+from streamscale.engine.worker.failures import describe_failure
+from streamscale.engine.worker.slot_budget import SlotBudget
+from streamscale.engine.worker.work_timer import WorkTimer
 
 Incoming = WorkerCommand | OperatorInput | StateCopy | MessagesLost
 
@@ -33,8 +38,7 @@ _METRICS_SLACK_S = 0.1
 class WorkerRuntime:
     def __init__(self, environment: WorkerEnvironment, budget: SlotBudget) -> None:
         self._environment = environment
-        self._budget = budget
-        self._clock = BusyClock()
+        self._timer = WorkTimer(environment, budget)
         self._attempt_number = -1
         # None before the first Deploy and after a failure.
         self._attempt: Attempt | None = None
@@ -92,7 +96,7 @@ class WorkerRuntime:
         self._attempt_number, self._stall_reason = deploy.attempt, ""
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
         get_context().variables = deploy.variables
-        self._attempt = Attempt(self._environment, deploy, self._clock, self._budget, self._report_progress)
+        self._attempt = Attempt(self._environment, deploy, self._timer, self._report_progress)
         early_messages, self._early_messages = self._early_messages, []
         for message in early_messages:
             self.handle_message(message)
@@ -103,13 +107,17 @@ class WorkerRuntime:
             self._attempt = None
 
     def _fail_attempt(self, error: BaseException) -> None:
-        operator = self._attempt.current_operator if self._attempt else ""
-        summary = f"{f'operator {operator!r}' if operator else 'the worker'} raised {type(error).__name__}: {error}"
-        reason = f"{summary[:1000]}\n{format_job_traceback(error)[:8000]}"
+        reason = describe_failure(error, self._environment.marker.operator)
+        self._environment.marker.set_operator("")
+        self._report_printed_lines()
         self._environment.emit(Failed(self._attempt_number, reason, is_persistent=True))
         self._close_attempt()
         # The exception may have interrupted an update of the local state, so the next attempt restores all of it.
         self._environment.close_stores()
+
+    def _report_printed_lines(self) -> None:
+        if lines := take_printed_lines():
+            self._environment.emit(Printed(self._attempt_number, lines))
 
     def _report_progress(self) -> None:
         """Send the periodic reports that are due. The agent takes their absence for a hang."""
@@ -118,12 +126,21 @@ class WorkerRuntime:
             return
         # Whole wall-clock seconds align the measurements of all workers.
         self._metrics_due_s = now_s + _METRICS_INTERVAL_S + 0.01 - (time.time() + 0.01) % _METRICS_INTERVAL_S
+        setup_operator, is_overdue = environment.setups.get_running_setup()
+        if is_overdue:
+            environment.marker.set_operator(setup_operator)
+            threading.Event().wait()  # A thread cannot be stopped, so the agent must end the process as hung.
+        if setup_operator:
+            environment.emit(Progress(self._attempt_number, setup_operator, is_setup=True))
+        self._report_printed_lines()
         if attempt is None:
             environment.emit(MetricsReport(self._attempt_number, 0, {}))
             return
+        if operator := attempt.measure_running_tasks():
+            environment.emit(Progress(attempt.number, operator))
         generation = attempt.plan.assignment.generation
         metrics = get_context().filter_metrics(attempt.meter.build_metrics(attempt.readers, environment.stores))
-        environment.emit(MetricsReport(attempt.number, generation, metrics))
+        environment.emit(MetricsReport(attempt.number, generation, metrics, attempt.meter.build_work(environment.slot)))
         if (stall_reason := attempt.get_stall_reason()) != self._stall_reason:
             self._stall_reason = stall_reason
             environment.emit(Stalled(attempt.number, stall_reason))

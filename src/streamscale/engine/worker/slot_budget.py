@@ -4,7 +4,9 @@ import fcntl
 import os
 import struct
 import time
+from typing import NamedTuple
 
+_SCHEDSTAT_PATH = "/proc/thread-self/schedstat"
 _TIME = struct.Struct("d")
 # Idle time that a node can spend later.
 _MAX_CREDIT_S = 0.15
@@ -14,22 +16,28 @@ _MAX_CHARGE_S = 1.5
 _MIN_CHARGE_S = 0.01
 
 
+class ThreadTimes(NamedTuple):
+    busy_s: float  # stands still while the thread waits for a core
+    cpu_s: float
+    core_wait_s: float
+
+
 class BusyClock:
-    """A clock that stands still while the thread that created it waits for a core."""
+    """Measures the thread that created it. Without schedstat, as in gVisor, waiting for a core counts as busy time."""
 
     def __init__(self) -> None:
-        self._descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self._descriptor = os.open(_SCHEDSTAT_PATH, os.O_RDONLY) if os.access(_SCHEDSTAT_PATH, os.R_OK) else None
 
-    def get_time_s(self) -> float:
-        run_queue_wait_ns = int(os.pread(self._descriptor, 80, 0).split()[1])
-        return time.monotonic() - run_queue_wait_ns * 1e-9
+    def read_times(self) -> ThreadTimes:
+        wait_s = 0.0 if self._descriptor is None else int(os.pread(self._descriptor, 80, 0).split()[1]) * 1e-9
+        return ThreadTimes(time.monotonic() - wait_s, time.thread_time(), wait_s)
 
 
 class SlotBudget:
     """A token bucket that the workers of a node share through a file.
 
     A slot provides one second of busy time per second, even to functions that block instead of computing.
-    The file holds the monotonic time at which the node has paid for all work so far. No lock is held
+    The file holds the monotonic time at which the node has refilled the tokens of all work so far. No lock is held
     while user code runs, so a job that hangs blocks no other.
     """
 
@@ -49,9 +57,9 @@ class SlotBudget:
             return 0.0
         self._uncharged_s = 0.0
         try:
-            paid_until_s: float = _TIME.unpack(os.pread(self._descriptor, _TIME.size, 0).ljust(_TIME.size, b"\0"))[0]
-            paid_until_s = max(paid_until_s, now_s - busy_s - _MAX_CREDIT_S) + busy_s / self._slot_count
-            os.pwrite(self._descriptor, _TIME.pack(paid_until_s), 0)
+            refilled_at_s: float = _TIME.unpack(os.pread(self._descriptor, _TIME.size, 0).ljust(_TIME.size, b"\0"))[0]
+            refilled_at_s = max(refilled_at_s, now_s - busy_s - _MAX_CREDIT_S) + busy_s / self._slot_count
+            os.pwrite(self._descriptor, _TIME.pack(refilled_at_s), 0)
         finally:
             fcntl.flock(self._descriptor, fcntl.LOCK_UN)
-        return max(0.0, paid_until_s - now_s)
+        return max(0.0, refilled_at_s - now_s)

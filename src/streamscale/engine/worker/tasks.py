@@ -1,13 +1,15 @@
 """A worker's pending work, and the order in which it runs."""
 
+import time
 from collections import defaultdict, deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records
+from streamscale.engine.operators.asynchronous import CallBatch, CallTotals
 from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.protocol import EpochDone, StartEpoch
+from streamscale.engine.protocol import EpochDone, OriginReport, StartEpoch
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.graph.assignment import KeyGroupMask
@@ -16,7 +18,6 @@ from streamscale.graph.assignment import KeyGroupMask
 @dataclass(slots=True)
 class Epoch:
     command: StartEpoch
-    previous_watermark_ms: int
     duration_s: float  # since the previous epoch started
     plan: WorkerPlan
     meter: Meter
@@ -25,6 +26,14 @@ class Epoch:
     dead_letters: list[DeadLetter]
     done: EpochDone
     unprocessed_count: int  # operators
+
+    def add_work(self, work_s: float, origin_shares: dict[str, float]) -> None:
+        self.done.work_s += work_s
+        for origin, share in origin_shares.items():
+            self.get_origin_report(origin).work_s += work_s * share
+
+    def get_origin_report(self, origin: str) -> OriginReport:
+        return self.done.origins.setdefault(origin, OriginReport())
 
 
 @dataclass(slots=True)
@@ -46,6 +55,29 @@ class ProcessTask:
 
 
 @dataclass(slots=True)
+class FinishCallsTask:
+    """Follows the ProcessTask of an async operator, and sends its output."""
+
+    operator_index: int
+    epoch: Epoch
+    calls: CallBatch | None  # None if the epoch had no records
+    started_at_s: float = field(default_factory=time.monotonic)
+    counted: CallTotals = field(default_factory=CallTotals)  # the part of calls.totals that the metrics include
+
+    def count_completed_calls(self) -> int:
+        """Add the calls that have completed since the previous call to the metrics, and return their number."""
+        if self.calls is None:
+            return 0
+        previous, self.counted = self.counted, replace(self.calls.totals)
+        counters, concurrency = self.epoch.meter.counters[self.operator_index], self.calls.concurrency
+        counters.records_in += self.counted.completed_count - previous.completed_count
+        counters.call_s += self.counted.call_s - previous.call_s
+        counters.cpu_s += self.counted.cpu_s - previous.cpu_s
+        counters.busy_s += self.counted.get_busy_s(concurrency) - previous.get_busy_s(concurrency)
+        return self.counted.completed_count - previous.completed_count
+
+
+@dataclass(slots=True)
 class SendHandoverTask:
     operator_index: int
     epoch: Epoch
@@ -63,7 +95,7 @@ class AcceptHandoverTask:
     input_complete_at_s: float | None = None
 
 
-Task = ProcessTask | SendHandoverTask | AcceptHandoverTask
+Task = ProcessTask | FinishCallsTask | SendHandoverTask | AcceptHandoverTask
 
 
 class TaskQueue:
@@ -73,9 +105,16 @@ class TaskQueue:
         # By (epoch, operator index).
         self.inboxes: defaultdict[tuple[int, int], Inbox] = defaultdict(Inbox)
         self._queues: defaultdict[int, deque[Task]] = defaultdict(deque)
+        self._call_queues: defaultdict[int, deque[FinishCallsTask]] = defaultdict(deque)
 
     def add_task(self, task: Task) -> None:
-        self._queues[task.operator_index].append(task)
+        if isinstance(task, FinishCallsTask):
+            self._call_queues[task.operator_index].append(task)
+        else:
+            self._queues[task.operator_index].append(task)
+
+    def list_call_tasks(self) -> list[FinishCallsTask]:
+        return [task for queue in self._call_queues.values() for task in queue]
 
     def receive_message(self, message: OperatorInput) -> None:
         inbox = self.inboxes[message.epoch, message.operator_index]
@@ -92,6 +131,9 @@ class TaskQueue:
             inbox.handover_chunks += message.chunks
 
     def pop_ready(self, now_s: float) -> Task | None:
+        for call_queue in self._call_queues.values():
+            if call_queue and (call_queue[0].calls is None or call_queue[0].calls.future.done()):
+                return call_queue.popleft()
         ready = [queue[0] for queue in self._queues.values() if queue and self._is_ready(queue[0], now_s)]
         if not ready:
             return None
@@ -101,7 +143,7 @@ class TaskQueue:
         return self._queues[first.operator_index].popleft()
 
     def _is_ready(self, task: Task, now_s: float) -> bool:
-        if isinstance(task, SendHandoverTask):
+        if isinstance(task, SendHandoverTask | FinishCallsTask):
             return True
         inbox = self.inboxes[task.epoch.command.epoch, task.operator_index]
         expected_count = task.epoch.plan.operators[task.operator_index].expected_message_count

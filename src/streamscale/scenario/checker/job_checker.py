@@ -39,7 +39,7 @@ class SourcePositions:
             self._partitions[source] += map(int, names)
         epochs = []
         for cut in checkpoint.cuts:
-            epoch = Epoch(cut.watermark_ms, {source: [] for source in cut.offsets})
+            epoch = Epoch(cut.watermarks, {source: [] for source in cut.offsets})
             for source, next_offsets in cut.offsets.items():
                 offsets, partitions = self.offsets[source], self._partitions[source]
                 for index, end in sorted(next_offsets.items()):

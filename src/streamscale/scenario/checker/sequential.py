@@ -1,16 +1,18 @@
 """A sequential run of a synthetic job: one process, no key groups, no checkpoints and no stored payloads.
 
-Given each epoch's cuts and watermark, the order of every key's records is fixed, so the output is too.
+Given each epoch's cuts and watermarks, the order of every key's records is fixed, so the output is too.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.graph.key_groups import Hashes
+from streamscale.graph.key_groups import Hashes, mix_integers
+from streamscale.graph.watermark import FIRING_HASH_BITS, Watermark, Watermarks, compute_firing_order
 from streamscale.scenario.keys import Integers
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.records import OperatorLogic, compute_digest_terms, generate_events
@@ -23,7 +25,7 @@ WINDOW_RANK = 1 << (EPOCH_SHIFT - 1)
 
 
 class Epoch(NamedTuple):
-    watermark_ms: int
+    watermarks: Watermarks
     # Source name -> (partition, start offset, event count), in the order of the job's partition indexes.
     ranges: dict[str, list[tuple[int, int, int]]]
 
@@ -103,15 +105,15 @@ class SequentialRun:
         self._logics = {name: OperatorLogic(job, name) for name in job.operators}
         self._states: dict[str, _KeyStates] = defaultdict(_KeyStates)
         self._windows: dict[str, dict[int, _KeyStates]] = defaultdict(dict)
-        self._watermark_ms = 0
+        self._watermarks: Watermarks = {}
         # Records that reached a window after the watermark had closed it.
         self.late_record_count = 0
 
     def run_epochs(self, epochs: Sequence[Epoch]) -> dict[str, Records]:
         """Continue the run, and return what each sink receives."""
-        # watermarks_ms[i] is the watermark before epoch i.
-        watermarks_ms = np.maximum.accumulate([self._watermark_ms, *(epoch.watermark_ms for epoch in epochs)])
-        self._watermark_ms = int(watermarks_ms[-1])
+        # watermarks[i] are those before epoch i.
+        watermarks = [self._watermarks, *(epoch.watermarks for epoch in epochs)]
+        self._watermarks = watermarks[-1]
         outputs = self._read_sources(epochs)
         for name, table in self._job.operators.items():
             logic = self._logics[name]
@@ -122,7 +124,7 @@ class SequentialRun:
             if table.kind == "keyed" and len(records.keys):
                 records = records._replace(values=self._states[name].apply_records(logic, records))
             if table.kind == "window":
-                records = self._run_window(logic, records, watermarks_ms)
+                records = self._run_window(logic, records, [each.get(name, Watermark()) for each in watermarks])
             elif table.kind != "sink":
                 indexes, ids = logic.select_outputs(records.ids, records.times_ms)
                 records = (records if indexes is None else records.take(indexes))._replace(ids=ids)
@@ -141,7 +143,9 @@ class SequentialRun:
             outputs[name] = Records(ranks, keys, times_ms, ids, ids, ids)
         return outputs
 
-    def _run_window(self, logic: OperatorLogic, records: Records, watermarks_ms: Integers) -> Records:
+    def _run_window(self, logic: OperatorLogic, records: Records, watermarks: list[Watermark]) -> Records:
+        watermarks = list(accumulate(watermarks, max))
+        watermarks_ms, hash_bounds = np.array(watermarks, np.int64).T
         size_ms = round(logic.table.window_s * 1000)
         windows = self._windows[logic.table.name]
         ends_ms = records.times_ms - records.times_ms % size_ms + size_ms
@@ -153,10 +157,19 @@ class SequentialRun:
                 windows.setdefault(int(ends_ms[indexes[0]]), _KeyStates()).apply_records(logic, records.take(indexes))
         results = []
         for end_ms in sorted(end_ms for end_ms in windows if end_ms <= watermarks_ms[-1]):
-            states = windows.pop(end_ms)
-            epoch_index = int(np.searchsorted(watermarks_ms, end_ms)) - 1
-            times_ms = np.full(len(states.keys), end_ms - 1)
-            ids = logic.get_window_result_ids(states.keys, times_ms + 1)
-            ranks = (epoch_index << EPOCH_SHIFT) + WINDOW_RANK + times_ms
-            results.append(Records(ranks, states.keys, times_ms, ids, states.totals, ids))
+            states = windows[end_ms]
+            firing_order = compute_firing_order(mix_integers(states.keys))
+            order = np.argsort(firing_order)
+            firing_hashes = (firing_order[order] >> np.uint64(64 - FIRING_HASH_BITS)).view(np.int64)
+            first, last = np.searchsorted(watermarks_ms, [end_ms, end_ms + 1])
+            # For each key, the index of the first watermark that covers it: 0 if it fired before these epochs.
+            covering = first + np.searchsorted(hash_bounds[first:last], firing_hashes, "right")
+            fires = (covering > 0) & (covering < len(watermarks))
+            keys, totals = states.keys[order[fires]], states.totals[order[fires]]
+            times_ms = np.full(len(keys), end_ms - 1)
+            ids = logic.get_window_result_ids(keys, times_ms + 1)
+            ranks = ((covering[fires] - 1) << EPOCH_SHIFT) + WINDOW_RANK + times_ms
+            results.append(Records(ranks, keys, times_ms, ids, totals, ids))
+            if end_ms <= watermarks[-1].complete_time_ms:
+                del windows[end_ms]
         return concatenate_records(results)

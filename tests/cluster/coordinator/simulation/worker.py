@@ -172,14 +172,14 @@ class ModelWorker:
             offset = previous_cuts[index][1]
         else:
             return False
-        end = min(self._data.end_offsets[partition], offset + start.record_limit)
+        end = min(self._data.end_offsets[partition], offset + start.record_limits["events"])
         cuts.setdefault(index, ([(partition, each) for each in range(offset, end)], end))
         return True
 
     def _build_report(self, start, partitions, cuts, key_groups):
         done = protocol.EpochDone(self.attempt, start.epoch, work_s=0.15)
         done.offsets = {"events": {index: end for index, (events, end) in cuts.items() if events}}
-        done.records_read = 100 * any(done.offsets["events"])
+        done.origins = {"events": protocol.OriginReport(done.work_s, 100 * any(done.offsets["events"]))}
         names = [str(partition) for partition in range(len(self._data.end_offsets))]
         done.discovered_partitions = {"events": [name for name in names if name not in partitions]}
         if not start.is_checkpoint:

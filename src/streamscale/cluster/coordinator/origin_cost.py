@@ -1,0 +1,71 @@
+"""Estimates the work that the records of one origin cause in the worker that has the most of it. No I/O."""
+
+import math
+import statistics
+from collections import deque
+
+_RATE_HORIZON_S = 3.0
+_MIN_FIXED_COST_SAMPLE_COUNT = 5
+_RETAINED_WEIGHT = 0.2  # of the measurements of earlier attempts and generations
+
+
+class OriginCost:
+    """An epoch's work is fixed_cost_s plus a cost per record. See OriginReport for what an origin is."""
+
+    def __init__(self) -> None:
+        self.fixed_cost_s = 0.0
+        self.is_limited = False  # whether the latest epoch left a backlog
+        self.limited_work_s = 0.0  # of the latest consecutive epochs that did
+        # Decayed sums over the epochs that had records.
+        self._epoch_sum = 0.0
+        self._record_sum = 0.0
+        self._work_sum_s = 0.0
+        self._fixed_cost_samples_s: deque[float] = deque(maxlen=21)
+        self._previous_limited_epoch: tuple[int, float] | None = None
+
+    @property
+    def is_measured(self) -> bool:
+        return self._record_sum > 0
+
+    def get_record_rate(self) -> float:
+        """Return the records, over all workers, per second of work."""
+        return self._record_sum / max(self._work_sum_s - self.fixed_cost_s * self._epoch_sum, 0.2 * self._work_sum_s)
+
+    def is_fixed_cost_below(self, limit_s: float) -> bool:
+        samples_s = self._fixed_cost_samples_s
+        return len(samples_s) >= _MIN_FIXED_COST_SAMPLE_COUNT and statistics.fmean(samples_s) < limit_s
+
+    def discount_measurements(self, rate_factor: float) -> None:
+        """Multiply the rate by rate_factor, and let the measurements of a new deployment replace it quickly."""
+        self._epoch_sum *= _RETAINED_WEIGHT
+        self._record_sum *= _RETAINED_WEIGHT * rate_factor
+        self._work_sum_s *= _RETAINED_WEIGHT
+        self._previous_limited_epoch = None
+
+    def record_epoch(self, record_count: int, worker_count: int, work_s: float, is_limited: bool) -> None:
+        """Learn from an epoch in which each of worker_count workers created up to record_count records."""
+        self.is_limited = is_limited
+        self.limited_work_s = self.limited_work_s + work_s if is_limited else 0.0
+        previous, self._previous_limited_epoch = self._previous_limited_epoch, None
+        if not record_count:
+            return
+        if is_limited:
+            self._previous_limited_epoch = record_count, work_s
+            if previous:
+                self._estimate_fixed_cost(record_count, work_s, *previous)
+        self.fixed_cost_s = min(self.fixed_cost_s, work_s)
+        decay = 0.95 * math.exp(-work_s / _RATE_HORIZON_S)
+        self._epoch_sum = self._epoch_sum * decay + 1
+        self._record_sum = self._record_sum * decay + record_count * worker_count
+        self._work_sum_s = self._work_sum_s * decay + max(work_s, 1e-4)
+
+    def _estimate_fixed_cost(self, record_count: int, work_s: float, previous_count: int, previous_s: float) -> None:
+        if abs(record_count - previous_count) > 0.5 * max(record_count, previous_count):
+            record_cost_s = (work_s - previous_s) / (record_count - previous_count)
+            self._fixed_cost_samples_s.append(work_s - record_cost_s * record_count)
+            if len(self._fixed_cost_samples_s) >= _MIN_FIXED_COST_SAMPLE_COUNT:
+                # The samples are noisy, and an overestimate adds latency, so use the lower quartile.
+                self.fixed_cost_s = max(0.0, statistics.quantiles(self._fixed_cost_samples_s)[0])
+        elif record_count <= 2:
+            # The limit cannot shrink further, so all of the work is independent of it.
+            self.fixed_cost_s = min(work_s, previous_s)

@@ -1,0 +1,96 @@
+"""The watermarks of one attempt. An operator's follows only its own inputs, and never decreases. No I/O."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.cluster.coordinator.firing import FiringSchedule
+from streamscale.engine.protocol import EpochDone, EpochWatermark, OriginReport, StartEpoch
+from streamscale.graph.spec import JobGraph
+from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
+
+
+class _OutputTime(NamedTuple):
+    time_ms: int
+    is_idle: bool  # it then does not hold back an operator that has an active input
+
+
+class WatermarkTracker:
+    def __init__(self, graph: JobGraph, committed: CommittedJob) -> None:
+        self._graph = graph
+        restored = dict(committed.watermarks)
+        if not restored and committed.watermark_ms is not None:
+            # Format version 1 has one watermark for the whole job.
+            restored = dict.fromkeys(graph.operators_by_name, Watermark(committed.watermark_ms))
+        self._upstream_sources: dict[str, set[str]] = {}
+        for operator in graph.operators:
+            upstream = {source for edge in operator.inputs for source in self._upstream_sources[edge.upstream]}
+            self._upstream_sources[operator.name] = upstream or {operator.name}
+        # As of the latest epoch passed to close_epoch, and as of the latest passed to add_report, which can be later.
+        self._closed_times_ms = {name: restored.get(name, Watermark()).time_ms for name in graph.sources}
+        self._source_times = {name: _OutputTime(time_ms, False) for name, time_ms in self._closed_times_ms.items()}
+        # The first report removes the keyed operators that have no timers.
+        self._schedules = {
+            each.name: FiringSchedule(restored.get(each.name, Watermark()), has_timers=each.kind == "keyed")
+            for each in graph.operators
+            if each.is_stateful
+        }
+        self._committed_at_s = committed.checkpoint_time_s  # until the first epoch is planned
+
+    def plan_epoch(self, get_firing_limit: Callable[[str], int], now_s: float) -> dict[str, EpochWatermark]:
+        """Return StartEpoch.watermarks for the next epoch."""
+        # What the restored watermarks make due has been due since their commit.
+        input_time_s, self._committed_at_s = self._committed_at_s or now_s, None
+        planned, times = {}, dict(self._source_times)
+        for operator in self._graph.operators if self._schedules else ():
+            if not (inputs := [times[edge.upstream] for edge in operator.inputs]):
+                continue
+            name = operator.name
+            times[name] = min([each for each in inputs if not each.is_idle], default=max(inputs))
+            if schedule := self._schedules.get(name):
+                planned[name] = schedule.plan_epoch(times[name].time_ms, get_firing_limit(name), input_time_s)
+                fired_ms = schedule.watermark.complete_time_ms
+                times[name] = _OutputTime(fired_ms, times[name].is_idle and fired_ms == schedule.input_ms)
+        return planned
+
+    def get_suspended_sources(self) -> set[str]:
+        """Return the sources that must wait until an operator below them has fired more of its backlog."""
+        overloaded = [name for name, schedule in self._schedules.items() if schedule.is_overloaded]
+        return {source for name in overloaded for source in self._upstream_sources[name]}
+
+    def add_report(self, start: StartEpoch, total: EpochDone) -> None:
+        """Learn from the latest epoch that every worker has processed. It need not be durable."""
+        for source, previous in self._source_times.items():
+            time_ms, is_idle = _get_source_time(total, source)
+            self._source_times[source] = _OutputTime(max(previous.time_ms, time_ms), is_idle)
+        self._schedules = {name: each for name, each in self._schedules.items() if name in total.due_ranges}
+        for name, schedule in self._schedules.items():
+            origin = total.origins.get(name, OriginReport())
+            schedule.add_report(
+                start.watermarks[name], total.due_ranges[name], origin.total_count, origin.backlog_count
+            )
+
+    def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
+        """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
+        for source, time_ms in self._closed_times_ms.items():
+            self._closed_times_ms[source] = max(time_ms, _get_source_time(total, source).time_ms)
+        watermarks, due_times_s = {}, []
+        for name, ranges in total.due_ranges.items():
+            watermarks[name] = start.watermarks[name].current
+            watermarks |= {source: Watermark(self._closed_times_ms[source]) for source in self._upstream_sources[name]}
+            if (due_since_s := self._schedules[name].take_due_since_s(start.watermarks[name], ranges)) is not None:
+                due_times_s.append(due_since_s)
+        return watermarks, min(due_times_s, default=None)
+
+    def get_lag_s(self, now_s: float) -> float | None:
+        """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
+        times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
+        return now_s - min(times_ms) / 1000 if times_ms else None
+
+
+def _get_source_time(total: EpochDone, source: str) -> _OutputTime:
+    if total.discovered_partitions.get(source):
+        return _OutputTime(NO_WATERMARK_MS, False)  # A partition that has not been read yet may hold earlier events.
+    if source in total.active_watermarks_ms:
+        return _OutputTime(total.active_watermarks_ms[source], False)
+    return _OutputTime(total.idle_watermarks_ms.get(source, NO_WATERMARK_MS), True)

@@ -1,0 +1,144 @@
+"""Map, filter and flat-map with an `async def` function. See journal/async-functions.md."""
+
+import asyncio
+import inspect
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from functools import cache
+from typing import Any
+
+import uvloop
+
+from streamscale.engine.operators.stateless import REJECTED, ResultKind, build_output, copy_emitted
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.engine.ordering import OrderedBatch
+
+DEFAULT_CONCURRENCY = 200
+DEFAULT_TIMEOUT_S = 60.0
+
+
+class CallThread:
+    """Runs the job's coroutines. It is not the worker's I/O thread, which user code must not be able to block."""
+
+    def __init__(self) -> None:
+        self.loop = uvloop.new_event_loop()
+        self._taken_cpu_s = 0.0
+        threading.Thread(target=self.loop.run_forever, name="async", daemon=True).start()
+
+    def take_cpu_s(self) -> float:
+        """Return the thread's CPU time since the previous call. Call it on the thread."""
+        previous_s, self._taken_cpu_s = self._taken_cpu_s, time.thread_time()
+        return self._taken_cpu_s - previous_s
+
+
+@cache
+def get_call_thread() -> CallThread:
+    return CallThread()
+
+
+def is_async_function(function: object) -> bool:
+    """Also recognizes an object whose __call__ method is `async def`."""
+    candidates = function, type(function).__call__
+    return any(inspect.iscoroutinefunction(each) or inspect.isasyncgenfunction(each) for each in candidates)
+
+
+@dataclass(slots=True)
+class CallTotals:
+    completed_count: int = 0
+    call_s: float = 0.0  # summed over the completed calls
+    cpu_s: float = 0.0
+
+    def get_busy_s(self, concurrency: int) -> float:
+        """A subtask is fully busy when it uses either its core or all of its concurrency."""
+        return max(self.cpu_s, self.call_s / concurrency)
+
+
+@dataclass(slots=True)
+class CallBatch:
+    """The calls for one epoch's records. Only the CallThread writes it until future is done."""
+
+    records: OrderedBatch
+    step: OperatorStep
+    concurrency: int
+    results: list[Any]
+    totals: CallTotals = field(default_factory=CallTotals)
+    future: Future[None] = field(init=False)
+
+
+class AsyncMapOperator:
+    """The calls of consecutive epochs overlap, and the worker runs other operators meanwhile."""
+
+    def __init__(
+        self,
+        function: Callable[[Any], Any],
+        result_kind: ResultKind,
+        on_error: ErrorPolicy,
+        concurrency: int,
+        timeout_s: float,
+    ) -> None:
+        self._function = function
+        self._result_kind = result_kind
+        self._on_error = on_error
+        self._subtask_concurrency = concurrency
+        self._timeout_s = timeout_s
+        self._running_count = 0
+        self._admission_lock = asyncio.Lock()
+        self._task_ended = asyncio.Event()
+
+    def start_calls(self, records: OrderedBatch, step: OperatorStep, subtask_count: int) -> CallBatch:
+        batch = CallBatch(records, step, self._subtask_concurrency * subtask_count, [REJECTED] * len(records))
+        coroutine = self._run_batch(batch, enumerate(records.batch.to_records()))
+        batch.future = asyncio.run_coroutine_threadsafe(coroutine, get_call_thread().loop)
+        return batch
+
+    def finish_calls(self, batch: CallBatch) -> OrderedBatch:
+        """Return the output in the order of the input, or raise the error of a call. batch.future must be done."""
+        batch.future.result()
+        return build_output(batch.records, batch.results, self._result_kind, batch.step)
+
+    async def _run_batch(self, batch: CallBatch, inputs: Iterator[tuple[int, Any]]) -> None:
+        """Start up to batch.concurrency tasks that share inputs, each when a task of an earlier batch has ended."""
+        try:
+            async with asyncio.TaskGroup() as tasks, self._admission_lock:
+                for _ in range(min(batch.concurrency, len(batch.results))):
+                    while self._running_count >= batch.concurrency:
+                        self._task_ended.clear()
+                        await self._task_ended.wait()
+                    tasks.create_task(self._run_calls(batch, inputs)).add_done_callback(self._record_task_end)
+                    self._running_count += 1
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from errors.exceptions[0].__cause__
+
+    def _record_task_end(self, _task: asyncio.Task[None]) -> None:
+        self._running_count -= 1
+        self._task_ended.set()
+
+    async def _run_calls(self, batch: CallBatch, inputs: Iterator[tuple[int, Any]]) -> None:
+        totals, thread = batch.totals, get_call_thread()
+        for index, record in inputs:
+            start_s = time.monotonic()
+            try:
+                batch.results[index] = await self._call_function(record)
+            except Exception as error:
+                batch.step.reject_record(error, self._on_error, batch.records, index, record)
+            totals.call_s += time.monotonic() - start_s
+            totals.cpu_s += thread.take_cpu_s()
+            totals.completed_count += 1
+
+    async def _call_function(self, record: Any) -> Any:
+        try:
+            async with asyncio.timeout(None if self._timeout_s == math.inf else self._timeout_s) as timeout:
+                pending = self._function(record)
+                if self._result_kind != "flat_map":
+                    return await pending
+                if inspect.isasyncgen(pending):
+                    return [copy async for emitted in pending for copy in copy_emitted([emitted])]
+                return copy_emitted(await pending)
+        except TimeoutError:
+            if timeout.expired():
+                raise TimeoutError(f"the call did not return within timeout_s={self._timeout_s:g}") from None
+            raise

@@ -1,0 +1,43 @@
+"""Times a worker's tasks: busy time for the metrics and the slot budget, and work time for the size of epochs."""
+
+import time
+
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
+
+
+class WorkTimer:
+    def __init__(self, environment: WorkerEnvironment, budget: SlotBudget) -> None:
+        self.resume_at_s = 0.0  # the monotonic time until which the node's slot budget is exhausted
+        self._stores = environment.stores
+        self._clock = BusyClock()
+        self._budget = budget
+        self.start_task(OperatorMetrics(), 0.0)
+
+    def start_task(self, counters: OperatorMetrics, start_s: float) -> None:
+        self.started_at_s = start_s
+        self._counters = counters
+        self._times = self._clock.read_times()
+        self._busy_s = self._download_wait_s = 0.0
+
+    def update_counters(self) -> None:
+        """Add the task's time since the previous call to its operator's counters."""
+        previous, self._times = self._times, self._clock.read_times()
+        # A lazy restore's reads must shrink the next epochs, but are no cost for which to size the operator.
+        download_wait_s = sum([store.take_download_wait_s() for store in self._stores.values()])
+        busy_s = max(0.0, self._times.busy_s - previous.busy_s - download_wait_s)
+        self._busy_s += busy_s
+        self._download_wait_s += download_wait_s
+        self._counters.busy_s += busy_s
+        self._counters.cpu_s += min(busy_s, self._times.cpu_s - previous.cpu_s)
+        self._counters.core_wait_s += self._times.core_wait_s - previous.core_wait_s
+
+    def finish_task(self, other_thread_cpu_s: float = 0.0) -> float:
+        """Charge the slot budget, and return the task's work time."""
+        self.update_counters()
+        now_s = time.monotonic()
+        budget_wait_s = self._budget.charge_busy_time(self._busy_s + other_thread_cpu_s, now_s)
+        self.resume_at_s = now_s + budget_wait_s
+        # Most of the wait for a contended core does not shrink with the epoch, so it must not shrink the epoch.
+        return min(now_s - self.started_at_s, 2 * self._busy_s + self._download_wait_s) + budget_wait_s
