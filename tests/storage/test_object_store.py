@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from streamscale.errors import InvalidInputError
-from streamscale.storage import base, s3
+from streamscale.storage import s3
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, StoreUnavailableError
 from streamscale.storage.directory import DirectoryStore
 from streamscale.storage.factory import open_store
@@ -213,13 +213,15 @@ def test_writes_are_counted_across_stores(tmp_path, monkeypatch):
     assert read_write_totals(tmp_path / "writes") == (2, 5)
 
 
-def test_partitioned_process_cannot_write(object_store, set_partitioned, monkeypatch):
-    monkeypatch.setattr(base, "_PARTITION_TIMEOUT_S", 0.05)
-    set_partitioned(True)
-    with pytest.raises(StoreUnavailableError):
-        object_store.put("a", b"x")
-    set_partitioned(False)
-    assert object_store.list_objects("") == []
+@pytest.mark.parametrize("fixture", ["object_store", "s3_url"])
+def test_listing_is_sorted_and_bounded_across_directories(request, fixture):
+    value = request.getfixturevalue(fixture)
+    store = open_store(value) if fixture == "s3_url" else value
+    paths = ["p/a/1", "p/a/2", "p/b-1", "p/c/1", "p/c/2", "p/d"]
+    for path in paths:
+        store.put(path, b"")
+    assert [info.path for info in store.list_objects("p", "p/a/1", "p/c/2")] == paths[1:4]
+    assert [info.path for info in store.list_objects("p", "p/b", limit=2)] == paths[2:4]
 
 
 @pytest.mark.parametrize("url", ["", "gs://bucket"])

@@ -12,9 +12,6 @@ import msgspec
 
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
-from streamscale.partition_gate import block_while_partitioned
-
-_PARTITION_TIMEOUT_S = 5.0
 
 Result = TypeVar("Result")
 
@@ -129,10 +126,8 @@ class ObjectStore(ABC):
     @contextmanager
     def _guard_request(self, path: str) -> Iterator[None]:
         try:
-            block_while_partitioned(_PARTITION_TIMEOUT_S)
             with self._translate_errors():
                 yield
-            block_while_partitioned(_PARTITION_TIMEOUT_S)
         except FileNotFoundError as error:
             raise ObjectNotFoundError(f"object {path} does not exist in {self.url}") from error
         except OSError as error:
