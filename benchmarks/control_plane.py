@@ -43,7 +43,6 @@ from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from streamscale.scheduler.demand import GroupDemand
 from streamscale.storage.factory import open_store
-from streamscale.storage.write_log import WRITE_LOG_VARIABLE, read_write_totals
 from tests.support.cluster import run_command
 from tests.support.reported_jobs import send_request
 
@@ -56,6 +55,7 @@ READER_COUNT = 8
 LOST_NODE_COUNT = 10
 WARMUP_S = 20
 FAULT_DURATION_S = 15
+REQUEST_LOG_VARIABLE = "STORE_REQUEST_LOG"  # see request_counting/sitecustomize.py
 DASHBOARD_PATHS = ("cluster", "timeline", "jobs", "nodes")
 ETCD_COUNTERS = {
     "grpc_server_msg_received_total": "requests",
@@ -144,13 +144,22 @@ def find_role_processes(cluster, leader, etcd, agents):
     return roles | {"garbage collector": [child for child in children if garbage_process.__name__ in child.cmdline()]}
 
 
+def print_store_requests(log_offset, elapsed_s, client):
+    with open(os.environ[REQUEST_LOG_VARIABLE]) as log:
+        log.seek(log_offset)
+        counts = Counter(log.read().splitlines())
+    print("store requests/s:", ", ".join(f"{name} {count / elapsed_s:.1f}" for name, count in sorted(counts.items())))
+    rate = sum(count for name, count in counts.items() if name.startswith(("PUT", "LIST"))) / elapsed_s
+    print(f"PUT or LIST per node second: {rate / client.get_cluster_status().node_count:.3f}")
+
+
 def measure_steady_period(cluster, client, etcd, roles, duration_s):
     """A user runs `status` and a dashboard refreshes throughout."""
     psutil.cpu_percent()
     for process in itertools.chain(*roles.values()):
         process.cpu_percent()
-    write_log, first_counters, started_s = Path(os.environ[WRITE_LOG_VARIABLE]), read_etcd_counters(etcd), time.time()
-    first_put_count, _ = read_write_totals(write_log)
+    first_counters, started_s = read_etcd_counters(etcd), time.time()
+    log_offset = os.path.getsize(os.environ[REQUEST_LOG_VARIABLE])
     requests = {
         "status command": lambda: run_command("status", "--directory", cluster.directory.root, check=True),
         "dashboard refresh": lambda: refresh_dashboard(client),
@@ -162,7 +171,7 @@ def measure_steady_period(cluster, client, etcd, roles, duration_s):
             durations_s[name].append(timeit.timeit(request, number=1))
             time.sleep(0.75)
     elapsed_s = time.time() - started_s
-    print(f"PUT/s: {(read_write_totals(write_log)[0] - first_put_count) / elapsed_s:.0f}")
+    print_store_requests(log_offset, elapsed_s, client)
     print(
         "etcd:",
         *(f"{count / elapsed_s:.0f} {name}/s" for name, count in (read_etcd_counters(etcd) - first_counters).items()),
@@ -227,7 +236,9 @@ def main():
     directory, node_count = arguments.directory.resolve(), arguments.jobs // JOBS_PER_NODE
     directory.mkdir(parents=True)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    os.environ[WRITE_LOG_VARIABLE] = str(directory / "writes")
+    os.environ[REQUEST_LOG_VARIABLE] = str(directory / "requests")
+    search_paths = [str(Path(__file__).with_name("request_counting")), os.environ.get("PYTHONPATH")]
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, search_paths))
     periods = {}
     with contextlib.ExitStack() as stack:
         etcd = LocalEtcdCluster(directory / "etcd", proxies_peers=False)

@@ -14,7 +14,7 @@ import uvloop
 import xxhash
 
 from streamscale.autoscaler.metrics import OperatorMetrics
-from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo
+from streamscale.checkpoint.references import OutputInfo, SegmentInfo
 from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
 from streamscale.cluster.agent.node import Node
 from streamscale.cluster.agent.registration import keep_registered
@@ -44,7 +44,7 @@ RECORD_RATE = 1000
 BUSY_FRACTIONS = {"events": 0.05, "count": 0.22, "output": 0.05}
 STATE_BYTES = 1 << 20
 COMPACTION_INTERVAL = 10  # checkpoints
-PAYLOAD = bytes(256)  # of each state segment and output part
+PAYLOAD = bytes(2048)  # of each state segment and output part; a node's output is then too large for the manifest
 
 command_decoder = msgspec.msgpack.Decoder(protocol.WorkerCommand)
 
@@ -134,7 +134,7 @@ class StubWorker:
             since_epoch, self._checkpoint_epoch = 0 if is_full else self._checkpoint_epoch, start.epoch
             segment_info = SegmentInfo("count", since_epoch, start.epoch, self._key_groups["count"])
             output_info = OutputInfo("output", start.epoch, 0, 1, xxhash.xxh3_64_intdigest(PAYLOAD))
-            done.pending_segments, done.outputs = [(segment_info, PAYLOAD)], [OutputRef(output_info, PAYLOAD)]
+            done.pending_segments, done.pending_outputs = [(segment_info, PAYLOAD)], [(output_info, PAYLOAD)]
         return done
 
 
