@@ -1,4 +1,4 @@
-"""Counts the bytes that the workers of a wide job upload in each checkpoint, as a multiple of their plain deltas.
+"""Counts the bytes that the workers of a wide job upload in each checkpoint, per changed key.
 
 python -m benchmarks.state.count_uploads
 
@@ -74,17 +74,18 @@ class WideOperator:
         return np.append(self._assignment.get_owners("count"), np.full(KEY_GROUP_COUNT - OWNED_KEY_GROUP_COUNT, -1))
 
     def _run_checkpoint(self, keys, allow_new_bases):
-        """Return the write amplification, and a restore's segments per worker, rows per key and bytes per live byte."""
+        """Return the bytes per changed key, and a restore's segments per worker, rows per key and byte ratio."""
         self._epoch += 1
         key_owners, written = self._owners[self._key_groups[keys]], []
         for worker, store in enumerate(self.stores):
             store.begin_epoch(self._epoch)
             store_keys = keys[key_owners == worker]
             rows, is_new = store.find_rows(self._hashes[store_keys], self._tags[store_keys])
-            store.write("count", rows, self._epoch)
+            store.write("count", rows, store.read("count", rows) + 1)
+            store.write("digest", rows, self._random.integers(2**64, size=len(rows), dtype=np.uint64))
             store.write_bytes("payload", rows[is_new], [PAYLOAD] * is_new.sum())
-            segments = store.checkpoint(allow_new_bases)
-            written += [SegmentRef(info, ObjectRange("", 0, len(content))) for info, content in segments]
+            segments = store.checkpoint(allow_new_bases, lambda _, content: describe_location(content))
+            written += [SegmentRef(info, describe_location(content)) for info, content in segments]
             store.commit(self._epoch)
             while store.poll():
                 pass
@@ -93,11 +94,15 @@ class WideOperator:
         live = [each for owned in masks for each in self._catalog.select_live_fractions("count", owned)[0]]
         key_count = KEY_COUNT * OWNED_KEY_GROUP_COUNT / KEY_GROUP_COUNT
         return (
-            sum(segment.location.length for segment in written) / (ROW_BYTES * np.count_nonzero(key_owners >= 0)),
+            sum(segment.location.length for segment in written) / np.count_nonzero(key_owners >= 0),
             len(live) / len(masks),
             sum(fraction * each.info.row_count for each, fraction in live) / key_count,
             sum(fraction * each.location.length for each, fraction in live) / key_count / (ROW_BYTES + len(PAYLOAD)),
         )
+
+
+def describe_location(content):
+    return content if isinstance(content, ObjectRange) else ObjectRange("", 0, len(content))
 
 
 def print_samples(label, samples):

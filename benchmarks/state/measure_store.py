@@ -20,6 +20,14 @@ from streamscale.storage.factory import open_store
 
 KEY_GROUP_COUNT = 128
 ALL_KEY_GROUPS = np.ones(KEY_GROUP_COUNT, bool)
+# The keys, the Zipf exponent, the events per checkpoint, the payload bytes, and whether each update rewrites them.
+UPDATE_CASES = [
+    (1_000_000, 0.8, 1_000_000, 0, False),
+    (3_000_000, 0.8, 1_000_000, 0, False),
+    (330_000, 0.6, 500_000, 64, False),
+    (200_000, 0.8, 100_000, 3, True),
+    (100_000, 0.8, 20_000, 1000, True),
+]
 
 
 class CountingJob:
@@ -66,13 +74,17 @@ class CountingJob:
         assert np.array_equal(counts, self.expected_counts[keys])
         return len(keys)
 
+    def upload_segment(self, epoch, content):
+        self.uploaded_bytes += len(content)
+        return write_bundle(self.object_store, "state", [BundlePart("job", 1, epoch, content)])[0]
+
     def commit_checkpoint(self):
         segments, duration_s, start_s = [], 0.0, time.thread_time()
-        for info, content in self.store.checkpoint(True):
+        for info, content in self.store.checkpoint(True, self.upload_segment):
             duration_s += time.thread_time() - start_s
-            (location,) = write_bundle(self.object_store, "state", [BundlePart("job", 1, self.epoch, content)])
-            segments.append(SegmentRef(info, location))
-            self.uploaded_bytes += len(content)
+            segments.append(
+                SegmentRef(info, self.upload_segment(self.epoch, content) if isinstance(content, bytes) else content)
+            )
             start_s = time.thread_time()
         self.store.commit(self.epoch)
         self.checkpoint_durations_s.append(duration_s + time.thread_time() - start_s)
@@ -91,11 +103,11 @@ class CountingJob:
 
 
 def measure_updates(directory):
-    for zipf_exponent, event_count, payload_bytes in [(0.8, 1_000_000, 0), (0.0, 1_000_000, 0), (0.8, 20_000, 1000)]:
-        job = CountingJob(directory, 100_000 if payload_bytes else 1_000_000, zipf_exponent, payload_bytes)
-        update_count = job.run_checkpoints(20, event_count, rewrite=bool(payload_bytes))
+    for key_count, zipf_exponent, event_count, payload_bytes, rewrite in UPDATE_CASES:
+        job = CountingJob(directory, key_count, zipf_exponent, payload_bytes)
+        update_count = job.run_checkpoints(20, event_count, rewrite)
         print(
-            f"zipf {zipf_exponent}, payload {payload_bytes} B: {update_count / job.cpu_s / 1e6:.2f} M key updates and "
+            f"{key_count} keys, payload {payload_bytes} B: {update_count / job.cpu_s / 1e6:.2f} M key updates and "
             f"{20 * event_count / job.cpu_s / 1e6:.2f} M events per CPU second, "
             f"{sum(job.checkpoint_durations_s) / job.cpu_s:.0%} of it in checkpoints "
             f"(longest {max(job.checkpoint_durations_s):.3f} s), {job.uploaded_bytes / 20e6:.1f} MB each"

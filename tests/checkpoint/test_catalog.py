@@ -43,3 +43,12 @@ def test_selection_matches_one_chain_per_key_group(seed):
         mask = np.arange(12) == key_group
         assert SegmentCatalog(catalog.list_segments()).select_segments("count", mask) == chain
         assert catalog.select_segments("count", mask, 40) == [segment for segment in chain if segment.info.epoch > 40]
+
+
+def test_late_compaction_supersedes_only_the_deltas_up_to_its_own_epoch():
+    deltas = [create_segment(epoch - 1, epoch, [0, 1]) for epoch in range(1, 5)]
+    catalog, base = SegmentCatalog(deltas), create_segment(0, 2, [0])
+    catalog.add_segments([base])
+    for each in (catalog, SegmentCatalog(catalog.list_segments())):
+        assert each.select_segments("count", np.array([True, False])) == [base, *deltas[2:]]
+        assert each.select_segments("count", np.array([False, True])) == deltas

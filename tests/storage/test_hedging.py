@@ -1,13 +1,25 @@
-from unittest import mock
+import itertools
+import threading
 
-from streamscale.storage import hedging
+from streamscale.storage.hedging import RequestHedger
 
 
-def test_hedge_delay_is_longer_for_the_first_uploads_and_after_a_repeated_one(monkeypatch):
-    monkeypatch.setattr(hedging, "MIN_HEDGE_DELAY_S", 100)
-    completions = [mock.Mock(done=index != 6) for index in range(13)]
-    monkeypatch.setattr(hedging, "wait", wait := mock.Mock(side_effect=completions))
-    hedger = hedging.UploadHedger()
-    for _ in completions:
-        hedger.run_upload(lambda: None, 0)
-    assert [call.args[1] for call in wait.call_args_list] == [800] * 5 + [100] * 2 + [800] * 5 + [100]
+def test_result_of_the_repeated_request_is_returned_while_the_first_hangs():
+    released, request_indexes = threading.Event(), itertools.count()
+
+    def send_request():
+        if (index := next(request_indexes)) == 0:
+            released.wait(60)
+        return index
+
+    assert RequestHedger().run_request(send_request, 0) == 1
+    released.set()
+
+
+def test_repeats_are_limited_to_a_fraction_of_the_requests():
+    hedger = RequestHedger()
+    assert [hedger._acquire_hedge(0.5, 1) for _ in range(3)] == [True, True, False]
+    assert hedger._acquire_hedge(10.0, 1)
+    for _ in range(21):
+        hedger.run_request(lambda: None, 1 << 40)
+    assert [hedger._acquire_hedge(0.5, 1) for _ in range(2)] == [True, False]

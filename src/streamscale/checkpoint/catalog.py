@@ -42,8 +42,11 @@ class SegmentCatalog:
         self.add_segments(segments)
 
     def add_segments(self, segments: Iterable[SegmentRef]) -> None:
-        """Add all segments of one or more checkpoints that are later than those added before."""
-        for (_, operator), checkpoint_segments in groupby(sorted(segments, key=_get_sort_key), _get_sort_key):
+        """Add all segments of one or more checkpoints that are later than those added before.
+
+        A compaction that was uploaded in the background has an earlier epoch than its checkpoint.
+        """
+        for (epoch, operator), checkpoint_segments in groupby(sorted(segments, key=_get_sort_key), _get_sort_key):
             added = defaultdict[int, _Bucket](lambda: _Bucket([], 0))
             for segment in checkpoint_segments:
                 bucket, bits = added[segment.info.since_epoch], _pack_key_groups(segment.info.get_key_groups())
@@ -51,9 +54,10 @@ class SegmentCatalog:
                 bucket.live_bits |= bits
                 self._additions_before_pruning -= 1
             buckets = self._buckets.setdefault(operator, {})
-            _remove_superseded(buckets, added)
+            _remove_superseded(buckets, added, epoch)
             for since_epoch, bucket in added.items():
-                buckets.setdefault(since_epoch, []).append(bucket)
+                if bucket.live_bits:
+                    buckets.setdefault(since_epoch, []).append(bucket)
         if self._additions_before_pruning < 0:
             self._prune_entries()
 
@@ -110,16 +114,19 @@ class SegmentCatalog:
         return segments
 
 
-def _remove_superseded(buckets: dict[int, list[_Bucket]], added: dict[int, _Bucket]) -> None:
+def _remove_superseded(buckets: dict[int, list[_Bucket]], added: dict[int, _Bucket], epoch: int) -> None:
+    """Supersede the segments whose range of epochs is a proper subset of that of an added one, which ends at epoch."""
     superseded_bits = 0
     earliest = min(added)
     for since_epoch in sorted(added.keys() | [since_epoch for since_epoch in buckets if since_epoch >= earliest]):
+        longer_bits = superseded_bits
         if since_epoch in added:
             superseded_bits |= added[since_epoch].live_bits
+            added[since_epoch].live_bits &= ~longer_bits
         if since_epoch in buckets:
             for bucket in buckets[since_epoch]:
-                if common_bits := bucket.live_bits & superseded_bits:
-                    bucket.live_bits ^= common_bits
+                if (bucket_epoch := bucket.entries[0].segment.info.epoch) <= epoch:
+                    bucket.live_bits &= ~(superseded_bits if bucket_epoch < epoch else longer_bits)
             buckets[since_epoch] = [bucket for bucket in buckets[since_epoch] if bucket.live_bits]
             if not buckets[since_epoch]:
                 del buckets[since_epoch]

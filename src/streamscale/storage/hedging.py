@@ -1,47 +1,58 @@
-"""Hedged uploads: the slowest upload of a checkpoint sets its commit time, so a slow one is sent twice."""
+"""Hedged requests: the slowest request of a checkpoint or a restore sets its duration, so a slow one is sent twice."""
 
 import statistics
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor, as_completed, wait
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
+from typing import TypeVar
 
-MIN_HEDGE_DELAY_S = 0.25
-_INITIAL_UNIT_LATENCY_S = 0.25
-_MEDIAN_MULTIPLE = 4
-# The delay is this many times longer for the first few uploads, and for as many after each repeated one.
+Result = TypeVar("Result")
+
+MIN_HEDGE_DELAY_S = 0.1
+_INITIAL_UNIT_LATENCY_S = 0.07
+_MEDIAN_MULTIPLE = 3.5
+# Each request earns this fraction of a repeat, so an overloaded store gets at most that much more load.
+_HEDGES_PER_REQUEST = 0.05
+_MAX_HEDGE_BUDGET = 2.0
+# Without a budget, the delay is this many times longer.
 _BACKOFF_MULTIPLE = 8
-_BACKOFF_UPLOAD_COUNT = 5
-# An upload is modelled as one latency unit for the request, and one more for each _UNIT_BYTES.
+# A request is modelled as one latency unit, and one more for each _UNIT_BYTES.
 _UNIT_BYTES = 2 << 20
 
 
-class UploadHedger:
-    """Repeats an idempotent upload that takes several times the recent median for its size.
-
-    An overloaded store must not get twice the load. The back-off prevents that until the median has risen.
-    """
+class RequestHedger:
+    """Repeats an idempotent request that takes several times the recent median for its size."""
 
     def __init__(self) -> None:
         self._unit_latencies_s = deque([_INITIAL_UNIT_LATENCY_S], maxlen=15)
-        self._uploads_since_hedge = 0
-        self._executor = ThreadPoolExecutor(64, thread_name_prefix="upload")
+        self._hedge_budget = _MAX_HEDGE_BUDGET
+        self._lock = threading.Lock()
+        self._executor = ThreadPoolExecutor(256, thread_name_prefix="store-request")
 
-    def run_upload(self, upload: Callable[[], object], size_bytes: int) -> None:
-        unit_count = 1 + size_bytes / _UNIT_BYTES
-        expected_s = statistics.median_low(self._unit_latencies_s.copy()) * unit_count
-        delay_s = max(MIN_HEDGE_DELAY_S, _MEDIAN_MULTIPLE * expected_s)
-        if self._uploads_since_hedge < _BACKOFF_UPLOAD_COUNT:
-            delay_s *= _BACKOFF_MULTIPLE
-        start_s = time.monotonic()
-        requests = [self._executor.submit(upload)]
-        if not wait(requests, delay_s).done:
-            requests.append(self._executor.submit(upload))
-        _wait_for_success(requests)
-        self._uploads_since_hedge = self._uploads_since_hedge + 1 if len(requests) == 1 else 0
-        self._unit_latencies_s.append((time.monotonic() - start_s) / unit_count)
+    def run_request(self, request: Callable[[], Result], size_bytes: int) -> Result:
+        unit_count, start_s = 1 + size_bytes / _UNIT_BYTES, time.monotonic()
+        requests = [self._executor.submit(request)]
+        while len(requests) == 1 and not wait(requests, MIN_HEDGE_DELAY_S / 2).done:
+            if self._acquire_hedge(time.monotonic() - start_s, unit_count):
+                requests.append(self._executor.submit(request))
+        result = next((each for each in as_completed(requests) if not each.exception()), requests[0]).result()
+        with self._lock:
+            self._hedge_budget = min(_MAX_HEDGE_BUDGET, self._hedge_budget + _HEDGES_PER_REQUEST)
+            self._unit_latencies_s.append((time.monotonic() - start_s) / unit_count)
+        return result
+
+    run_upload = run_request
+
+    def _acquire_hedge(self, elapsed_s: float, unit_count: float) -> bool:
+        with self._lock:
+            expected_s = statistics.median_high(self._unit_latencies_s) * unit_count
+            delay_s = max(MIN_HEDGE_DELAY_S, _MEDIAN_MULTIPLE * expected_s)
+            if elapsed_s < delay_s * (1 if self._hedge_budget >= 1 else _BACKOFF_MULTIPLE):
+                return False
+            self._hedge_budget = max(0.0, self._hedge_budget - 1)
+            return True
 
 
-def _wait_for_success(requests: list[Future[object]]) -> None:
-    if all(request.exception() for request in as_completed(requests)):
-        requests[0].result()
+UploadHedger = RequestHedger

@@ -1,6 +1,9 @@
 """Drives several stores as a coordinator and its workers would, beside a dictionary of the expected state."""
 
+import itertools
+import threading
 import time
+from concurrent.futures import wait
 
 import numpy as np
 
@@ -25,7 +28,11 @@ class StoreCluster:
         self.object_store.read_thread_count = 16  # as on S3
         self.catalog = SegmentCatalog()
         self.owners = np.arange(KEY_GROUP_COUNT) % WORKER_COUNT
-        self.epoch = self.object_count = 0
+        self.epoch = 0
+        self.object_indexes = itertools.count()
+        self.upload_probability = 1.0  # that background uploads finish before the next checkpoint
+        self.uploads_allowed = threading.Event()
+        self.last_epochs = {}  # by path, for the background uploads of this attempt
         self.expected = {}  # key -> (due, payload, name)
         self.committed = (0, {}, self.owners)
         self.uncommitted = []
@@ -70,7 +77,7 @@ class StoreCluster:
                 values = [state[column_index] for state in states]
                 rewritten = np.flatnonzero(is_new | (self.random.random(len(rows)) < rewrite_fraction))
                 for index in rewritten:
-                    values[index] = self.random.bytes(payload_bytes or int(self.random.integers(4)) * 40)
+                    values[index] = self.random.bytes(payload_bytes or self.random.choice([0, 5, 13, 14, 80, 120]))
                 store.write_bytes(column, rows[rewritten], [values[index] for index in rewritten])
                 columns.append(values)
             self.expected.update(zip(store_keys.tolist(), zip(*columns, strict=True), strict=True))
@@ -79,14 +86,30 @@ class StoreCluster:
             for key in store_keys[is_deleted].tolist():
                 del self.expected[key]
 
+    def write_segment(self, content):
+        path = f"{next(self.object_indexes)}.segment"
+        (self.directory / "objects" / path).write_bytes(b"prefix" + content)
+        return ObjectRange(path, len(b"prefix"), len(content))
+
+    def upload_compaction(self, last_epoch, content):
+        assert self.uploads_allowed.wait(120)
+        location = self.write_segment(content)
+        self.last_epochs[location.path] = last_epoch
+        return location
+
+    def finish_uploads(self):
+        self.uploads_allowed.set()
+        wait([store._writer._compaction.segments for store in self.stores if store._writer._compaction])
+        self.uploads_allowed.clear()
+
     def checkpoint(self, allow_new_bases=True):
-        segments = []
-        for store in self.stores:
-            for info, content in store.checkpoint(allow_new_bases):
-                self.object_count += 1
-                path = f"{self.object_count}.segment"
-                (self.directory / "objects" / path).write_bytes(b"prefix" + content)
-                segments.append(SegmentRef(info, ObjectRange(path, len(b"prefix"), len(content))))
+        if self.random.random() < self.upload_probability:
+            self.finish_uploads()
+        segments = [
+            SegmentRef(info, self.write_segment(content) if isinstance(content, bytes) else content)
+            for store in self.stores
+            for info, content in store.checkpoint(allow_new_bases, self.upload_compaction)
+        ]
         self.uncommitted.append((self.epoch, dict(self.expected), self.owners, segments))
         return segments
 
@@ -107,7 +130,7 @@ class StoreCluster:
         live_paths = self.catalog.get_paths()
         live_paths |= {segment.location.path for *_, segments in self.uncommitted for segment in segments}
         for path in (self.directory / "objects").glob("*.segment"):
-            if path.name not in live_paths:
+            if path.name not in live_paths and self.last_epochs.get(path.name, 0) <= self.committed[0]:
                 path.unlink()
 
     def restore(self, owners, lazy=True):

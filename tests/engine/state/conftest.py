@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from streamscale.engine.state import arrays, compaction, index, loading, segments, values
+from streamscale.engine.state import arrays, checkpoints, compaction, copies, exports, index, loading, segments, values
 from tests.engine.state.cluster import StoreCluster
 
 
@@ -20,12 +20,14 @@ def cluster(request, tmp_path, monkeypatch):
     monkeypatch.setattr(loading, "STEP_ROW_COUNT", 40)
     monkeypatch.setattr(loading, "REQUEST_COST_BYTES", 1000)
     monkeypatch.setattr(segments, "REQUEST_COST_BYTES", 1000)
-    monkeypatch.setattr(segments, "SEGMENT_BYTES", 10_000)
+    monkeypatch.setattr(exports, "SEGMENT_BYTES", 10_000)
     monkeypatch.setattr(values, "MIN_FILE_BYTES", 2000)
     monkeypatch.setattr(values, "COPY_BYTES", 2000)
-    # Only paces the copies; thousands of tiny ones would make the tests wait for the disk.
-    monkeypatch.setattr(values.os, "fdatasync", lambda descriptor: None)
+    monkeypatch.setattr(copies, "REQUEST_COST_BYTES", 300)
+    monkeypatch.setattr(checkpoints, "MAX_INLINE_COMPACTION_BYTES", 3000)
+    monkeypatch.setattr(checkpoints, "_INITIAL_UPLOAD_EPOCH_COUNT", 4)
     cluster = StoreCluster(tmp_path, getattr(request, "param", 0))
     yield cluster
+    cluster.uploads_allowed.set()
     for store in cluster.stores:
         store.close()

@@ -71,6 +71,7 @@ def test_random_history_matches_a_dictionary(cluster, may_skip_prefetch, has_sma
     if has_small_disk:
         cluster.limit_disk(40_000)
     random = cluster.random
+    cluster.upload_probability = 0.4
     options = {"rewrite_fraction": random.choice([0, 0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
     workload = random.choice([6, 30, 200]), options
     cluster.run_checkpoint(range(random.choice([0, 300])))

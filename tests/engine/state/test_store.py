@@ -5,7 +5,8 @@ import threading
 import numpy as np
 import pytest
 
-from streamscale.engine.state import loading, values
+from streamscale.engine.state import arrays, checkpoints, loading, values
+from streamscale.engine.state.value_files import LocalFile
 from streamscale.errors import InvalidInputError
 from streamscale.storage.base import CorruptObjectError, StoreUnavailableError
 from streamscale.storage.disk_usage import measure_disk_bytes
@@ -28,7 +29,8 @@ def record_reads(cluster, monkeypatch):
 def flip_byte(path, offset):
     content = bytearray(path.read_bytes())
     content[offset] ^= 1
-    path.write_bytes(content)
+    with open(path, "r+b") as file:
+        file.write(content)
 
 
 def test_untouched_store_writes_no_segment_and_no_file(cluster):
@@ -47,7 +49,7 @@ def test_identities_that_differ_in_one_half_are_distinct_keys(cluster):
 
 def test_counter_update_does_not_upload_the_payload(cluster):
     cluster.run_checkpoint(range(100), payload_bytes=2000)
-    assert sum(segment.location.length for segment in cluster.run_checkpoint(range(100))) < 100 * 100
+    assert sum(segment.location.length for segment in cluster.run_checkpoint(range(100))) < 100 * 20
 
 
 def test_rollback_of_a_rescale_reads_nothing(cluster, monkeypatch):
@@ -83,7 +85,7 @@ def test_lazy_restore_reads_only_rows_and_then_downloads_the_values(cluster, mon
     cluster.replace_all_stores()
     lengths = record_reads(cluster, monkeypatch)
     cluster.restore(cluster.owners)
-    assert sum(lengths) < 0.05 * cluster.get_live_bytes()
+    assert 0.05 * cluster.get_live_bytes() > sum(lengths)
     cluster.verify_state()
     cluster.wait_for_prefetch(cluster.prefetch(cluster.owners))
     lengths.clear()
@@ -105,7 +107,8 @@ def test_handover_carries_only_the_changes_after_the_prefetch(cluster):
 
 
 @pytest.mark.parametrize(("key_count", "rewrite_fraction"), [(3, 0), (60, 0), (3, 1), (60, 1)])
-def test_stored_and_local_bytes_stay_proportional_to_live_state(cluster, key_count, rewrite_fraction):
+def test_stored_and_local_bytes_stay_proportional_to_live_state(cluster, monkeypatch, key_count, rewrite_fraction):
+    monkeypatch.setattr(values, "_RELAXED_GARBAGE_RATIO", values._MAX_GARBAGE_RATIO)  # as on a half-full disk
     cluster.run_checkpoint(range(300), payload_bytes=300)
     for _ in range(120):
         keys = cluster.random.choice(300, key_count, replace=False)
@@ -127,20 +130,21 @@ def test_rows_of_deleted_keys_are_reused(cluster):
 
 
 def test_every_corrupt_byte_of_a_segment_is_detected(cluster):
-    (segment,) = cluster.run_checkpoint([1], payload_bytes=5)
+    (segment,) = cluster.run_checkpoint([1], payload_bytes=20)
     path = cluster.directory / "objects" / segment.location.path
-    cluster.replace_all_stores()
     for offset in range(segment.location.offset, path.stat().st_size):
+        cluster.replace_all_stores()
         flip_byte(path, offset)
         with pytest.raises(CorruptObjectError, match=segment.location.path):
             cluster.restore(cluster.owners, lazy=False)
         flip_byte(path, offset)
+    cluster.replace_all_stores()
     cluster.restore(cluster.owners, lazy=False)
     cluster.verify_state()
 
 
 def test_corrupt_segment_fails_the_prefetch(cluster):
-    segments = cluster.run_checkpoint(range(50), payload_bytes=5)
+    segments = cluster.run_checkpoint(range(50), payload_bytes=20)
     flip_byte(cluster.directory / "objects" / segments[-1].location.path, -1)
     with pytest.raises(CorruptObjectError):
         cluster.wait_for_prefetch(cluster.prefetch(ALL_ON_FIRST_WORKER))
@@ -148,12 +152,79 @@ def test_corrupt_segment_fails_the_prefetch(cluster):
 
 
 def test_corrupt_local_file_is_detected_and_restored_again(cluster):
-    cluster.run_checkpoint(range(50), payload_bytes=5)
+    cluster.run_checkpoint(range(50), payload_bytes=20)
     flip_byte(next(cluster.directory.glob("node/worker-0/*/values-0/*")), 0)
     with pytest.raises(CorruptObjectError, match="local state file"):
         cluster.verify_state()
+    cluster.replace_store(0)
     cluster.restore(cluster.owners)
     cluster.verify_state()
+
+
+@pytest.mark.parametrize("pattern", ["rows", "rows.checksums", "index-?", "index-?.checksums", "values-*/*"])
+def test_flipped_bit_in_any_local_file_never_reaches_a_result_or_a_checkpoint(cluster, monkeypatch, pattern):
+    monkeypatch.setattr(arrays, "MAX_IN_MEMORY_BYTES", 256)
+    cluster.restore(ALL_ON_FIRST_WORKER)
+    cluster.run_checkpoint(range(60), payload_bytes=20)
+    detected_count = 0
+    for _ in range(20):
+        cluster.replace_store(0)
+        cluster.restore(ALL_ON_FIRST_WORKER, lazy=False)
+        cluster.verify_state()
+        path = max(cluster.directory.glob(f"node/worker-0/*/{pattern}"))
+        flip_byte(path, cluster.random.choice(np.flatnonzero(np.fromfile(path, np.uint8))))
+        try:
+            cluster.run_checkpoint(range(60), payload_bytes=20)
+        except CorruptObjectError as error:
+            assert "local state file" in str(error)
+            detected_count += 1
+    assert detected_count >= 10  # the others were in unused rows or dead values
+
+
+def test_corrupt_row_is_not_left_out_of_an_export(cluster):
+    cluster.restore(ALL_ON_FIRST_WORKER)
+    cluster.run_checkpoint(range(200))
+    with open(next(cluster.directory.glob("node/worker-0/*/rows")), "r+b") as file:
+        os.pwrite(file.fileno(), bytes(4096), 4096)
+    with pytest.raises(CorruptObjectError, match="rows is corrupt"):
+        cluster.stores[0].export_changes(ALL_ON_FIRST_WORKER == 0, 0)
+
+
+def test_checkpoints_commit_while_a_compaction_is_uploading(cluster, monkeypatch):
+    monkeypatch.setattr(checkpoints, "_INITIAL_UPLOAD_EPOCH_COUNT", 20)
+    cluster.restore(cluster.owners)
+    late_segments = []
+    for blocked_count in (30, 15):  # the first upload misses its last epoch
+        cluster.upload_probability = 0
+        for _ in range(blocked_count):
+            cluster.run_checkpoint(range(100), payload_bytes=100, rewrite_fraction=1)
+        cluster.finish_uploads()
+        cluster.collect_garbage()
+        late_segments.append([each for each in cluster.run_checkpoint([]) if each.info.epoch < cluster.epoch])
+    assert not late_segments[0] and late_segments[1]
+    cluster.collect_garbage()
+    cluster.replace_all_stores()
+    cluster.restore(cluster.owners)
+    cluster.verify_state()
+
+
+def test_batches_during_a_lazy_restore_download_each_value_at_most_twice(cluster, monkeypatch):
+    segments = cluster.run_checkpoint(range(300), payload_bytes=100)
+    cluster.replace_all_stores()
+    lengths = record_reads(cluster, monkeypatch)
+    cluster.restore(cluster.owners)
+    for _ in range(30):
+        cluster.run_epoch(cluster.random.choice(300, 50, replace=False))
+    assert sum(lengths) < 2 * sum(segment.location.length for segment in segments)
+
+
+def test_short_values_need_no_file(cluster):
+    cluster.run_checkpoint(range(50), payload_bytes=13)
+    cluster.replace_all_stores()
+    cluster.restore(cluster.owners, lazy=False)
+    cluster.run_checkpoint(range(50), payload_bytes=13, rewrite_fraction=0.5)
+    cluster.verify_state()
+    assert cluster.get_disk_bytes() == 0
 
 
 def test_full_disk_raises_and_a_restore_recovers(cluster, monkeypatch):
@@ -167,6 +238,7 @@ def test_full_disk_raises_and_a_restore_recovers(cluster, monkeypatch):
             cluster.run_epoch(range(200), rewrite_fraction=1)
         with pytest.raises(OSError, match="No space left"):
             cluster.restore(ALL_ON_FIRST_WORKER, lazy=False)
+    cluster.replace_all_stores()  # as a worker does after any error
     cluster.restore(ALL_ON_FIRST_WORKER, lazy=False)
     cluster.verify_state()
 
@@ -193,7 +265,7 @@ def test_segments_of_another_schema_are_refused(cluster):
     cluster.stores[0].close()
     cluster.stores[0] = cluster.create_store(0, {"total": "float64"})
     with pytest.raises(CorruptObjectError, match="another state schema"):
-        cluster.restore(cluster.owners)
+        cluster.restore(cluster.owners, lazy=False)
 
 
 def test_column_without_a_fixed_size_is_refused(cluster):
@@ -231,7 +303,7 @@ def test_restore_keeps_a_bounded_amount_of_whole_segments_in_memory(cluster, mon
     cluster.replace_all_stores()
     lengths = record_reads(cluster, monkeypatch)
     cluster.restore(ALL_ON_FIRST_WORKER)
-    assert 20_000 < sum(lengths) < 0.1 * cluster.get_live_bytes()
+    assert 0.1 * cluster.get_live_bytes() > sum(lengths) > 20_000
 
 
 def test_lazy_restore_reads_segments_concurrently_and_reports_the_wait(cluster, monkeypatch):
@@ -240,6 +312,8 @@ def test_lazy_restore_reads_segments_concurrently_and_reports_the_wait(cluster, 
         cluster.run_checkpoint([key], payload_bytes=2000)
     cluster.replace_all_stores()
     cluster.restore(ALL_ON_FIRST_WORKER)
+    cluster.stores[0].begin_epoch(cluster.epoch)  # waits for the rows
+    cluster.stores[0].take_download_wait_s()
     paths, all_requested, get_ranges = set(), threading.Event(), cluster.object_store.get_ranges
 
     def get_ranges_once_all_are_requested(path, ranges):
@@ -289,14 +363,14 @@ def test_segment_chains_do_not_grow_with_repeated_handovers(cluster):
 def test_rewrites_stay_within_the_disk_and_a_rollback_reloads_the_deleted_values(cluster, monkeypatch):
     cluster.limit_disk(3_000_000)
     cluster.run_checkpoint(range(60), payload_bytes=16384)
-    disk_sizes, write_values = [], values._write_values
+    disk_sizes, write_values = [], LocalFile.write_values
 
     def write_and_measure(file, location, written_values):
         write_values(file, location, written_values)
         disk_sizes.append(measure_disk_bytes(cluster.directory / "node"))
 
     with monkeypatch.context() as patch:
-        patch.setattr(values, "_write_values", write_and_measure)
+        patch.setattr(LocalFile, "write_values", write_and_measure)
         for keys in (range(60), range(0, 60, 2)):
             cluster.run_epoch(keys, payload_bytes=16384, rewrite_fraction=1)
     assert 0.8 * cluster.disk_bytes < max(disk_sizes) <= cluster.disk_bytes
@@ -328,11 +402,11 @@ def test_workers_with_the_same_load_compact_in_different_checkpoints(cluster):
 
 
 def test_restore_of_one_key_group_reads_little_else(cluster, monkeypatch):
-    monkeypatch.setattr("streamscale.engine.state.segments.REQUEST_COST_BYTES", 12_000)
-    monkeypatch.setattr(loading, "REQUEST_COST_BYTES", 12_000)
+    monkeypatch.setattr("streamscale.engine.state.segments.REQUEST_COST_BYTES", 1200)
+    monkeypatch.setattr(loading, "REQUEST_COST_BYTES", 1200)
     cluster.restore(ALL_ON_FIRST_WORKER)
     (segment,) = cluster.run_checkpoint(range(100), payload_bytes=1)
     lengths = record_reads(cluster, monkeypatch)
     cluster.restore((np.arange(KEY_GROUP_COUNT) == 3).astype(np.int64), lazy=False)
     cluster.verify_state()
-    assert 0 < sum(lengths) < 0.2 * segment.location.length
+    assert 0 < sum(lengths) < 0.5 * segment.location.length  # the header and the index are 0.46

@@ -1,42 +1,114 @@
-"""Growable arrays that move from process memory to a memory-mapped file once they are large."""
+"""Growable arrays that move from process memory to a checksummed, memory-mapped file once they are large."""
 
+import math
 import mmap
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from streamscale.engine.state.layout import Rows
+from streamscale.graph.key_groups import mix_integers
+from streamscale.storage.base import CorruptObjectError
+
 MAX_IN_MEMORY_BYTES = 64 << 20
+# Bounds the verified copies that a read of one field or a scan makes.
+_CHUNK_LENGTH = 16384
 
 
 class SpillingArray:
-    """grow() invalidates every view of `data`, so callers must not keep one."""
+    """Every read from the file verifies a copy of the elements, so the disk cannot change them after the check."""
 
     def __init__(self, dtype: DTypeLike, length: int, path: Path) -> None:
-        self.data: NDArray[Any] = np.zeros(0, dtype)
+        self._data: NDArray[Any] = np.zeros(0, dtype)
+        # One for each element, once they are in a file.
+        self._checksums: NDArray[np.uint32] | None = None
         self._path = path
-        self._is_mapped = False
+        self._word_dtype = np.dtype(f"u{math.gcd(4, self._data.itemsize)}")
+        word_count = self._data.itemsize // self._word_dtype.itemsize
+        self._multipliers = mix_integers(np.arange(word_count)).astype(np.uint32) | 1
         self.grow(length)
 
-    def grow(self, length: int) -> None:
-        """Extend data to length elements with zeros."""
-        size_bytes = length * self.data.itemsize
-        if size_bytes <= MAX_IN_MEMORY_BYTES:
-            # realloc remaps the pages of a large array instead of copying them.
-            self.data.resize(length, refcheck=False)
-            return
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        with open(self._path, "r+b" if self._is_mapped else "w+b") as file:
-            if not self._is_mapped:
-                file.write(self.data.view(np.uint8).data)
-                file.flush()
-            # Allocation reports a full disk here; a write to a sparse mapping would raise SIGBUS.
-            os.posix_fallocate(file.fileno(), 0, size_bytes)
-            self.data = np.frombuffer(mmap.mmap(file.fileno(), size_bytes), self.data.dtype)
-        self._is_mapped = True
+    def __len__(self) -> int:
+        return len(self._data)
 
-    def delete_file(self) -> None:
-        if self._is_mapped:
-            self._path.unlink()
+    @property
+    def size_bytes(self) -> int:
+        return self._data.nbytes
+
+    def take(self, indexes: Rows) -> NDArray[Any]:
+        elements = self._data.take(indexes)
+        if self._checksums is not None:
+            self._verify_elements(elements, self._checksums.take(indexes))
+        return elements
+
+    def put(self, indexes: Rows, elements: NDArray[Any]) -> None:
+        """Of several elements with the same index, the last one remains."""
+        self._data.put(indexes, elements)
+        if self._checksums is not None:
+            self._checksums.put(indexes, self._compute_checksums(elements))
+
+    def read_field(self, name: str, indexes: Rows) -> NDArray[Any]:
+        if self._checksums is None:
+            return self._data[name][indexes]
+        chunks = np.array_split(indexes, len(indexes) // _CHUNK_LENGTH + 1)
+        return np.concatenate([self.take(chunk)[name].copy() for chunk in chunks])
+
+    def write_field(self, name: str, indexes: Rows, values: Any) -> None:
+        if self._checksums is None:
+            self._data[name][indexes] = values
+        else:
+            elements = self.take(indexes)
+            elements[name] = values
+            self.put(indexes, elements)
+
+    def scan_chunks(self, length: int) -> Iterator[tuple[int, NDArray[Any]]]:
+        """Yield the first length elements in chunks that must not be kept or changed, each with its first index."""
+        for start in range(0, length, _CHUNK_LENGTH):
+            elements = self._data[start : min(start + _CHUNK_LENGTH, length)]
+            if self._checksums is not None:
+                elements = elements.view(np.uint8).copy().view(elements.dtype)
+                self._verify_elements(elements, self._checksums[start : start + len(elements)])
+            yield start, elements
+
+    def grow(self, length: int) -> None:
+        """Extend the array to length elements with zeros, whose checksum is zero."""
+        if length * self._data.itemsize <= MAX_IN_MEMORY_BYTES:
+            # realloc remaps the pages of a large array instead of copying them.
+            self._data.resize(length, refcheck=False)
+            return
+        is_new = self._checksums is None
+        checksums = self._compute_checksums(self._data) if self._checksums is None else self._checksums
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._data, self._checksums = (
+            _map_file(self._path, self._data, length, is_new),
+            _map_file(self._path.with_suffix(".checksums"), checksums, length, is_new),
+        )
+
+    def delete_files(self) -> None:
+        if self._checksums is not None:
+            self._path.unlink(missing_ok=True)
+            self._path.with_suffix(".checksums").unlink(missing_ok=True)
+
+    def _compute_checksums(self, elements: NDArray[Any]) -> NDArray[np.uint32]:
+        """Sum each element's words times odd multipliers. They are invertible, so any change to one word shows."""
+        words = np.ascontiguousarray(elements, self._data.dtype).view(self._word_dtype)
+        checksums: NDArray[np.uint32] = np.einsum("ij,j", words.reshape(-1, len(self._multipliers)), self._multipliers)
+        return checksums
+
+    def _verify_elements(self, elements: NDArray[Any], checksums: NDArray[np.uint32]) -> None:
+        if np.count_nonzero(self._compute_checksums(elements) != checksums):
+            raise CorruptObjectError(f"local state file {self._path} is corrupt: it does not match its checksums")
+
+
+def _map_file(path: Path, current: NDArray[Any], length: int, is_new: bool) -> NDArray[Any]:
+    with open(path, "w+b" if is_new else "r+b") as file:
+        if is_new:
+            file.write(current.view(np.uint8).data)
+            file.flush()
+        # Allocation reports a full disk here; a write to a sparse mapping would raise SIGBUS.
+        os.posix_fallocate(file.fileno(), 0, length * current.itemsize)
+        return np.frombuffer(mmap.mmap(file.fileno(), length * current.itemsize), current.dtype)

@@ -1,13 +1,13 @@
-"""The threads that download state and rewrite local files. They never access the table."""
+"""The threads that download state, upload compactions and rewrite local files. They never access the table."""
 
 import math
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import nullcontext
-from typing import TypeVar
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
+from typing import Any, TypeVar
 
 from streamscale.checkpoint.references import ObjectRange
 from streamscale.engine.state.read_limiter import ReadLimiter
@@ -17,14 +17,16 @@ Result = TypeVar("Result")
 
 RETRY_TIMEOUT_S = 20.0
 _RETRY_INTERVAL_S = 0.2
-_READ_THREAD_COUNT = 16
-_COPY_THREAD_COUNT = 4
-# After a copy its thread sleeps this multiple of the copy's duration, times the fraction of its time that
-# the compute thread waits for the disk. Cached state is copied at full speed; uncached state yields the disk.
+_READ_THREAD_COUNT = 64
+_MIN_DOWNLOAD_THREAD_COUNT, _MAX_DOWNLOAD_THREAD_COUNT = 4, 16
+SYNC_INTERVAL_BYTES = 8 << 20
+# Copies sleep for this multiple of their disk time, times the fraction of its time that the compute thread waits
+# for the disk. Cached state is copied at full speed; uncached state yields the disk.
 _BACKOFF_GAIN = 30.0
 _MAX_BACKOFF_RATIO = 8.0
 _MAX_BACKOFF_S = 0.5
 _DISK_WAIT_HORIZON_S = 2.0
+_UNCACHED_HORIZON_S = 10.0
 
 
 class BackgroundIo:
@@ -36,37 +38,49 @@ class BackgroundIo:
         self.is_throttled = True
         # The total time for which the compute thread has waited for values from the checkpoint store.
         self.download_wait_s = 0.0
-        # Downloads overlap, but only one copy at a time uses the disk, so that reads of records find a short queue.
-        self.disk_lock = threading.Lock()
         self._object_store = object_store
         self._wake = wake
         self._limiter: ReadLimiter | None = None
         self._disk_wait_fraction = 0.0
-        self._disk_wait_time_s = 0.0
+        self._disk_wait_time_s = self._disk_read_time_s = -math.inf
+        self._compute_thread_id = threading.get_ident()
+        self._pacing_lock = threading.Lock()
+        self._unsynced_bytes = 0
         self._completed = threading.Event()
         self._closed = threading.Event()
         self._read_executor = ThreadPoolExecutor(min(_READ_THREAD_COUNT, object_store.read_thread_count), "state-read")
+        thread_count = min(_MAX_DOWNLOAD_THREAD_COUNT, max(_MIN_DOWNLOAD_THREAD_COUNT, object_store.read_thread_count))
+        self._download_executor = ThreadPoolExecutor(thread_count, "state-download")
+        # Only one local copy runs at a time, so that reads of records find a short disk queue.
         self._file_executor = ThreadPoolExecutor(1, "state-file")
-        self._copy_executor = ThreadPoolExecutor(_COPY_THREAD_COUNT, "state-copy")
+        self._close_executor = ThreadPoolExecutor(1, "state-close")
+        self._upload_executor = ThreadPoolExecutor(1, "state-upload")
 
     def submit_read(self, function: Callable[[], Result]) -> Future[Result]:
-        future = self._read_executor.submit(function)
+        return self.watch_completion(self._read_executor.submit(function))
+
+    def submit_download(self, function: Callable[[], Result]) -> Future[Result]:
+        return self.watch_completion(self._download_executor.submit(function))
+
+    def submit_local_copy(self, function: Callable[[], Result]) -> Future[Result]:
+        return self._file_executor.submit(function)
+
+    def submit_upload(self, function: Callable[[], Result]) -> Future[Result]:
+        return self._upload_executor.submit(function)
+
+    def watch_completion(self, future: Future[Result]) -> Future[Result]:
+        """Wake the compute thread when future completes."""
         future.add_done_callback(self._notify_completion)
         return future
 
-    def submit_copy(self, function: Callable[[], Result]) -> Future[Result]:
-        future = self._copy_executor.submit(function)
-        future.add_done_callback(self._notify_completion)
-        return future
-
-    def start_close(self, descriptor: int) -> None:
-        """Close a deleted file. That frees its pages and blocks, which is slow for a large file."""
-        self._file_executor.submit(os.close, descriptor)
+    def release_files(self, files: list[Any]) -> None:
+        """Empty the list on another thread. Closing a large deleted file frees its pages and blocks, which is slow."""
+        self._close_executor.submit(files.clear)
 
     def create_read_limiter(self, concurrency: float) -> ReadLimiter:
         """The result stops pausing once it is replaced or cancelled, so that obsolete reads free their threads."""
         self._limiter = limiter = ReadLimiter(
-            min(concurrency, _COPY_THREAD_COUNT), lambda: self.is_throttled and self._limiter is limiter
+            min(concurrency, _MAX_DOWNLOAD_THREAD_COUNT), lambda: self.is_throttled and self._limiter is limiter
         )
         return limiter
 
@@ -78,19 +92,35 @@ class BackgroundIo:
         self._completed.wait()
         self._completed.clear()
 
-    def wait_for_downloads(self, downloads: Iterable[Future[Result]]) -> None:
+    @contextmanager
+    def measure_download_wait(self) -> Iterator[None]:
         start_s = time.monotonic()
-        wait(downloads)
+        yield
         self.download_wait_s += time.monotonic() - start_s
 
-    def record_disk_wait(self, duration_s: float) -> None:
-        """Record that the compute thread was blocked on a local read."""
-        self._disk_wait_fraction = self._get_disk_wait_fraction() + max(0.0, duration_s) / _DISK_WAIT_HORIZON_S
-        self._disk_wait_time_s = time.monotonic()
+    def record_disk_read(self, wait_s: float) -> None:
+        """Record that a read of local values missed the page cache."""
+        self._disk_read_time_s = time.monotonic()
+        if threading.get_ident() == self._compute_thread_id:
+            self._disk_wait_fraction = self._get_disk_wait_fraction() + max(0.0, wait_s) / _DISK_WAIT_HORIZON_S
+            self._disk_wait_time_s = self._disk_read_time_s
 
-    def sleep_after_copy(self, duration_s: float) -> None:
-        ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
-        self._closed.wait(min(_MAX_BACKOFF_S, ratio * duration_s))
+    def has_recent_disk_read(self) -> bool:
+        return time.monotonic() - self._disk_read_time_s < _UNCACHED_HORIZON_S
+
+    def pace_copies(self, descriptor: int, size_bytes: int, disk_time_s: float) -> None:
+        """Block a thread that has completed a copy into descriptor until it may start the next."""
+        with self._pacing_lock:
+            self._unsynced_bytes += size_bytes
+            if not self.is_throttled:
+                return
+            if self._unsynced_bytes >= SYNC_INTERVAL_BYTES:
+                # Not for durability: it prevents a backlog of dirty pages, whose writeback would stall reads.
+                self._unsynced_bytes, start_s = 0, time.monotonic()
+                os.fdatasync(descriptor)
+                disk_time_s += time.monotonic() - start_s
+            ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
+            self._closed.wait(min(_MAX_BACKOFF_S, ratio * disk_time_s))
 
     def read_ranges(
         self, location: ObjectRange, limiter: ReadLimiter | None, ranges: Sequence[tuple[int, int]]
@@ -113,9 +143,10 @@ class BackgroundIo:
     def close(self) -> None:
         self._closed.set()
         self.cancel_read_limiter()
-        self._copy_executor.shutdown(cancel_futures=True)
-        self._read_executor.shutdown(cancel_futures=True)
-        self._file_executor.shutdown()
+        # An upload may be retrying. It holds its own references to the files that it reads.
+        self._upload_executor.shutdown(wait=False, cancel_futures=True)
+        for executor in (self._download_executor, self._read_executor, self._file_executor, self._close_executor):
+            executor.shutdown(cancel_futures=True)
 
     def _get_disk_wait_fraction(self) -> float:
         return self._disk_wait_fraction * math.exp((self._disk_wait_time_s - time.monotonic()) / _DISK_WAIT_HORIZON_S)

@@ -18,8 +18,9 @@ from streamscale.checkpoint.references import SegmentRef
 from streamscale.engine.state.table import RowTable
 from streamscale.graph.assignment import KeyGroupMask
 
-# A checkpoint rewrites at most this many bytes or as many as its delta has, but at least one key group.
+# A compaction covers at most this many bytes or this many deltas' bytes, but at least one key group.
 MIN_BUDGET_BYTES = 4 << 20
+_BUDGET_DELTA_COUNT = 3
 # On average, rewrites add this fraction of the deltas' bytes, or the store's share of the operator's minimum.
 # The rate grows with the factor by which a restore exceeds its limits, up to _MAX_RATE_FACTOR.
 REWRITE_RATIO = 0.5
@@ -27,7 +28,7 @@ MIN_OPERATOR_REWRITE_BYTES = 1 << 20
 _MAX_RATE_FACTOR = 3.0
 # Limits on what a restore reads, as multiples of the live state, with allowances for tiny state.
 MAX_BYTES_RATIO = 2.0
-MAX_ROWS_RATIO = 2.4
+MAX_ROWS_RATIO = 4.0
 SLACK_BYTES = 16 << 10
 SLACK_ROW_COUNT = 1024
 # A merge covers this many deltas on average over the workers, or fewer if no more fit in MIN_BUDGET_BYTES.
@@ -36,7 +37,7 @@ _MIN_FULL_MERGE_COUNT = 8
 
 # A segment since epoch 1 supersedes every segment except the base, whose since_epoch is 0.
 _SINCE_BASE = 1
-_INDEX_BYTES_PER_KEY_GROUP = 16
+_INDEX_BYTES_PER_KEY_GROUP = 18
 
 
 class Compaction(NamedTuple):
@@ -46,7 +47,7 @@ class Compaction(NamedTuple):
 
 class _Rewrite(NamedTuple):
     compaction: Compaction
-    min_bytes: float
+    size_bytes: float
 
 
 class _RestoreCost(NamedTuple):
@@ -67,6 +68,9 @@ class CompactionPlanner:
         # For each key group: the epoch of its latest base, and the epoch up to which it lacks tombstones.
         self.base_epochs = np.zeros(key_group_count, np.int64)
         self.purged_epochs = np.zeros(key_group_count, np.int64)
+        # The stored size of a row, and that of its changed values, in the latest delta.
+        self.row_bytes = float(table.layout.dtype.itemsize)
+        self._delta_value_bytes = 0.0
         self._operator = operator
         self._table = table
         self._cumulative_epochs = np.zeros(key_group_count, np.int64)
@@ -76,26 +80,27 @@ class CompactionPlanner:
         self._phase = Random().random()
         self._credit_bytes = 0.0
         self._skips_checkpoint = False  # the one after a handover commits the rescale, so it must be short
-        self._replaced_delta_bytes: int | None = None  # while a checkpoint with a rewrite is being encoded
         self._catalog = SegmentCatalog()
         self._inherited: list[SegmentRef] = []
         # Each handover chunk, with the key groups for which its sender's deltas are not yet superseded.
         self._handovers: list[tuple[SegmentRef, KeyGroupMask]] = []
-        self._unpurged_bases: deque[tuple[int, NDArray[np.uint16]]] = deque()
+        # The epoch of the checkpoint that lists each base, the base's own epoch, and its key groups.
+        self._unpurged_bases: deque[tuple[int, int, NDArray[np.uint16]]] = deque()
 
-    def record_written(self, segments: Sequence[SegmentRef]) -> None:
+    def record_delta_size(self, row_count: int, row_bytes: int, value_bytes: int) -> None:
+        self.row_bytes = min(row_bytes / row_count, self._table.layout.dtype.itemsize)
+        self._delta_value_bytes = value_bytes / row_count
+
+    def record_written(self, segments: Sequence[SegmentRef], checkpoint_epoch: int) -> None:
         self._catalog.add_segments(segments)
         for segment in segments:
             key_groups = segment.info.get_key_groups()
             self._update_epochs(segment, key_groups)
             if segment.info.since_epoch == 0:
-                self._unpurged_bases.append((segment.info.epoch, key_groups))
+                self._unpurged_bases.append((checkpoint_epoch, segment.info.epoch, key_groups))
             for chunk, pending in self._handovers:
                 if segment.info.since_epoch <= max(chunk.info.since_epoch, _SINCE_BASE):
                     pending[key_groups] = False
-        if self._replaced_delta_bytes is not None:
-            added_bytes = sum(segment.location.length for segment in segments) - self._replaced_delta_bytes
-            self._credit_bytes, self._replaced_delta_bytes = min(0.0, self._credit_bytes - added_bytes), None
 
     def record_loaded(self, segments: Sequence[tuple[SegmentRef, KeyGroupMask]]) -> None:
         for segment, key_groups in segments:
@@ -115,17 +120,20 @@ class CompactionPlanner:
             epochs[~key_groups] = 0
         for _, pending in self._handovers:
             pending &= key_groups
-        self._unpurged_bases = deque((epoch, listed[key_groups[listed]]) for epoch, listed in self._unpurged_bases)
+        self._unpurged_bases = deque(
+            (checkpoint_epoch, epoch, listed[key_groups[listed]])
+            for checkpoint_epoch, epoch, listed in self._unpurged_bases
+        )
 
     def advance_purged_epochs(self, committed_epoch: int) -> bool:
         """Raise purged_epochs to the bases that have committed, and return whether there were any."""
         has_advanced = False
         while self._unpurged_bases and self._unpurged_bases[0][0] <= committed_epoch:
-            epoch, key_groups = self._unpurged_bases.popleft()
+            _, epoch, key_groups = self._unpurged_bases.popleft()
             self.purged_epochs[key_groups], has_advanced = epoch, True
         return has_advanced
 
-    def plan_compaction(self, owned: KeyGroupMask, delta_bytes: int, allow_new_bases: bool) -> Compaction | None:
+    def plan_compaction(self, owned: KeyGroupMask, delta_row_count: int, allow_new_bases: bool) -> Compaction | None:
         self._is_restoring = self._is_restoring and self._table.count_remote_bytes() > 0
         if self._is_restoring:
             # Superseding a segment lets garbage collection delete it, but lazy restore still reads from it.
@@ -135,19 +143,27 @@ class CompactionPlanner:
             return None
         if (cost := self._estimate_restore_cost(owned)) is None:
             return None
+        delta_bytes = round(delta_row_count * (self.row_bytes + self._delta_value_bytes))
         owned_fraction = int(np.count_nonzero(owned)) / len(owned)
         rate_bytes = max(REWRITE_RATIO * delta_bytes, MIN_OPERATOR_REWRITE_BYTES * owned_fraction)
         rate_bytes *= min(_MAX_RATE_FACTOR, max(1.0, cost.bytes_factor, cost.rows_factor, cost.segments_factor))
         self._credit_bytes += rate_bytes
         if (rewrite := self._select_rewrite(owned, cost, delta_bytes, allow_new_bases)) is None:
             self._credit_bytes = min(0.0, self._credit_bytes)
-        elif (missing_bytes := self._phase * rewrite.min_bytes - self._credit_bytes) <= 0:
-            self._replaced_delta_bytes = delta_bytes
+            if (1 - cost.rows_factor) * self._get_max_row_count() < MERGE_COUNT * delta_row_count and (
+                self._table.row_count * self.row_bytes <= MIN_BUDGET_BYTES
+            ):
+                return None  # a cumulative delta would soon supersede a merged one
+        elif (missing_bytes := self._phase * rewrite.size_bytes - self._credit_bytes) <= 0:
+            self._credit_bytes = min(0.0, self._credit_bytes - rewrite.size_bytes)
             return rewrite.compaction
         elif missing_bytes < MERGE_COUNT * rate_bytes and not cost.live_sizes[~rewrite.compaction.key_groups].any():
             return None  # the rewrite would soon supersede a merged delta
         since_epoch = _find_merge_epoch(cost.deltas, delta_bytes, MERGE_COUNT * (0.5 + self._phase))
         return None if since_epoch is None else Compaction(since_epoch, cost.live_sizes > 0)
+
+    def _get_max_row_count(self) -> float:
+        return MAX_ROWS_RATIO * self._table.row_count + SLACK_ROW_COUNT
 
     def _estimate_restore_cost(self, owned: KeyGroupMask) -> _RestoreCost | None:
         """Return None if owned has no segments."""
@@ -166,10 +182,14 @@ class CompactionPlanner:
             delta_bytes += size_bytes * (segment.info.since_epoch > 0)
             if segment.info.since_epoch > _SINCE_BASE:
                 deltas.append((segment.info.since_epoch, size_bytes))
-        sizes = self._table.key_group_bytes * owned + _INDEX_BYTES_PER_KEY_GROUP * stored_key_groups
+        table = self._table
+        saved_bytes = table.live_row_count * (table.layout.dtype.itemsize - self.row_bytes)
+        stored_fraction = 1 - saved_bytes / max(1, int(table.key_group_bytes.sum()))
+        sizes = np.ceil(table.key_group_bytes * owned * stored_fraction).astype(np.int64)
+        sizes += _INDEX_BYTES_PER_KEY_GROUP * stored_key_groups
         live_bytes = int(sizes.sum())
         bytes_factor = stored_bytes / (MAX_BYTES_RATIO * live_bytes + SLACK_BYTES)
-        rows_factor = row_count / (MAX_ROWS_RATIO * self._table.row_count + SLACK_ROW_COUNT)
+        rows_factor = row_count / self._get_max_row_count()
         deltas.sort(reverse=True)
         max_segment_count = MERGE_COUNT + 4 * live_bytes / MIN_BUDGET_BYTES
         # Each former owner of a key group leaves a base and a cumulative delta, which no merged delta supersedes.
@@ -180,7 +200,7 @@ class CompactionPlanner:
     def _select_rewrite(
         self, owned: KeyGroupMask, cost: _RestoreCost, delta_bytes: int, allow_new_bases: bool
     ) -> _Rewrite | None:
-        budget_bytes = max(MIN_BUDGET_BYTES, delta_bytes)
+        budget_bytes = max(MIN_BUDGET_BYTES, _BUDGET_DELTA_COUNT * delta_bytes)
         if self._handovers and (rewrite := self._select_handovers(owned, budget_bytes)):
             return rewrite
         table, sizes, live_bytes = self._table, cost.live_sizes, int(cost.live_sizes.sum())
@@ -192,10 +212,11 @@ class CompactionPlanner:
             return _Rewrite(Compaction(0, selected), int(sizes[selected].sum()))
         if cost.rows_factor > 1:
             # Counter updates beside large values: rewrite the changed rows, and keep the values in the base.
-            changed_fraction = min(1.0, (cost.delta_bytes + delta_bytes) / live_bytes)
+            value_fraction = self._delta_value_bytes / (self.row_bytes + self._delta_value_bytes)
+            changed_bytes = table.row_count * self.row_bytes + value_fraction * (cost.delta_bytes + delta_bytes)
+            changed_fraction = min(1.0, max(1.0, changed_bytes) / live_bytes)
             selected = _select_oldest(self._cumulative_epochs, sizes, budget_bytes / changed_fraction)
-            row_count = table.row_count * int(sizes[selected].sum()) / live_bytes
-            return _Rewrite(Compaction(_SINCE_BASE, selected), row_count * table.layout.dtype.itemsize)
+            return _Rewrite(Compaction(_SINCE_BASE, selected), changed_fraction * int(sizes[selected].sum()))
         return None
 
     def _select_handovers(self, owned: KeyGroupMask, budget_bytes: int) -> _Rewrite | None:
@@ -204,14 +225,14 @@ class CompactionPlanner:
         handovers = [(chunk, mask) for chunk, pending in self._handovers if (mask := pending & owned).any()]
         if not handovers:
             return None
-        since_epoch, key_groups, row_count = handovers[0][0].info.since_epoch, np.zeros_like(owned), 0
+        since_epoch, key_groups, size_bytes = handovers[0][0].info.since_epoch, np.zeros_like(owned), 0
         for chunk, pending in handovers:
-            if chunk.info.since_epoch == since_epoch and budget_bytes > 0:
+            if chunk.info.since_epoch == since_epoch and size_bytes < budget_bytes:
                 key_groups |= pending
-                row_count += chunk.info.row_count
-                budget_bytes -= chunk.location.length
-        compaction = Compaction(max(since_epoch, _SINCE_BASE), key_groups)
-        return _Rewrite(compaction, row_count * self._table.layout.dtype.itemsize)
+                # A whole key group's chunk also has the values of its base, which are not rewritten.
+                row_bytes = self.row_bytes + self._delta_value_bytes
+                size_bytes += min(chunk.location.length, round(chunk.info.row_count * row_bytes))
+        return _Rewrite(Compaction(max(since_epoch, _SINCE_BASE), key_groups), size_bytes)
 
     def _update_epochs(self, segment: SegmentRef, key_groups: KeyGroupMask | NDArray[np.uint16]) -> None:
         if segment.info.since_epoch == 0:

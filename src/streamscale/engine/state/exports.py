@@ -1,31 +1,69 @@
 """Selects the rows and values that a checkpoint or a handover encodes as segments."""
 
+from collections.abc import Iterator
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.engine.state.compaction import Compaction
-from streamscale.engine.state.layout import LIVE, Rows
-from streamscale.engine.state.segments import Export
+from streamscale.engine.state.layout import LIVE, OFFSET_MASK, Rows
+from streamscale.engine.state.segments import SegmentDraft
 from streamscale.engine.state.table import RowTable
+from streamscale.engine.state.values import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
+
+SEGMENT_BYTES = 16 << 20
 
 Epochs = NDArray[np.int64]  # by key group
 
 
-def plan_checkpoint_exports(
-    table: RowTable, rows: Rows, since_epoch: int, epoch: int, compaction: Compaction | None, base_epochs: Epochs
-) -> list[Export]:
-    """Return the export of compaction, and the delta of the changed rows in all other key groups."""
-    row_key_groups = table.get_field("key_group")[rows]
-    changed = np.bincount(row_key_groups, minlength=table.layout.key_group_count) > 0
-    exports = []
-    if compaction:
-        exports.append(_build_compaction_export(table, epoch, compaction, base_epochs))
-        changed &= ~compaction.key_groups
-        rows = rows.compress(changed[row_key_groups])
-    if changed.any():
-        exports.append(Export(since_epoch, epoch, changed, rows, np.full(len(changed), since_epoch)))
-    return exports
+class Export(NamedTuple):
+    """What to encode. The segments list all of key_groups, those without rows included."""
+
+    since_epoch: int
+    epoch: int
+    key_groups: KeyGroupMask
+    rows: Rows
+    # For each key group, the epoch up to which the reader already has the values.
+    known_epochs: Epochs
+
+
+def copy_rows(table: RowTable, export: Export) -> Iterator[SegmentDraft]:
+    """Yield drafts of about SEGMENT_BYTES. The exported rows must not change until the last one."""
+    row_key_groups = table.read_field("key_group", export.rows)
+    order = row_key_groups.argsort(kind="stable")
+    max_row_count = max(1, SEGMENT_BYTES // table.layout.dtype.itemsize)
+    first_key_group = 0
+    for start in range(0, max(1, len(order)), max_row_count):
+        records = table.get_records(export.rows.take(order[start : start + max_row_count]))
+        known_epochs = export.known_epochs.take(records["key_group"])
+        is_included, value_sizes = {}, np.zeros(len(records), np.int64)
+        for name in table.layout.value_fields:
+            references = records[name]
+            # A new row's empty values have epoch 0, but replace those that its key had before a deletion.
+            is_included[name] = (references["epoch"] > known_epochs) | (references["length"] == 0)
+            if np.count_nonzero(is_included[name]):
+                value_sizes += references["length"] * (is_included[name] & (references["location"] > OFFSET_MASK))
+        for part in split_by_size(value_sizes + records.itemsize, SEGMENT_BYTES) or [slice(0, 0)]:
+            is_last = start + part.stop == len(order)
+            stop = len(export.key_groups) if is_last else int(records["key_group"][part.stop - 1]) + 1
+            key_groups = first_key_group + export.key_groups[first_key_group:stop].nonzero()[0]
+            masks, value_bytes = {name: mask[part] for name, mask in is_included.items()}, int(value_sizes[part].sum())
+            yield SegmentDraft(export.since_epoch, export.epoch, key_groups, records[part], masks, value_bytes)
+            if not is_last:
+                first_key_group = min(stop, int(row_key_groups[order[start + part.stop]]))
+
+
+def build_delta_export(
+    table: RowTable, rows: Rows, key_groups: KeyGroupMask, since_epoch: int, epoch: int
+) -> Export | None:
+    """Return the export of those changed rows that are in key_groups, or None if there are none."""
+    row_key_groups = table.read_field("key_group", rows)
+    changed = key_groups & (np.bincount(row_key_groups, minlength=len(key_groups)) > 0)
+    if not key_groups.all():
+        rows = rows.compress(key_groups.take(row_key_groups))
+    return Export(since_epoch, epoch, changed, rows, np.full(len(changed), since_epoch)) if len(rows) else None
 
 
 def plan_handover_exports(
@@ -43,13 +81,13 @@ def plan_handover_exports(
     ]
 
 
-def _build_compaction_export(table: RowTable, epoch: int, compaction: Compaction, base_epochs: Epochs) -> Export:
+def build_compaction_export(table: RowTable, epoch: int, compaction: Compaction, base_epochs: Epochs) -> Export:
     since_epoch, key_groups = compaction
     rows = table.select_rows(key_groups, since_epoch)
     if since_epoch == 0:
         known_epochs = np.zeros(len(key_groups), np.int64)
-        is_exported = table.get_field("status")[rows] == LIVE
+        is_exported = table.read_field("status", rows) == LIVE
     else:
         known_epochs = np.maximum(base_epochs, since_epoch)
-        is_exported = table.get_field("epoch")[rows] > known_epochs[table.get_field("key_group")[rows]]
+        is_exported = table.read_field("epoch", rows) > known_epochs[table.read_field("key_group", rows)]
     return Export(since_epoch, epoch, key_groups, rows.compress(is_exported), known_epochs)

@@ -3,10 +3,9 @@
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
 from streamscale.engine.state.arrays import SpillingArray
-from streamscale.engine.state.layout import FREE, Records, Rows
+from streamscale.engine.state.layout import FREE, Rows
 from streamscale.graph.key_groups import Hashes
 
 # Row 0 is never allocated, so a zero slot is empty.
@@ -33,21 +32,21 @@ class HashIndex:
 
     def find_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
         """Return the row of each identity, or NO_ROW."""
-        rows = _probe_slots(self._slots.data, self._records.data, hashes, tags)
+        rows = _probe_slots(self._slots, self._records, hashes, tags)
         if self._previous_slots is not None:
             missing = np.flatnonzero(rows == NO_ROW)
-            rows[missing] = _probe_slots(self._previous_slots.data, self._records.data, hashes[missing], tags[missing])
+            rows[missing] = _probe_slots(self._previous_slots, self._records, hashes[missing], tags[missing])
         return rows
 
     def reserve_slots(self, added_count: int, existing_row_count: int) -> None:
         """Prepare for insert_rows. This is the only step that can fail, on a full disk."""
-        if self._used_slot_count + added_count > _MAX_LOAD_FACTOR * len(self._slots.data):
+        if self._used_slot_count + added_count > _MAX_LOAD_FACTOR * len(self._slots):
             self._start_rehash(existing_row_count + added_count)
         else:
             self._used_slot_count += added_count
 
     def insert_rows(self, rows: Rows, hashes: Hashes) -> None:
-        _fill_slots(self._slots.data, rows, hashes)
+        _fill_slots(self._slots, rows, hashes)
         self.continue_rehash(max(REHASH_STEP_ROW_COUNT, 2 * len(rows)))
 
     def continue_rehash(self, row_count: int = REHASH_STEP_ROW_COUNT) -> bool:
@@ -55,10 +54,11 @@ class HashIndex:
         if self._previous_slots is None:
             return False
         step, self._unmigrated_rows = self._unmigrated_rows[:row_count], self._unmigrated_rows[row_count:]
-        rows = step.start + np.flatnonzero(self._records.data["status"][step.start : step.stop] != FREE)
-        _fill_slots(self._slots.data, rows, self._records.data["hash"][rows])
+        records = self._records.take(np.arange(step.start, step.stop))
+        indexes = np.flatnonzero(records["status"] != FREE)
+        _fill_slots(self._slots, step.start + indexes, records["hash"][indexes])
         if not self._unmigrated_rows:
-            self._previous_slots.delete_file()
+            self._previous_slots.delete_files()
             self._previous_slots = None
         return True
 
@@ -69,16 +69,17 @@ class HashIndex:
         slots = SpillingArray(np.uint32, slot_count, self._directory / f"index-{self._rehash_count}")
         self._previous_slots, self._slots = self._slots, slots
         self._used_slot_count = row_count
-        self._unmigrated_rows = range(len(self._records.data))
+        self._unmigrated_rows = range(len(self._records))
 
 
-def _probe_slots(slots: NDArray[np.uint32], records: Records, hashes: Hashes, tags: Hashes) -> Rows:
-    stored_hashes, stored_tags, mask = records["hash"], records["tag"], len(slots) - 1
+def _probe_slots(slots: SpillingArray, records: SpillingArray, hashes: Hashes, tags: Hashes) -> Rows:
+    mask = len(slots) - 1
     positions = hashes.view(np.int64) & mask
     rows = slots.take(positions).astype(np.int64)
     candidates, pending, step = rows, np.arange(len(rows)), 0
     while True:
-        is_other = (stored_hashes[candidates] != hashes) | (stored_tags[candidates] != tags)
+        stored = records.take(candidates)
+        is_other = (stored["hash"] != hashes) | (stored["tag"] != tags)
         (collisions,) = (is_other & (candidates != NO_ROW)).nonzero()
         if not len(collisions):
             return rows
@@ -89,12 +90,12 @@ def _probe_slots(slots: NDArray[np.uint32], records: Records, hashes: Hashes, ta
         rows[pending] = candidates = slots.take(positions).astype(np.int64)
 
 
-def _fill_slots(slots: NDArray[np.uint32], rows: Rows, hashes: Hashes) -> None:
+def _fill_slots(slots: SpillingArray, rows: Rows, hashes: Hashes) -> None:
     mask = len(slots) - 1
     positions, step = hashes.view(np.int64) & mask, 0
     while len(rows):
         (empty,) = (slots.take(positions) == NO_ROW).nonzero()
-        slots[positions[empty]] = rows[empty]
+        slots.put(positions[empty], rows[empty].astype(np.uint32))
         # Of several rows written to one slot only one remains; the others probe again.
         (collisions,) = (slots.take(positions) != rows).nonzero()
         step += 1

@@ -15,7 +15,12 @@ Records = NDArray[np.void]
 FREE, LIVE, TOMBSTONE = 0, 1, 2
 
 # A "bytes" column holds this reference. Its own epoch keeps an unchanged value out of a changed row's delta.
-VALUE_REFERENCE = np.dtype([("location", "<i8"), ("checksum", "<u8"), ("length", "<u4"), ("epoch", "<u4")])
+VALUE_REFERENCE = np.dtype([("checksum", "<u8"), ("location", "<i8"), ("length", "<u4"), ("epoch", "<u4")])
+# A location is (file ID << OFFSET_BITS) | offset.
+OFFSET_BITS = 40
+OFFSET_MASK = (1 << OFFSET_BITS) - 1
+# With file ID 0 the value is inline: it takes the place of the checksum and the offset.
+MAX_INLINE_BYTES = 13
 _ROW_HEADER = [("hash", "<u8"), ("tag", "<u8"), ("epoch", "<u4"), ("key_group", "<u2"), ("status", "<u2")]
 
 

@@ -10,9 +10,9 @@ import numpy as np
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.index import NO_ROW
-from streamscale.engine.state.layout import Records
+from streamscale.engine.state.layout import OFFSET_MASK, Records
 from streamscale.engine.state.read_limiter import ReadLimiter
-from streamscale.engine.state.segments import UNCHANGED, SegmentRows, is_cheaper_read_whole, read_rows
+from streamscale.engine.state.segments import INCLUDED, UNCHANGED, SegmentRows, is_cheaper_read_whole, read_rows
 from streamscale.engine.state.sources import ByteSource, create_memory_source
 from streamscale.engine.state.table import RowTable
 from streamscale.graph.assignment import KeyGroupMask
@@ -24,7 +24,7 @@ Task = Iterator[bool]
 LoadTask = Generator[bool, None, int]
 
 STEP_ROW_COUNT = 16384
-_READ_AHEAD_BYTES = 8 << 20
+_READ_AHEAD_BYTES = 32 << 20
 _READ_AHEAD_COUNT = 64
 # Small segments are read whole, which saves the requests for their values. They stay in memory until the load ends.
 MAX_WHOLE_READ_BYTES = 16 << 20
@@ -49,7 +49,7 @@ class SegmentLoader:
         row_bytes = whole_read_bytes = 0
         layout = self._table.layout
         # Limited reads must not occupy the threads for which records may wait.
-        submit = self._background.submit_copy if limiter else self._background.submit_read
+        submit = self._background.submit_download if limiter else self._background.submit_read
         unread = deque(segments)
         reads: deque[tuple[Future[SegmentRows], float]] = deque()
         buffered_bytes = 0.0
@@ -92,26 +92,25 @@ class SegmentLoader:
         source = ByteSource(description, read_ranges, is_in_checkpoint_store=True)
         if is_whole:
             source = create_memory_source(description, source.read_ranges([(0, location.length)])[0])
-        return read_rows(source, segment.info, key_groups, self._table.layout)
+        return read_rows(source, location.length, segment.info, key_groups, self._table.layout)
 
     def _apply_records(self, segment: SegmentRows, records: Records) -> None:
         hashes = records["hash"].copy()
         rows = self._table.index.find_rows(hashes, records["tag"])
+        previous_records = self._table.get_records(rows)
         for name, value_log in self._table.value_logs.items():
-            references, previous = records[name], self._table.get_records(rows)[name]
-            has_value = references["length"] > 0
-            is_omitted = references["location"] == UNCHANGED
-            is_unchanged = has_value & (previous["checksum"] == references["checksum"])
-            # A merged delta can repeat values that an earlier prefetch round has downloaded.
-            is_unchanged &= is_omitted | (previous["epoch"] == references["epoch"])
-            is_included = has_value & ~is_unchanged
-            if (is_included & is_omitted).any():
+            references, previous = records[name], previous_records[name]
+            is_omitted, is_in_segment = references["location"] == UNCHANGED, references["location"] >= INCLUDED
+            if (is_omitted & (previous["length"] == 0)).any():
                 raise CorruptObjectError(f"{segment.source.description} needs a value that no earlier segment holds")
-            locations = previous["location"] * is_unchanged
-            if is_included.any():
+            # A merged delta can repeat values that an earlier prefetch round has downloaded.
+            is_repeated = is_in_segment & (previous["location"] > OFFSET_MASK)
+            is_repeated &= (previous["checksum"] == references["checksum"]) & (previous["epoch"] == references["epoch"])
+            if (is_in_segment & ~is_repeated).any():
                 first_location = value_log.add_segment(segment.source) + segment.values_offset
-                locations += (first_location + references["location"]) * is_included
-            references["location"] = locations
+                references["location"] += (first_location - INCLUDED) * is_in_segment
+            (kept,) = (is_omitted | is_repeated).nonzero()
+            references[kept] = previous[kept]
         if len(missing := np.flatnonzero(rows == NO_ROW)):
             rows[missing] = self._table.allocate_rows(hashes[missing])
         self._table.replace_records(rows, records)

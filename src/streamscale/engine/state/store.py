@@ -13,15 +13,15 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from streamscale.checkpoint.catalog import SegmentCatalog
-from streamscale.checkpoint.references import ObjectRange, SegmentInfo, SegmentRef
+from streamscale.checkpoint.references import SegmentRef
 from streamscale.engine.state.background import BackgroundIo
-from streamscale.engine.state.compaction import CompactionPlanner
+from streamscale.engine.state.checkpoints import CheckpointWriter, Upload, WrittenSegment, create_local_reference
 from streamscale.engine.state.disk_quota import DiskQuota
-from streamscale.engine.state.exports import plan_checkpoint_exports, plan_handover_exports
+from streamscale.engine.state.exports import copy_rows, plan_handover_exports
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import LIVE, TOMBSTONE, RowLayout, Rows, get_field_name
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
-from streamscale.engine.state.segments import Export, decode_info, encode_segments, read_rows
+from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
 from streamscale.engine.state.table import RowTable
 from streamscale.engine.state.undo import UndoLog
@@ -60,15 +60,13 @@ class StateStore:
         self._table = RowTable(self._layout, self._directory, self._background, quota)
         self._quota = quota
         self._loader = SegmentLoader(self._table, self._background)
-        self._planner = CompactionPlanner(operator, self._table)
+        self._writer = CheckpointWriter(operator, self._table, self._background)
         self._undo_log = UndoLog(self._table)
         self._tasks: deque[Task] = deque()
         self._wake = wake
-        # BackgroundIo.download_wait_s as of the last take_download_wait_s() and the last poll().
-        self._reported_wait_s = self._polled_wait_s = 0.0
+        self._restore_task: Task | None = None  # until a restore has loaded its rows; it runs before _tasks
         self._epoch = 0
         self._committed_epoch = 0
-        self._uncommitted_segments: list[SegmentRef] = []
         self._owned = np.zeros(key_group_count, bool)
         # The table and the undo log follow a key group from its acquired epoch to its released epoch.
         self._acquired_epochs = np.full(key_group_count, _NEVER)
@@ -78,18 +76,24 @@ class StateStore:
     def stall_reason(self) -> str:
         return self._background.stall_reason
 
+    @property
+    def is_loading(self) -> bool:
+        """Whether an access to the rows would first wait for a restore."""
+        return self._restore_task is not None
+
     def take_download_wait_s(self) -> float:
         """Return how long reads have waited for the checkpoint store since the previous call."""
-        previous_s, self._reported_wait_s = self._reported_wait_s, self._background.download_wait_s
-        return self._reported_wait_s - previous_s
+        wait_s, self._background.download_wait_s = self._background.download_wait_s, 0.0
+        return wait_s
 
     def begin_epoch(self, epoch: int) -> None:
+        self._finish_restore()
         self._epoch = epoch
 
     def find_rows(self, hashes: Hashes, tags: Hashes) -> tuple[Rows, NDArray[np.bool_]]:
         """Return (rows, is_new). A missing key gets a row of zeros and empty values."""
         rows = self._table.index.find_rows(hashes, tags)
-        is_new = self._table.get_field("status")[rows] != LIVE
+        is_new = self._table.read_field("status", rows) != LIVE
         if is_new.any():
             is_missing = rows == NO_ROW
             self._undo_log.stamp_rows(rows[is_new & ~is_missing], self._epoch)
@@ -99,17 +103,17 @@ class StateStore:
         return rows, is_new
 
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
-        return self._table.get_field(get_field_name(column))[rows]
+        return self._table.read_field(get_field_name(column), rows)
 
     def read_hashes(self, rows: Rows) -> Hashes:
-        return self._table.get_field("hash")[rows]
+        return self._table.read_field("hash", rows)
 
     def write(self, column: str, rows: Rows, values: ArrayLike) -> None:
         self._undo_log.stamp_rows(rows, self._epoch)
         self._table.write_field(get_field_name(column), rows, values)
 
     def read_bytes(self, column: str, rows: Rows) -> list[bytes]:
-        return self._table.value_logs[get_field_name(column)].read_values(self.read(column, rows))
+        return self._table.value_logs[get_field_name(column)].read_rows(rows)
 
     def write_bytes(self, column: str, rows: Rows, values: Sequence[bytes]) -> None:
         name = get_field_name(column)
@@ -124,42 +128,40 @@ class StateStore:
 
     def delete(self, rows: Rows) -> None:
         self._undo_log.stamp_rows(rows, self._epoch)
-        hashes, tags = self._table.get_field("hash")[rows], self._table.get_field("tag")[rows]
+        hashes, tags = self._table.read_field("hash", rows), self._table.read_field("tag", rows)
         self._table.reset_rows(rows, hashes, tags, self._epoch, TOMBSTONE)
 
     def find_due_rows(self, column: str, limit: int) -> Rows:
         """Return the owned live rows whose int64 column is at most limit."""
+        self._finish_restore()
         rows = self._table.find_due_rows(get_field_name(column), limit)
-        return rows.compress(self._owned[self._table.get_field("key_group")[rows]])
+        return rows.compress(self._owned[self._table.read_field("key_group", rows)])
 
     def get_key_group_bytes(self) -> NDArray[np.int64]:
         """Return the live bytes of each key group, or 0 if it is not owned."""
+        self._finish_restore()
         return self._table.key_group_bytes * self._owned
 
-    def checkpoint(self, allow_new_bases: bool) -> Iterator[tuple[SegmentInfo, bytes]]:
+    def checkpoint(self, allow_new_bases: bool, upload: Upload | None = None) -> Iterator[WrittenSegment]:
         """Return the segments of the current epoch, encoded lazily. Consume all of them before any other call."""
+        self._finish_restore()
         since_epoch = self._undo_log.checkpoint_epoch
         rows = self._undo_log.close_interval(self._epoch)
-        if allow_new_bases and self._planner.advance_purged_epochs(self._committed_epoch):
-            self._table.purge_tombstones(self._planner.purged_epochs)
-        if rows is None:
-            return iter(())
-        delta_bytes = int(self._table.compute_export_sizes(rows, since_epoch).sum())
-        compaction = self._planner.plan_compaction(self._owned, delta_bytes, allow_new_bases)
-        base_epochs = self._planner.base_epochs
-        exports = plan_checkpoint_exports(self._table, rows, since_epoch, self._epoch, compaction, base_epochs)
-        return self._encode_checkpoint(exports)
+        if allow_new_bases and self._writer.planner.advance_purged_epochs(self._committed_epoch):
+            self._table.purge_tombstones(self._writer.planner.purged_epochs)
+        return self._writer.write_checkpoint(since_epoch, self._epoch, rows, self._owned, allow_new_bases, upload)
 
     def commit(self, epoch: int) -> None:
         self._committed_epoch = max(self._committed_epoch, epoch)
-        self._uncommitted_segments = [segment for segment in self._uncommitted_segments if segment.info.epoch > epoch]
+        self._writer.uncommitted_segments = [each for each in self._writer.uncommitted_segments if each[0] > epoch]
         self._undo_log.discard_committed(epoch)
         self._delete_unused_files()
 
     def restore(self, epoch: int, owned: KeyGroupMask, segments: list[SegmentRef], lazy: bool) -> None:
         """Return to the committed checkpoint at epoch, loading only the key groups without a valid local copy.
 
-        If lazy, return once the rows are loaded. Values are read on demand until poll() has downloaded them.
+        If lazy, return at once. The first access waits for the rows, and values are read on demand until poll() has
+        downloaded them.
         """
         self._tasks.clear()
         self._background.cancel_read_limiter()
@@ -167,20 +169,21 @@ class StateStore:
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, owned)
         kept = owned & self._find_valid_key_groups(epoch, live_segments)
         self._epoch = self._committed_epoch = epoch
-        self._uncommitted_segments = []
         self.prefetched_epoch, self.prefetched_bytes = None, 0
         self._owned[:], self._acquired_epochs[:] = False, _NEVER
         self._acquire_key_groups(kept, epoch)
-        self._planner = CompactionPlanner(self._operator, self._table)
-        self._planner.record_loaded(live_segments)
+        self._writer = CheckpointWriter(self._operator, self._table, self._background)
+        self._writer.planner.record_loaded(live_segments)
 
         self._run_task(self._loader.drop_key_groups(~kept))
         self._delete_unused_files()
         missing = [(segment, mask) for segment, live in live_segments if (mask := live & ~kept).any()]
-        self._run_task(self._loader.load_segments(missing, None))
+        self._owned |= owned
+        self._restore_task = self._load_restored_rows(owned.copy(), epoch, missing)
+        self._run_step()  # starts the reads
         if not lazy:
+            self._finish_restore()
             self._run_task(self._loader.download_values())
-        self._acquire_key_groups(owned, epoch)
         self._wake()
 
     def prefetch(
@@ -202,9 +205,7 @@ class StateStore:
 
     def poll(self) -> bool:
         """Apply a few milliseconds of background work, and return whether more is ready."""
-        # A restore's copies get as much time as its on-demand reads took, so a backlog cannot starve them.
-        previous_s, self._polled_wait_s = self._polled_wait_s, self._background.download_wait_s
-        deadline_s = time.monotonic() + _POLL_DURATION_S + self._polled_wait_s - previous_s
+        deadline_s = time.monotonic() + _POLL_DURATION_S
         if not self._run_step():
             return False
         while (has_more := self._run_step()) and time.monotonic() < deadline_s:
@@ -216,7 +217,7 @@ class StateStore:
         self._tasks.clear()
         self._background.cancel_read_limiter()
         self.prefetched_epoch, self.prefetched_bytes = None, 0
-        self._tasks.append(self._drop_key_groups(self._acquired_epochs == _NEVER))
+        self._tasks.append(self._drop_key_groups(~self._owned & (self._acquired_epochs == _NEVER)))
         self._wake()
 
     def export_handover(self, moved: KeyGroupMask, since_epoch: int) -> list[bytes]:
@@ -224,18 +225,24 @@ class StateStore:
 
         The rows remain until drop_unowned, so that a rollback of the rescale loads nothing.
         """
+        self._finish_restore()
+        self._writer.release_key_groups(moved)
         self._owned &= ~moved
         self._released_epochs[moved] = self._undo_log.checkpoint_epoch
         return self.export_changes(moved, since_epoch)
 
     def export_changes(self, moved: KeyGroupMask, since_epoch: int) -> list[bytes]:
         """Return the changes to moved after the checkpoint at since_epoch, those of uncommitted epochs included."""
-        epoch, purged_epochs = self._undo_log.checkpoint_epoch, self._planner.purged_epochs
+        self._finish_restore()
+        epoch, purged_epochs = self._undo_log.checkpoint_epoch, self._writer.planner.purged_epochs
         exports = plan_handover_exports(self._table, moved, since_epoch, epoch, purged_epochs)
-        return [chunk for export in exports for _, chunk in encode_segments(self._operator, self._table, export)]
+        drafts = (draft for export in exports for draft in copy_rows(self._table, export))
+        readers = self._table.create_value_readers()
+        return [encode_segment(self._operator, self._layout, draft, readers)[1] for draft in drafts]
 
     def accept_handover(self, added: KeyGroupMask, epoch: int, chunks: list[bytes]) -> None:
         """End the prefetch and own added, as of the checkpoint at epoch. chunks are those of all senders."""
+        self._finish_restore()
         while self._tasks:
             self._run_task(self._tasks.popleft())
         self._run_task(self._load_chunks(added, chunks))
@@ -255,14 +262,18 @@ class StateStore:
             value_log.close()
         shutil.rmtree(self._directory, ignore_errors=True)
 
-    def _encode_checkpoint(self, exports: list[Export]) -> Iterator[tuple[SegmentInfo, bytes]]:
-        segments = []
-        for export in exports:
-            for info, content in encode_segments(self._operator, self._table, export):
-                segments.append(_create_local_reference(info, content))
-                yield info, content
-        self._planner.record_written(segments)
-        self._uncommitted_segments += segments
+    def _load_restored_rows(
+        self, owned: KeyGroupMask, epoch: int, segments: list[tuple[SegmentRef, KeyGroupMask]]
+    ) -> Task:
+        yield from self._loader.load_segments(segments, None)
+        self._acquire_key_groups(owned, epoch)
+        self._restore_task = None
+
+    def _finish_restore(self) -> None:
+        if self._restore_task is not None:
+            with self._background.measure_download_wait():
+                self._run_task(self._restore_task)
+            assert self._restore_task is None, "a store whose restore has raised an error must be restored again"
 
     def _roll_back_table(self, epoch: int) -> None:
         """Undo the changes after epoch or, if their previous values were deleted, invalidate every key group."""
@@ -281,14 +292,15 @@ class StateStore:
         A copy is valid if it was at the last commit seen here, and the committed segments since then are the
         ones written here. Epochs alone cannot tell: an attempt without this worker may have reused them.
         """
-        written = SegmentCatalog(segment for segment in self._uncommitted_segments if segment.info.epoch <= epoch)
+        written = SegmentCatalog(
+            each for listed_epoch, each in self._writer.uncommitted_segments if listed_epoch <= epoch
+        )
         was_valid = (self._acquired_epochs <= self._committed_epoch) & (self._committed_epoch <= self._released_epochs)
         differences = np.zeros(len(was_valid), np.uint64)
         for segment, key_groups in [*committed, *written.select_live_masks(self._operator, was_valid)]:
             if segment.info.epoch > self._committed_epoch:
                 differences[key_groups] ^= np.uint64(segment.info.checksum)
-        is_intact = not any(value_log.is_corrupt for value_log in self._table.value_logs.values())
-        valid: KeyGroupMask = was_valid & (differences == 0) & (is_intact and self._committed_epoch <= epoch)
+        valid: KeyGroupMask = was_valid & (differences == 0) & (self._committed_epoch <= epoch)
         return valid
 
     def _acquire_key_groups(self, key_groups: KeyGroupMask, epoch: int) -> None:
@@ -297,7 +309,7 @@ class StateStore:
 
     def _drop_key_groups(self, key_groups: KeyGroupMask) -> Task:
         self._acquired_epochs[key_groups] = _NEVER
-        self._planner.retain_key_groups(~key_groups)
+        self._writer.planner.retain_key_groups(~key_groups)
         return self._loader.drop_key_groups(key_groups)
 
     def _prepare_load(self, added: KeyGroupMask, segments: list[tuple[SegmentRef, KeyGroupMask]]) -> Task:
@@ -307,7 +319,7 @@ class StateStore:
             if segment.info.since_epoch == 0:
                 replaced |= key_groups
         yield from self._drop_key_groups(replaced)
-        self._planner.record_loaded(segments)
+        self._writer.planner.record_loaded(segments)
 
     def _load_segments(self, added: KeyGroupMask, segments: list[SegmentRef], read_concurrency: float) -> LoadTask:
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, added)
@@ -322,13 +334,13 @@ class StateStore:
             info = decode_info(self._operator, chunk, self._layout, source.description)
             key_groups = np.zeros_like(added)
             key_groups[info.get_key_groups()] = added[info.get_key_groups()]
-            segments.append((_create_local_reference(info, chunk), key_groups))
-            contents.append(read_rows(source, info, key_groups, self._layout))
+            segments.append((create_local_reference(info, chunk), key_groups))
+            contents.append(read_rows(source, len(chunk), info, key_groups, self._layout))
             yield True
         yield from self._prepare_load(added, segments)
         for content in contents:
             yield from self._loader.apply_rows(content)
-        self._planner.record_handover(segments)
+        self._writer.planner.record_handover(segments)
         return sum(content.records.nbytes for content in contents)
 
     def _run_prefetch_round(self, load_task: LoadTask, epoch: int) -> Task:
@@ -350,6 +362,8 @@ class StateStore:
             yield has_progressed
 
     def _run_step(self) -> bool:
+        if self._restore_task is not None:
+            return next(self._restore_task, True)
         if not self._tasks:
             value_logs = self._table.value_logs.values()
             return self._table.index.continue_rehash() or any(value_log.run_step() for value_log in value_logs)
@@ -375,8 +389,3 @@ class StateStore:
     def _delete_unused_files(self) -> None:
         for value_log in self._table.value_logs.values():
             value_log.delete_unused_files(self._undo_log.get_since_epochs())
-
-
-def _create_local_reference(info: SegmentInfo, content: bytes) -> SegmentRef:
-    """Describe a segment whose path is not known here. Only its info and length are used."""
-    return SegmentRef(info, ObjectRange("", 0, len(content)))

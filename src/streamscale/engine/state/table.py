@@ -1,6 +1,6 @@
 """The rows of one operator on one worker, with their index, values and size accounting."""
 
-from functools import partial
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.index import HashIndex
 from streamscale.engine.state.layout import FREE, LIVE, TOMBSTONE, Records, RowLayout, Rows
+from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.values import ValueLog
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
@@ -31,30 +32,29 @@ class RowTable:
         self._records = SpillingArray(layout.dtype, _BLOCK_ROW_COUNT, directory / "rows")
         self.index = HashIndex(self._records, directory)
         self.value_logs = {
-            name: ValueLog(partial(self.get_field, name), directory / f"values-{index}", background, quota)
+            name: ValueLog(self._records, name, directory / f"values-{index}", background, quota)
             for index, name in enumerate(layout.value_fields)
         }
         # The identity of a free row matches no key. Zeros would: an integer key can hash to (0, 0).
         self._free_record = np.zeros(1, layout.dtype)
         self._free_record["tag"] = 1
-        self._records.data[:1] = self._free_record
+        self._records.put(np.zeros(1, np.int64), self._free_record)
         self._end_row = 1
         self._free_rows: list[Rows] = []
         # Field -> a lower bound of its values in each block of rows, for the fields that find_due_rows has searched.
         self._block_minima: dict[str, NDArray[np.int64]] = {}
 
-    def get_field(self, name: str) -> NDArray[Any]:
-        """Return a view of one field of all rows. It is valid until rows are next allocated."""
-        return self._records.data[name][: self._end_row]
+    def read_field(self, name: str, rows: Rows) -> NDArray[Any]:
+        return self._records.read_field(name, rows)
 
     def get_records(self, rows: Rows) -> Records:
-        return self._records.data.take(rows)
+        return self._records.take(rows)
 
     def allocate_rows(self, hashes: Hashes) -> Rows:
         """Return an indexed row for each hash. The caller must fill them with replace_records."""
         appended_count = max(0, len(hashes) - (self._end_row - 1 - self.row_count))
         end_row = self._end_row + appended_count
-        if end_row > len(self._records.data):
+        if end_row > len(self._records):
             self._grow_records(end_row)
         parts: list[Rows] = [np.arange(self._end_row, end_row)]
         reused_count = len(hashes) - appended_count
@@ -87,7 +87,7 @@ class RowTable:
             np.add.at(self.key_group_bytes, key_groups.astype(np.int64), size_changes)
         for name, value_log in self.value_logs.items():
             value_log.update_references(rows, previous[name], records[name])
-        self._records.data.put(rows, records)
+        self._records.put(rows, records)
         for minima in self._block_minima.values():
             minima[rows // _BLOCK_ROW_COUNT] = _INT64.min
 
@@ -105,28 +105,23 @@ class RowTable:
         np.add.at(self.key_group_bytes, records["key_group"].astype(np.int64), size_changes)
         self.value_logs[name].update_references(rows, records[name], references)
         records[name] = references
-        self._records.data.put(rows, records)
+        self._records.put(rows, records)
 
     def write_field(self, name: str, rows: Rows, values: Any) -> None:
-        self.get_field(name)[rows] = values
+        self._records.write_field(name, rows, values)
         if name in self._block_minima:
-            np.minimum.at(self._block_minima[name], rows // _BLOCK_ROW_COUNT, self.get_field(name)[rows])
+            np.minimum.at(self._block_minima[name], rows // _BLOCK_ROW_COUNT, self.read_field(name, rows))
 
     def select_rows(self, key_groups: KeyGroupMask, after_epoch: int = 0) -> Rows:
         """Return the live rows and tombstones of key_groups that changed after after_epoch."""
+        rows = self._scan_rows(lambda records: key_groups.take(records["key_group"]))
         if after_epoch == 0:
-            rows = np.flatnonzero(key_groups[self.get_field("key_group")])
-            return rows.compress(self.get_field("status")[rows] != FREE)
-        rows = np.flatnonzero(self.get_field("epoch") > after_epoch)
-        return rows.compress(key_groups[self.get_field("key_group")[rows]])
+            return rows.compress(self.read_field("status", rows) != FREE)
+        return rows.compress(self.read_field("epoch", rows) > after_epoch)
 
-    def compute_export_sizes(self, rows: Rows, known_epochs: int | NDArray[np.int64]) -> NDArray[np.int64]:
-        """Return the bytes of each row together with the values written after its known epoch."""
-        sizes = np.full(len(rows), self.layout.dtype.itemsize)
-        for name in self.layout.value_fields:
-            references = self.get_field(name)
-            sizes += references["length"][rows] * (references["epoch"][rows] > known_epochs)
-        return sizes
+    def create_value_readers(self) -> dict[str, ValueReader]:
+        """Return, by value field, a function with which any thread can read the current values at any later time."""
+        return {name: value_log.create_reader() for name, value_log in self.value_logs.items()}
 
     def count_remote_bytes(self) -> int:
         return sum(value_log.count_remote_bytes() for value_log in self.value_logs.values())
@@ -134,22 +129,25 @@ class RowTable:
     def purge_tombstones(self, epochs: NDArray[np.int64]) -> None:
         """Free each key group's tombstones up to its element of epochs."""
         if self.row_count > self.live_row_count:
-            rows = np.flatnonzero(self.get_field("status") == TOMBSTONE)
-            self.free_rows(rows[self.get_field("epoch")[rows] <= epochs[self.get_field("key_group")[rows]]])
+            rows = self._scan_rows(lambda records: records["status"] == TOMBSTONE)
+            self.free_rows(rows[self.read_field("epoch", rows) <= epochs[self.read_field("key_group", rows)]])
 
     def find_due_rows(self, name: str, limit: int) -> Rows:
         """Return the live rows whose int64 field is at most limit. Only blocks that may have one are read."""
         if name not in self._block_minima:
-            self._block_minima[name] = np.full(len(self._records.data) // _BLOCK_ROW_COUNT, _INT64.min)
+            self._block_minima[name] = np.full(len(self._records) // _BLOCK_ROW_COUNT, _INT64.min)
         (blocks,) = (self._block_minima[name] <= limit).nonzero()
         if not len(blocks):
             return blocks
-        records = self._records.data.reshape(-1, _BLOCK_ROW_COUNT)
-        values, is_live = records[name][blocks], records["status"][blocks] == LIVE
-        self._block_minima[name][blocks] = np.where(is_live, values, _INT64.max).min(axis=1)
-        block_indexes, row_offsets = (is_live & (values <= limit)).nonzero()
-        rows: Rows = blocks[block_indexes] * _BLOCK_ROW_COUNT + row_offsets
-        return rows
+        rows: Rows = (blocks[:, None] * _BLOCK_ROW_COUNT + np.arange(_BLOCK_ROW_COUNT)).reshape(-1)
+        is_live = self.read_field("status", rows) == LIVE
+        values = np.where(is_live, self.read_field(name, rows), _INT64.max)
+        self._block_minima[name][blocks] = values.reshape(-1, _BLOCK_ROW_COUNT).min(axis=1)
+        return rows.compress(is_live & (values <= limit))
+
+    def _scan_rows(self, matches: Callable[[Records], NDArray[np.bool_]]) -> Rows:
+        chunks = self._records.scan_chunks(self._end_row)
+        return np.concatenate([start + matches(records).nonzero()[0] for start, records in chunks])
 
     def _grow_records(self, row_count: int) -> None:
         block_count = int(1.125 * row_count) // _BLOCK_ROW_COUNT + 1

@@ -37,20 +37,19 @@ class UndoLog:
 
     def stamp_rows(self, rows: Rows, epoch: int) -> None:
         """Prepare distinct rows for a change in epoch."""
-        epochs = self._table.get_field("epoch")
-        unsaved = rows.compress(epochs[rows] <= self.checkpoint_epoch)
+        unsaved = rows.compress(self._table.read_field("epoch", rows) <= self.checkpoint_epoch)
         if len(unsaved):
             self._changes.append((unsaved, self._table.get_records(unsaved)))
-            epochs[unsaved] = epoch
+            self._table.write_field("epoch", unsaved, epoch)
 
-    def close_interval(self, epoch: int) -> Rows | None:
-        """End the interval at the checkpoint of epoch, and return its changed rows in order, or None."""
+    def close_interval(self, epoch: int) -> Rows:
+        """End the interval at the checkpoint of epoch, and return its changed rows."""
         since_epoch, self.checkpoint_epoch = self.checkpoint_epoch, epoch
         if not self._changes:
-            return None
+            return np.zeros(0, np.int64)
         changes, self._changes = self._changes, []
         self._intervals.append(_Interval(since_epoch, epoch, changes))
-        return np.sort(np.concatenate([rows for rows, _ in changes]))
+        return np.concatenate([rows for rows, _ in changes])
 
     def discard_committed(self, epoch: int) -> None:
         while self._intervals and self._intervals[0].epoch <= epoch:

@@ -36,8 +36,10 @@ class Uploader:
         self._running: set[Future[None]] = set()
         self._uploads_by_epoch: dict[int, list[Future[None]]] = {}
 
-    def add_segment(self, done: EpochDone, info: SegmentInfo, content: bytes) -> None:
-        if _fits_in_bundle(done, content):
+    def add_segment(self, done: EpochDone, info: SegmentInfo, content: bytes | ObjectRange) -> None:
+        if isinstance(content, ObjectRange):
+            done.segments.append(SegmentRef(info, content))
+        elif _fits_in_bundle(done, content):
             done.pending_segments.append((info, content))
         else:
             self._start_upload(
@@ -49,6 +51,10 @@ class Uploader:
             done.pending_outputs.append((info, content))
         else:
             self._start_upload(done, "output", content, lambda location: done.outputs.append(OutputRef(info, location)))
+
+    def upload_compaction(self, attempt: int, last_epoch: int, content: bytes) -> ObjectRange:
+        """Store a segment that a checkpoint up to last_epoch may commit. Any thread may call it; no epoch waits."""
+        return self._write_part("state", BundlePart(self._job_name, attempt, last_epoch, content))
 
     def finish_epoch(self, done: EpochDone) -> None:
         if uploads := self._uploads_by_epoch.pop(done.epoch, None):
