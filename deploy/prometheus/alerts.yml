@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.job_name }} is stalled, failing or unreported. See `streamscale status`."
+          summary: "{{ $labels.job_name }} is stalled, failing, unreported or rejecting its input. See `streamscale status`."
 
       - alert: StreamscaleFreshnessOverTarget
         expr: streamscale_job_freshness_seconds > streamscale_job_freshness_target_seconds

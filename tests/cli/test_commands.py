@@ -91,6 +91,10 @@ def test_dashboard_token_can_read_but_is_not_the_cluster_token(run_main, cluster
     ("command", "expected"),
     [
         ("explain absent", "no job 'absent'"),
+        ("rollback absent", "no job 'absent'"),
+        ("logs absent", "no job 'absent'"),
+        ("delete job", "cancel it first"),
+        ("delete job --force", "another backend"),
         ("cancel absent", "no job 'absent'"),
         ("history ../cluster", "job name '../cluster'"),
         ("read job", "another backend"),
@@ -133,4 +137,4 @@ def test_failing_job_shows_its_traceback_and_continues_with_fixed_code(run_main,
         assert json.loads(run_main("read orders --sink all --with-metadata").splitlines()[1])["key"] == "b"
         dead_letter = json.loads(run_main("read orders --dead-letters"))
         assert (dead_letter["record"], dead_letter["partition"], dead_letter["offset"]) == ("malformed", "0.jsonl", 31)
-        wait_until(lambda: "Records rejected since the last start or rescale: 1." in run_main("status"))
+        wait_until(lambda: "Records rejected: 1." in run_main("status"))

@@ -89,7 +89,7 @@ def test_dashboard_shows_problems_and_keeps_interactions_through_a_refresh(page,
         page.goto(format_dashboard_url(client.leader_url, cluster.credentials))
         jobs = page.get_by_role("region", name="Jobs")
         expect(jobs.locator(".badge")).to_have_text(["unhealthy", "lagging", "running"])
-        for tile, expected in (("1 unhealthy", "rejecting"), ("1 over", "slow"), ("1 over", "rejecting slow a")):
+        for tile, expected in (("Unhealthy jobs 1", "rejecting"), ("1 over", "slow"), ("1 over", "rejecting slow a")):
             page.get_by_role("button", name=tile).click()
             expect(jobs.get_by_role("link")).to_have_text(expected.split())
 
@@ -103,7 +103,7 @@ def test_dashboard_shows_problems_and_keeps_interactions_through_a_refresh(page,
         expect(page.get_by_role("heading", level=1)).to_have_text("slow")
         expect(page.locator(".badge").first).to_have_class("badge bad")
         expect(page.locator("pre").first).to_contain_text(
-            "42 s behind; the target is 5 s. Traffic needs 98% of 'count'"
+            "42 s behind; the target is 5 s. The busiest operator is 'count', 99% busy"
         )
         expect(page.locator(".operator")).to_have_class(["operator idle", "operator bad", "operator idle"])
         expect(page.locator("dl")).to_contain_text("80%. Its traffic is smooth.Freshness budget12 s of 86 s")

@@ -15,6 +15,16 @@ def add_rescale_mode_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_drop_state_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--drop-state",
+        action="append",
+        default=[],
+        metavar="PATH",
+        help="drop the stored data of this OPERATOR or OPERATOR.FIELD, which the code lacks; repeatable",
+    )
+
+
 def parse_count(text: str, minimum: int = 0, maximum: int = 10**9) -> int:
     if not (text.isdecimal() and minimum <= int(text) <= maximum):
         raise argparse.ArgumentTypeError(f"{text!r} is not an integer from {minimum} to {maximum:,}")

@@ -5,9 +5,17 @@ import sys
 from contextlib import redirect_stdout
 from pathlib import Path
 
-from streamscale.cli.arguments import Subparsers, add_rescale_mode_argument, parse_assignment, parse_number
+from streamscale.cli.arguments import (
+    Subparsers,
+    add_drop_state_argument,
+    add_rescale_mode_argument,
+    parse_assignment,
+    parse_number,
+)
 from streamscale.cli.connection import add_client_parser, create_client
 from streamscale.cli.settings import add_settings_arguments, build_settings_patch
+
+MAX_LISTED_FILE_COUNT = 10
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -23,7 +31,27 @@ def add_parser(subparsers: Subparsers) -> None:
         action="append",
         default=[],
         metavar="NAME=VALUE",
-        help="a value for get_context().parameters; repeatable",
+        help="a value for get_context().parameters; repeatable; the job keeps those that are not given",
+    )
+    parser.add_argument("--unset-parameter", action="append", default=[], metavar="NAME", help="remove one; repeatable")
+    parser.add_argument(
+        "--include",
+        action="append",
+        metavar="PATH",
+        help="also ship this file or directory, relative to FILE's directory; repeatable; replaces the earlier list",
+    )
+    parser.add_argument(
+        "--exclude",
+        action="append",
+        metavar="NAME",
+        help="do not ship this module, file or directory; repeatable; replaces the earlier list",
+    )
+    add_drop_state_argument(parser)
+    parser.add_argument(
+        "--static-slots",
+        type=parse_number,
+        metavar="SLOTS",
+        help="what the job would hold without autoscaling, for the saving; initially 0, which uses its peak demand",
     )
     parser.add_argument("--checkpoint-interval-s", type=parse_number, metavar="SECONDS", help="initially 1")
     parser.add_argument(
@@ -38,26 +66,38 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_submit(arguments: argparse.Namespace) -> None:
-    from streamscale.cli.tables import print_json
+    from streamscale.cli.job_loading import load_submission, rebuild_previous_graph
+    from streamscale.cli.tables import print_json, print_text
     from streamscale.cluster.submission import SubmitRequest
-    from streamscale.engine.program import load_job, read_program
+    from streamscale.engine.program import read_program
 
-    program = read_program(arguments.file, dict(arguments.parameter))
+    program, settings_patch = read_program(arguments.file, dict(arguments.parameter)), build_settings_patch(arguments)
+    client = create_client(arguments)
     with redirect_stdout(sys.stderr):  # the file's own output must not corrupt --json
-        job = load_job(program)
+        name, submission, previous = load_submission(client, arguments, program)
+        previous_graph = rebuild_previous_graph(previous) if previous else None
     request = SubmitRequest(
-        graph=job.build_graph(),
-        program=program,
-        settings_patch=build_settings_patch(arguments),
+        graph=submission.graph,
+        program=submission.program,
+        included_paths=submission.included_paths,
+        excluded_names=submission.excluded_names,
+        previous_graph=previous_graph,
+        dropped_state=tuple(arguments.drop_state),
+        settings_patch=settings_patch,
         checkpoint_interval_s=arguments.checkpoint_interval_s,
         output_retention_s=arguments.output_retention_s,
         rescale_mode=arguments.rescale_mode,
+        static_slots=arguments.static_slots,
     )
-    name = job.name if arguments.name is None else arguments.name
-    detail = create_client(arguments).submit_job(name, request)
+    detail = client.submit_job(name, request)
     if not any(operator.kind == "sink" for operator in request.graph.operators):
         print(f"streamscale: warning: {name} has no output; end a stream with .sink(NAME)", file=sys.stderr)
     if arguments.json:
         print_json(detail)
-    else:
-        print(f"Submitted {name}. See `streamscale status` and `streamscale read {name} --follow`.")
+        return
+    print(f"Submitted {name}. See `streamscale status` and `streamscale read {name} --follow`.")
+    if names := [*request.program.files, *request.program.working_files]:
+        remainder = f" and {len(names) - MAX_LISTED_FILE_COUNT} more" if len(names) > MAX_LISTED_FILE_COUNT else ""
+        print_text(f"Shipped with it: {', '.join(names[:MAX_LISTED_FILE_COUNT])}{remainder}.")
+    if kept_names := sorted(request.program.parameters.keys() - program.parameters.keys()):
+        print_text(f"Parameters kept from the previous version: {', '.join(kept_names)}.")

@@ -5,7 +5,7 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -18,7 +18,7 @@ from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials
 
 if TYPE_CHECKING:
-    from streamscale.cluster.submission import SubmitRequest
+    from streamscale.cluster.submission import StoredSubmission, SubmitRequest
 
 Response = TypeVar("Response")
 
@@ -71,6 +71,20 @@ class ClusterClient:
 
     def submit_job(self, name: str, request: "SubmitRequest") -> api.JobDetail:
         return self._send_request("PUT", _get_job_path(name), api.JobDetail, request)
+
+    def list_versions(self, name: str) -> list[api.VersionInfo]:
+        return self._send_request("GET", f"{_get_job_path(name)}/versions", list[api.VersionInfo])
+
+    def get_submission(self, name: str, version: int | Literal["current"] = "current") -> "StoredSubmission":
+        from streamscale.cluster.submission import StoredSubmission
+
+        return self._send_request("GET", f"{_get_job_path(name)}/versions/{version}", StoredSubmission)
+
+    def roll_back_job(self, name: str, request: api.RollbackRequest) -> api.JobDetail:
+        return self._send_request("POST", f"{_get_job_path(name)}/rollback", api.JobDetail, request)
+
+    def delete_job(self, name: str) -> api.JobDetail:
+        return self._send_request("DELETE", _get_job_path(name), api.JobDetail)
 
     def cancel_job(self, name: str) -> api.JobDetail:
         return self._send_request("POST", f"{_get_job_path(name)}/cancel", api.JobDetail)

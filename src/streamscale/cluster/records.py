@@ -23,6 +23,7 @@ NODE_PREFIX = "nodes/"  # NodeRecord, under the agent's lease
 COORDINATOR_PREFIX = "coordinators/"  # CoordinatorRecord, under the coordinator's lease
 SHARD_PREFIX = "shards/"  # ShardLease, under the coordinator's lease
 
+PROGRAM_PREFIX = "programs"  # in the checkpoint store
 RECORD_FORMAT_VERSION = 1
 MAX_JOBS_PER_SHARD = 250
 # A job with at least this many key groups or initial subtasks gets a shard of its own.
@@ -42,15 +43,15 @@ def decode_record(data: bytes, record_type: type[Record]) -> Record:
 
 
 class ProgramRef(msgspec.Struct, frozen=True, array_like=True):
-    """An object in the checkpoint store, named after its content. Read it with decode_record(data, JobProgram)."""
+    """An object in the checkpoint store, named after its job and content. It holds an encoded JobProgram."""
 
     path: str
 
 
-def encode_program(program: JobProgram) -> tuple[ProgramRef, bytes]:
+def encode_program(program: JobProgram, job_name: str = "") -> tuple[ProgramRef, bytes]:
     """Return the reference to program and the bytes to store at its path."""
     data = encode_record(program)
-    return ProgramRef(f"programs/{hashlib.sha256(data).hexdigest()}"), data
+    return ProgramRef(f"{PROGRAM_PREFIX}/{job_name}@{hashlib.sha256(data).hexdigest()}"), data
 
 
 class RescaleRequest(msgspec.Struct, frozen=True):
@@ -76,12 +77,25 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     is_withdrawn: bool = False  # a more urgent rescale is needed; aborts this one unless its switch has begun
 
 
+class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How a version of a job's code was deployed."""
+
+    deployed_at_s: float = 0.0
+    rolled_back_to: int | None = None
+    has_restored_state: bool = False
+    dropped_state: tuple[str, ...] = ()  # a copy of JobProgram.dropped_state
+    # The --include and --exclude options, which the next submission keeps.
+    included_paths: tuple[str, ...] = ()
+    excluded_names: tuple[str, ...] = ()
+
+
 class CodeVersion(msgspec.Struct, frozen=True):
     """Code that a job ran before, to which it can be rolled back."""
 
     version: int
     program: ProgramRef
     graph: JobGraph  # with the bounds in the code
+    origin: VersionOrigin
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):
@@ -113,6 +127,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     change_ids: tuple[int, ...] = ()  # of the latest changes, which tell a descendant from a diverged record
     recovered_at_s: float = 0.0  # when the coordinator replaced an outdated record with the one in the log
     # Read only by controllers.
+    origin: VersionOrigin = VersionOrigin()
     versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first
     static_slots: float | None = None  # what the job would hold without autoscaling; None estimates it
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides

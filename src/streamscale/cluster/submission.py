@@ -23,3 +23,17 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     output_retention_s: float | None = None  # 0 keeps committed output forever, which is the default
     variables: dict[str, str] | None = None
     initial_demand: JobDemand | None = None  # reserved until the job has been measured
+    static_slots: float | None = None  # what the job would hold without autoscaling; 0 estimates it, the default
+    dropped_state: tuple[str, ...] = ()  # operators and state fields whose stored data may be dropped
+    # Only recorded, for the next submission: how program.files were selected.
+    included_paths: tuple[str, ...] = ()
+    excluded_names: tuple[str, ...] = ()
+    # The graph that the current code builds now. It supplies the state schemas that an old record lacks.
+    previous_graph: JobGraph | None = None
+
+
+class StoredSubmission(msgspec.Struct, kw_only=True):
+    program: JobProgram
+    graph: JobGraph
+    included_paths: tuple[str, ...]
+    excluded_names: tuple[str, ...]

@@ -71,7 +71,8 @@ def load_job(program: JobProgram, directory: Path | None = None, read_paths: set
 
 def get_loaded_jobs() -> set[Job]:
     """Return the jobs that the latest job file defined, even if it then failed to load."""
-    return {value for value in vars(sys.modules[_MODULE_NAME]).values() if isinstance(value, Job)}
+    namespace = vars(sys.modules[_MODULE_NAME]) if _MODULE_NAME in sys.modules else {}
+    return {value for value in namespace.values() if isinstance(value, Job)}
 
 
 @contextmanager

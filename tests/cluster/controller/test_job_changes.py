@@ -2,13 +2,16 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.cluster.controller.compatibility import accept_data_losses, find_data_losses
 from streamscale.cluster.controller.job_changes import (
-    apply_submission,
+    apply_code,
+    apply_options,
     get_changed_bounds,
     patch_settings,
     resolve_manual_parallelism,
+    restrict_settings,
 )
-from streamscale.cluster.records import JobRecord, ProgramRef
+from streamscale.cluster.records import JobRecord, ProgramRef, VersionOrigin
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
@@ -21,7 +24,7 @@ SOURCE, COUNT, OUTPUT = GRAPH.operators
 
 def submit_graph(operators=GRAPH.operators, **fields):
     request = SubmitRequest(graph=JobGraph(operators, 64), program=JobProgram("job.py", ""), **fields)
-    return apply_submission(RECORD, request, ProgramRef("new"))
+    return apply_code(apply_options(RECORD, request), ProgramRef("new"), request.graph, VersionOrigin())
 
 
 def test_resubmission_may_add_operators_and_keeps_options_that_are_not_given():
@@ -30,18 +33,30 @@ def test_resubmission_may_add_operators_and_keeps_options_that_are_not_given():
     assert submit_graph(output_retention_s=0).retention_s is None
 
 
+def test_record_keeps_the_latest_versions_and_the_same_program_adds_none():
+    record = RECORD
+    for index in [*range(8), 7]:
+        record = apply_code(record, ProgramRef(str(index)), GRAPH, VersionOrigin())
+    assert (record.version, [code.version for code in record.versions]) == (8, [3, 4, 5, 6, 7])
+
+
+def test_rollback_drops_only_the_settings_of_removed_operators():
+    settings = JobSettings(bounds={"count": Bounds(2), "added": Bounds(3)})
+    assert restrict_settings(settings, GRAPH) == JobSettings(bounds={"count": Bounds(2)})
+
+
 @pytest.mark.parametrize(
     ("operators", "expected"),
     [
         ((SOURCE, replace(COUNT, state_signature="count: <f8"), OUTPUT), "from 'count: <i8' to 'count: <f8'"),
         ((SOURCE, replace(COUNT, kind="map"), OUTPUT), "'count' became a map operator"),
         ((SOURCE, COUNT, replace(OUTPUT, publishes=False)), "'output' no longer publishes"),
-        ((replace(SOURCE, name="clicks"),), "source operator 'events' was removed"),
+        ((replace(SOURCE, name="clicks"),), "'events' was removed.*pass --drop-state events --drop-state output$"),
     ],
 )
 def test_incompatible_graph_is_refused_with_the_reason(operators, expected):
     with pytest.raises(InvalidInputError, match=expected):
-        submit_graph(operators)
+        accept_data_losses("job", list(find_data_losses(GRAPH, JobGraph(operators, 64))), ["", "count"])
 
 
 def test_bounds_override_applies_at_submission_and_its_removal_restores_the_code_bounds():

@@ -1,6 +1,6 @@
 """The API's endpoints. Their annotations and docstrings also generate the OpenAPI description."""
 
-import asyncio
+import re
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -13,7 +13,6 @@ from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
 from streamscale.cluster.controller.job_changes import (
-    apply_submission,
     get_submitted_graph,
     patch_settings,
     resolve_manual_parallelism,
@@ -22,8 +21,8 @@ from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
 from streamscale.cluster.controller.saving import compute_saving
 from streamscale.cluster.controller.status_reason import describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
-from streamscale.cluster.records import JobRecord, choose_shard, encode_program
-from streamscale.cluster.submission import SubmitRequest
+from streamscale.cluster.records import JobRecord
+from streamscale.cluster.submission import StoredSubmission, SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
 
@@ -192,18 +191,44 @@ async def submit_job(leader: Leader, name: str, body: SubmitRequest) -> api.JobD
     validate_name("job name", name)
     if name in leader.external.jobs:
         raise InvalidInputError(f"job name {name!r} is used by a job on another backend")
-    program, content = encode_program(body.program)
-    await asyncio.to_thread(leader.store.put, program.path, content)
-
-    def transform_record(record: JobRecord | None) -> JobRecord:
-        if record is None:
-            shard = choose_shard(name, body.graph, leader.table.job_counts)
-            record = JobRecord(name, body.graph, program, shard, submitted_at_s=time.time())
-        return apply_submission(record, body, program)
-
-    if await leader.table.update_record(name, transform_record):
-        _record_user_action(leader, name, "submit", f"A user submitted {body.program.file_name}.")
+    if description := await leader.upgrades.submit_code(name, body):
+        _record_user_action(leader, name, "submit", description)
     return await get_job(leader, name)
+
+
+@register_endpoint("GET", "/jobs/{name}/versions")
+async def list_versions(leader: Leader, name: str) -> list[api.VersionInfo]:
+    """List the latest versions of a job's code, oldest first, with the savepoint that each one left."""
+    return await leader.upgrades.list_versions(await _read_record(leader, name))
+
+
+@register_endpoint("GET", "/jobs/{name}/versions/{version}", is_private=True)
+async def get_submission(leader: Leader, name: str, version: str) -> StoredSubmission:
+    """Get the code, files and parameters of a version, which is a number or `current`."""
+    record = await _read_record(leader, name)
+    if not re.fullmatch("current|[0-9]{1,18}", version):
+        raise InvalidInputError(f"version is {version!r}; expected a number or 'current'")
+    return await leader.upgrades.read_submission(record, record.version if version == "current" else int(version))
+
+
+@register_endpoint("POST", "/jobs/{name}/rollback")
+async def roll_back_job(leader: Leader, name: str, body: api.RollbackRequest) -> api.JobDetail:
+    """Run an earlier version of a job's code, optionally from the state and offsets that it left."""
+    if description := await leader.upgrades.roll_back(await _read_record(leader, name), body):
+        _record_user_action(leader, name, "rollback", description)
+    return await get_job(leader, name)
+
+
+@register_endpoint("DELETE", "/jobs/{name}")
+async def delete_job(leader: Leader, name: str) -> api.JobDetail:
+    """Stop a job, and delete its code, state, savepoints, committed output and history."""
+    if (record := await _read_record(leader, name)).desired_state != "deleted":
+        await _update_job(
+            leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None)
+        )
+    detail = await get_job(leader, name)
+    await leader.upgrades.delete_programs(record)
+    return detail
 
 
 @register_endpoint("POST", "/jobs/{name}/cancel")
@@ -274,7 +299,16 @@ async def report_external_job(leader: Leader, name: str, body: api.ExternalJobRe
 
 
 async def _update_job(leader: Leader, name: str, transform: Callable[[JobRecord], JobRecord]) -> bool:
-    return await leader.table.update_record(name, lambda record: transform(_require_engine_job(leader, name, record)))
+    def transform_record(stored: JobRecord | None) -> JobRecord:
+        if (record := _require_engine_job(leader, name, stored)).desired_state == "deleted":
+            raise InvalidInputError(f"job {name!r} is being deleted")
+        return transform(record)
+
+    return await leader.table.update_record(name, transform_record)
+
+
+async def _read_record(leader: Leader, name: str) -> JobRecord:
+    return _require_engine_job(leader, name, await leader.table.read_record(name))
 
 
 def _require_engine_job(leader: Leader, name: str, record: JobRecord | None) -> JobRecord:

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings, get_group_bounds, validate_settings
 from streamscale.checkpoint.manifest import Bounds
-from streamscale.cluster.records import JobRecord, ProgramRef, apply_bounds, get_bounds
+from streamscale.cluster.records import CodeVersion, JobRecord, ProgramRef, VersionOrigin, apply_bounds, get_bounds
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
 
 CHECKPOINT_INTERVAL_RANGE_S = (0.01, 3600.0)
+MAX_VERSION_COUNT = 5  # earlier versions of the code that a record keeps
 
 
 def get_changed_bounds(record: JobRecord) -> Bounds:
@@ -38,30 +39,47 @@ def satisfies_bounds(graph: JobGraph, parallelism: Parallelism) -> bool:
     )
 
 
-def apply_submission(record: JobRecord, request: SubmitRequest, program: ProgramRef) -> JobRecord:
-    """Return record with the submitted code and options."""
+def apply_options(record: JobRecord, request: SubmitRequest) -> JobRecord:
+    """Return record with the options of a submission."""
     _validate_options(request)
-    if problems := _find_incompatibilities(record.graph, request.graph):
-        raise InvalidInputError(
-            f"the new code cannot keep the state of job {record.name!r}: {'; '.join(problems)}. "
-            "Submit it under another name to start with empty state"
-        )
-    settings = patch_settings(request.settings or record.settings, request.settings_patch, request.graph)
-    record = replace(
+    return replace(
         record,
-        graph=request.graph,
-        program=program,
-        desired_state="running",
         checkpoint_interval_s=request.checkpoint_interval_s or record.checkpoint_interval_s,
         retention_s=record.retention_s if request.output_retention_s is None else request.output_retention_s or None,
         variables=record.variables if request.variables is None else request.variables,
-        settings=settings,
+        settings=patch_settings(request.settings or record.settings, request.settings_patch, request.graph),
         rescale_mode=request.rescale_mode or record.rescale_mode,
-        submitted_bounds=get_bounds(request.graph),
+        static_slots=record.static_slots if request.static_slots is None else request.static_slots or None,
         initial_demand=request.initial_demand,
+    )
+
+
+def get_current_version(record: JobRecord) -> CodeVersion:
+    return CodeVersion(record.version, record.program, get_submitted_graph(record), record.origin)
+
+
+def apply_code(record: JobRecord, program: ProgramRef, graph: JobGraph, origin: VersionOrigin) -> JobRecord:
+    """Return record running the given code. A new program, or a rollback, is a new version."""
+    if program != record.program or origin.rolled_back_to is not None:
+        versions = (*record.versions, get_current_version(record)) if record.program.path else ()
+        record = replace(record, version=record.version + 1, versions=versions[-MAX_VERSION_COUNT:], origin=origin)
+    record = replace(
+        record,
+        graph=graph,
+        program=program,
+        desired_state="running",
+        origin=replace(record.origin, included_paths=origin.included_paths, excluded_names=origin.excluded_names),
+        submitted_bounds=get_bounds(graph),
         manual_parallelism=None,
     )
-    return replace(record, graph=apply_bounds(record.graph, get_changed_bounds(record)))
+    return replace(record, graph=apply_bounds(graph, get_changed_bounds(record)))
+
+
+def restrict_settings(settings: JobSettings, graph: JobGraph) -> JobSettings:
+    """Return settings without the entries for operators that graph lacks."""
+    bounds = {name: bounds for name, bounds in settings.bounds.items() if name in graph.operators_by_name}
+    schedules = tuple(schedule for schedule in settings.schedules if schedule.source in graph.sources)
+    return patch_settings(replace(settings, bounds=bounds, schedules=schedules), {}, graph)
 
 
 def patch_settings(settings: JobSettings, patch: dict[str, Any], graph: JobGraph | None = None) -> JobSettings:
@@ -112,25 +130,3 @@ def _validate_options(request: SubmitRequest) -> None:
             raise InvalidInputError("initial_demand must give each forward group a parallelism within its bounds")
         if any(min(group.reserved_slots, group.state_bytes) < 0 for group in demand.values()):
             raise InvalidInputError("initial_demand has a negative reserved_slots or state_bytes")
-
-
-def _find_incompatibilities(old: JobGraph, new: JobGraph) -> list[str]:
-    """Operators may be added. Those with state, source offsets or a publication cursor must stay as they are."""
-    problems = []
-    if old.key_group_count != new.key_group_count:
-        problems.append(f"key_groups changed from {old.key_group_count} to {new.key_group_count}")
-    for before in old.operators:
-        if not (before.is_stateful or before.publishes or before.kind == "source"):
-            continue
-        after, description = new.operators_by_name.get(before.name), f"{before.kind} operator {before.name!r}"
-        if after is None:
-            problems.append(f"{description} was removed or renamed")
-        elif after.kind != before.kind:
-            problems.append(f"{description} became a {after.kind} operator")
-        elif after.publishes != before.publishes:
-            problems.append(f"{description} no longer publishes to an external system")
-        elif after.state_signature != before.state_signature:
-            problems.append(
-                f"the state of {description} changed from {before.state_signature!r} to {after.state_signature!r}"
-            )
-    return problems

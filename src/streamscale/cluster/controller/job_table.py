@@ -11,6 +11,7 @@ from streamscale.cluster.api import HistoryEntry
 from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.election import Term
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
+from streamscale.cluster.logged_records import record_change
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.records import JOB_PREFIX, JobRecord, decode_record, encode_record
@@ -74,7 +75,7 @@ class JobTable:
             record = transform(job.record if job else None)
             if job and record == job.record:
                 return False
-            if await self.compare_and_swap(job.revision if job else ABSENT_REVISION, record):
+            if await self.compare_and_swap(job.revision if job else ABSENT_REVISION, record_change(record)):
                 return True
 
     def _accept_entry(self, entry: Entry | None) -> None:

@@ -21,6 +21,7 @@ from streamscale.cluster.controller.nodes import NodeManager
 from streamscale.cluster.controller.saving import compute_static_slots
 from streamscale.cluster.controller.subscriptions import follow_encoded_summaries
 from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S
+from streamscale.cluster.controller.upgrades import Upgrades
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
 from streamscale.cluster.time_slices import iterate_in_time_slices
@@ -66,6 +67,7 @@ class Leader:
         self.archive = Archive(store, term.revision)
         self.table = JobTable(term, self.archive)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, tasks)
+        self.upgrades = Upgrades(self.table, store)
         self.external = ExternalJobs(term, self.archive)
         self.static_slots = 0.0  # see compute_static_slots
         self._loop_lock = asyncio.Lock()

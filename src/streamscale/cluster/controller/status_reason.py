@@ -1,6 +1,5 @@
 """The text that explains an engine job's state in its status."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 
 from streamscale.autoscaler.decision import Parallelism
@@ -43,13 +42,14 @@ def describe_lag_cause(job: JobDetail, provisioning_error: str) -> str:
         return ""
     if not (rows := [row for row in job.operators if row.utilization is not None]):
         return "Its operators have not been measured yet."
-    loads = defaultdict[str, float](float)
-    for row in rows:
-        loads[row.group] += row.utilization or 0.0
-    row = max(rows, key=lambda row: (row.constraint in _LIMITS, loads[row.group], row.utilization))
-    cause = f"Traffic needs {loads[row.group]:.0%} of {row.operator!r} at parallelism {row.current_parallelism}"
+    busy = {
+        row.operator: job.busy_fractions.get(row.operator, row.busy_fraction or row.utilization or 0.0) for row in rows
+    }
+    row = max(rows, key=lambda row: busy[row.operator])
+    cause = f"The busiest operator is {row.operator!r}, {busy[row.operator]:.0%} busy"
+    cause += f" at parallelism {row.current_parallelism}"
     if row.constraint in _LIMITS:
-        cause += f", which is bound by {row.constraint.replace('_', ' ')}" + (f" ({row.detail})" if row.detail else "")
+        cause += f", and bound by {row.constraint.replace('_', ' ')}" + (f" ({row.detail})" if row.detail else "")
     cause += "."
     if job.status.backlog:
         cause += f" {job.status.backlog:,} records are unread."

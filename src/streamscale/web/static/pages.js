@@ -144,18 +144,19 @@ class FleetPage {
     if (this.tileFilter) this.jobTable.element.parentElement.scrollIntoView({ block: "nearest" });
   }
 
-  createFilterTile(label, value, description, predicate) {
-    const count = this.jobs.filter(predicate).length;
-    return createTile(label, value, `${count.toLocaleString("en")} ${description}`, count ? "bad" : "", {
+  createFilterTile(label, value, note, predicate) {
+    return createTile(label, value, note, this.jobs.some(predicate) ? "bad" : "", {
       title: "List only these jobs", "aria-pressed": this.tileFilter === predicate, onclick: () => this.toggleFilter(predicate),
     });
   }
 
   updateTiles() {
     const { cluster } = this;
+    const formatJobCount = (predicate) => this.jobs.filter(predicate).length.toLocaleString("en");
     updateChildren(this.tiles,
-      this.createFilterTile("Jobs", this.jobs.length.toLocaleString("en"), "unhealthy", isUnhealthy),
-      this.createFilterTile("Worst freshness", formatDuration(cluster.worst_freshness_s), "over target", isOverFreshnessTarget),
+      this.createFilterTile("Unhealthy jobs", formatJobCount(isUnhealthy), `of ${formatJobCount(Boolean)}`, isUnhealthy),
+      this.createFilterTile("Worst freshness", formatDuration(cluster.worst_freshness_s),
+        `${formatJobCount(isOverFreshnessTarget)} over target`, isOverFreshnessTarget),
       createTile("Machine time saved", formatPercent(cluster.machine_saving),
         `against a static size of ${cluster.static_node_count}`, cluster.machine_saving > 0 ? "good" : ""),
       createTile("Nodes", cluster.node_count.toLocaleString("en"), `of at most ${cluster.max_nodes.toLocaleString("en")}`),

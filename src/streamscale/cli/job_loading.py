@@ -1,0 +1,75 @@
+"""Loads a job file for `submit`, with the parameters and options that the job already has."""
+
+import argparse
+import sys
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from streamscale.cluster.client import ClusterClient
+from streamscale.cluster.submission import StoredSubmission
+from streamscale.engine.packaging import find_literal_job_name, package_job
+from streamscale.engine.program import get_loaded_jobs, load_job
+from streamscale.engine.protocol import JobProgram
+from streamscale.errors import InvalidInputError, NotFoundError
+from streamscale.graph.spec import JobGraph
+from streamscale.redaction import reveal_text
+
+
+def load_submission(
+    client: ClusterClient, arguments: argparse.Namespace, program: JobProgram
+) -> tuple[str, StoredSubmission, StoredSubmission | None]:
+    """Return the job's name, the new submission and the previous one.
+
+    The stored parameters depend on the job's name, which is certain only after the file has run. If the name that
+    was assumed proves wrong, the file runs again.
+    """
+
+    def find_previous(name: str | None) -> StoredSubmission | None:
+        with suppress(NotFoundError):
+            return None if name is None else client.get_submission(name)
+        return None
+
+    assumed_name = find_literal_job_name(program.source_code) if arguments.name is None else arguments.name
+    previous, submission = find_previous(assumed_name), None
+    try:
+        name, submission = _package_submission(arguments, program, previous)
+    except InvalidInputError as error:
+        names = {job.name for job in get_loaded_jobs()}
+        if assumed_name is None and not names and isinstance(error.__cause__, KeyError):
+            raise InvalidInputError(f"{error}. To keep the parameters of an existing job, pass --name") from error
+        if arguments.name is not None or len(names) != 1 or (name := names.pop()) == assumed_name:
+            raise
+    if name != assumed_name and (actual := find_previous(name)) != previous:
+        previous, submission = actual, None
+    return name, submission or _package_submission(arguments, program, previous)[1], previous
+
+
+def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
+    """Run the stored code, if it was submitted before graphs held the schema of each operator's state."""
+    if not any("value: bytes" in each.state_signature and not each.state_schema for each in previous.graph.operators):
+        return None
+    try:
+        return load_job(previous.program).build_graph()
+    except InvalidInputError as error:
+        message = f"the state types are not compared, because the previous code does not load: {error}"
+        print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)
+        return None
+
+
+def _package_submission(
+    arguments: argparse.Namespace, program: JobProgram, previous: StoredSubmission | None
+) -> tuple[str, StoredSubmission]:
+    included_paths, excluded_names = arguments.include, arguments.exclude
+    if previous:
+        stored = previous.program.parameters
+        kept = {name: value for name, value in stored.items() if name not in arguments.unset_parameter}
+        program = replace(program, parameters=kept | program.parameters)
+        included_paths = included_paths or previous.included_paths
+        excluded_names = excluded_names or previous.excluded_names
+    # An empty argument clears the list.
+    included_paths, excluded_names = (tuple(filter(None, names or ())) for names in (included_paths, excluded_names))
+    name, graph, program = package_job(arguments.file, program, included_paths, excluded_names)
+    return arguments.name or name, StoredSubmission(
+        program=program, graph=graph, included_paths=included_paths, excluded_names=excluded_names
+    )

@@ -1,0 +1,146 @@
+"""`submit`, `rollback`, `logs`, `history` and `delete` on a running cluster."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from streamscale.cli.main import main
+from tests.support.cluster import start_cluster
+from tests.support.waiting import wait_until
+
+JOB = """
+from dataclasses import dataclass
+from pathlib import Path
+from streamscale import Job, get_context
+from streamscale.connectors import JsonLinesSource
+from pricing import FACTOR
+
+job = Job(Path("name.txt").read_text())
+currency = get_context().parameters["currency"]
+
+@dataclass
+class Account:
+    total: int = 0
+
+def add_amount(record, context):
+    context.state = Account((context.state or Account()).total + FACTOR * record["amount"])
+    print("added", record["amount"])
+    yield f"{context.state.total}{currency}"
+
+events = job.source("events", JsonLinesSource("input"))
+events.process("sum", add_amount, state=Account).sink("output")
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("upgrades"), min_nodes=1) as cluster:
+        yield cluster
+
+
+class Project:
+    """A job in the current directory."""
+
+    def __init__(self, name, capsys):
+        self.name, self._capsys = name, capsys
+        Path("input").mkdir()
+        Path("name.txt").write_text(name)
+
+    def run_main(self, *arguments, expected_status=0):
+        status, captured = main(arguments), self._capsys.readouterr()
+        assert status == expected_status, captured.err
+        return captured.err if status else captured.out
+
+    def run_command(self, command, *options, expected_status=0):
+        return self.run_main(command, self.name, *options, expected_status=expected_status)
+
+    def submit_job(self, *options, code=JOB, factor=1, expected_status=0):
+        Path("job.py").write_text(code)
+        Path("pricing.py").write_text(f"FACTOR = {factor}")
+        return self.run_main(
+            "submit", "job.py", "--checkpoint-interval-s=0.1", *options, expected_status=expected_status
+        )
+
+    def wait_for_savepoint(self):
+        """The previous version has then stopped."""
+        wait_until(lambda: json.loads(self.run_command("versions", "--json"))[-2]["savepoint"], interval_s=0.2)
+
+    def append_amount(self, amount):
+        with Path("input/0.jsonl").open("a") as file:
+            file.write(json.dumps({"amount": amount}) + "\n")
+
+    def assert_output(self, expected):
+        def read_records():
+            return [json.loads(line) for line in self.run_command("read", "--sink=output").split()]
+
+        wait_until(lambda: len(read_records()) >= len(expected.split()), interval_s=0.2)
+        assert read_records() == expected.split()
+
+
+@pytest.fixture
+def project(cluster, tmp_path, monkeypatch, capsys):
+    """A job that has committed its first record."""
+    monkeypatch.setenv("STREAMSCALE_DIRECTORY", str(cluster.directory.root))
+    monkeypatch.chdir(tmp_path)
+    project = Project(tmp_path.name, capsys)
+    project.append_amount(1)
+    assert "Shipped with it: pricing.py, name.txt." in project.submit_job("-p", "currency=eur")
+    project.assert_output("1eur")
+    return project
+
+
+def test_rollback_restores_the_code_and_then_the_state(project):
+    assert "has no earlier version" in project.run_command("rollback", expected_status=2)
+    code = JOB + 'events.process("added", add_amount, state=Account).sink("other")'
+    assert "Parameters kept from the previous version: currency." in project.submit_job(code=code, factor=100)
+    project.wait_for_savepoint()
+    project.append_amount(2)
+    project.assert_output("1eur 201eur")
+    assert "--drop-state added" in project.submit_job(expected_status=2)
+
+    assert "Operators removed: added, other." in project.run_command("rollback")
+    project.wait_for_savepoint()
+    project.append_amount(3)
+    project.assert_output("1eur 201eur 204eur")
+    assert "already a rollback" in project.run_command("rollback", expected_status=2)
+
+    for options in (["--dry-run"], []):
+        assert "\n  output: 2 records\n" in project.run_command("rollback", "--state", *options)
+    project.assert_output("1eur 201eur 204eur 3eur 6eur")
+    assert "restored the code, state and offsets of version 1, as version 4" in project.run_command("history")
+
+
+def test_renamed_state_field_is_dropped_only_on_request(project):
+    code = JOB.replace("total", "balance")
+    assert "--drop-state sum.total" in project.submit_job(code=code, expected_status=2)
+    for _ in range(2):
+        project.submit_job("--drop-state=sum.total", "-p", "currency=usd", code=code)
+    project.wait_for_savepoint()
+    project.append_amount(5)
+    project.assert_output("1eur 5usd")
+    assert [info["version"] for info in json.loads(project.run_command("versions", "--json"))] == [1, 2]
+    assert "--drop-state sum.balance" in project.run_command("rollback", expected_status=2)
+    assert "KeyError: 'currency'" in project.submit_job("--unset-parameter=currency", expected_status=2)
+
+
+def test_logs_and_history_show_a_crash_and_the_recovery(project):
+    wait_until(lambda: ": added 1\n" in project.run_command("logs"), interval_s=0.2)
+    project.submit_job(code=JOB + 'events.process("added", lambda record, _: [record["absent"]], state=int)')
+    project.wait_for_savepoint()
+    project.append_amount(2)
+    wait_until(lambda: 'record["absent"]' in project.run_command("logs"), interval_s=0.2)
+    project.submit_job()  # The added operator has stored nothing, so it needs no --drop-state.
+    project.assert_output("1eur 3eur")
+    wait_until(lambda: " recovery " in project.run_command("history"), interval_s=0.2)
+    [crash] = [entry for entry in json.loads(project.run_command("history", "--json")) if entry["action"] == "crash"]
+    assert "KeyError: 'absent'" in crash["reason"]
+
+
+def test_deleted_job_leaves_nothing_to_its_successor(project, cluster):
+    project.run_command("cancel")
+    project.run_command("delete")
+    assert "there is no job" in project.run_command("status", expected_status=2)
+    wait_until(lambda: not list(Path(cluster.access.store_url).glob(f"*/{project.name}@*")))
+    project.submit_job("-p", "currency=usd", factor=7)
+    project.assert_output("7usd")
