@@ -106,3 +106,27 @@ def test_wide_rescale_moves_state_between_few_pairs_of_subtasks(before, after):
         if old != new
     }
     assert len(pairs) <= 2 * (before + after)
+
+
+@pytest.mark.parametrize("shares", [(0.1, 0.3, 0.3, 0.3), (0.04, 0.16, 0.3, 0.5), (0.3, 0.3, 0.2, 0.1, 0.1)])
+def test_loads_follow_unequal_shares_with_little_movement(shares):
+    stats = create_zipf_stats(512)
+    previous = assign_key_groups(range(4), stats)
+    placement = assign_key_groups(range(len(shares)), stats).placement
+    current = build_assignment(2, placement, 512, previous, {"group": stats}, {"group": shares})
+    assert np.bincount(current.get_owners("group"), stats.loads) / stats.loads.sum() == pytest.approx(shares, abs=0.012)
+    assert get_moved_fraction(previous, current, stats) <= 1.3 * sum(max(0, 0.25 - share) for share in shares[:4])
+
+
+def test_first_assignment_follows_shares_in_every_prefix():
+    placement = assign_key_groups(range(2), create_zipf_stats(8)).placement
+    owners = build_assignment(1, placement, 64, shares={"group": (0.25, 0.75)}).get_owners("group")
+    assert [np.bincount(owners[:count]).tolist() for count in (8, 64)] == [[2, 6], [16, 48]]
+
+
+def test_hot_key_group_leaves_a_subtask_with_a_small_share():
+    stats = create_zipf_stats(64)
+    stats.loads[0] = stats.loads.sum()
+    previous = assign_key_groups(range(3), stats)
+    current = build_assignment(2, previous.placement, 64, previous, {"group": stats}, {"group": (0.2, 0.4, 0.4)})
+    assert (previous.get_owners("group")[0], current.get_owners("group")[0] > 0) == (0, True)

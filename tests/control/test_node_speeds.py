@@ -1,0 +1,167 @@
+"""The speed estimator on noisy counters of scripted workers."""
+
+import random
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.autoscaler.work import GroupWork
+from streamscale.control.node_speeds import NodeSpeeds
+from streamscale.control.work_comparison import WorkComparison
+from streamscale.graph.assignment import Slot, get_node_ids
+from streamscale.graph.spec import JobGraph, OperatorSpec
+from streamscale.scheduler.demand import WeightedPlacement
+
+WIDE = {"wide": "a0 a1 b0 b1 c0 c1"}
+DEEP = {f"group-{slot}": slot for slot in WIDE["wide"].split()}
+ONE_WORKER_PER_NODE = {"wide": "a0 b0 c0"}
+TWO_NODES = {"wide": "a0 a1 b0 b1"}
+
+
+class ScriptedJob:
+    """Each subtask handles 600 records/s at 1 ms each. The dictionaries are by slot, such as "a0"."""
+
+    def __init__(self, groups, estimator=None, name="job"):
+        self.groups, self.estimator, self.name = groups, estimator or NodeSpeeds(), name
+        self.placement = {
+            key: tuple(Slot(slot[0], int(slot[1])) for slot in text.split()) for key, text in groups.items()
+        }
+        self.comparison = WorkComparison(JobGraph(tuple(OperatorSpec(key, "source") for key in groups), 64))
+        self.speeds, self.rate_factors, self.cost_factors = (defaultdict(lambda: 1.0) for _ in range(3))
+        self.core_wait_ratios, self.hot_slots = defaultdict(float), set()
+        self.cpu_fraction, self.workers_per_slot, self.now_s = 1.0, 1.0, 0
+        self._counters, self._random = defaultdict(lambda: np.zeros(4)), random.Random(1)
+
+    def set_node_speed(self, node_id, speed):
+        self.speeds[f"{node_id}0"] = self.speeds[f"{node_id}1"] = speed
+
+    def run_for(self, duration_s):
+        """Return the estimated speeds."""
+        node_ids = get_node_ids(self.placement)
+        for _ in range(duration_s):
+            self.now_s += 1
+            work = [self._advance_worker(key, slot) for key, slots in self.placement.items() for slot in slots]
+            operators = {
+                key: OperatorMetrics(busy_s=sum(each.busy_s for each in work if each.group == key))
+                for key in self.groups
+            }
+            metrics = JobMetrics(self.now_s, 1, 1, operators, work=work)
+            self.comparison.add_sample(metrics, lambda _: self.workers_per_slot)
+            self.estimator.add_observations(
+                self.name, self.comparison.observe_speeds(self.estimator.speeds), self.now_s
+            )
+            speeds = self.estimator.get_provisional_speeds(node_ids)
+            self.normalized = self.comparison.normalize_metrics(metrics, WeightedPlacement(self.placement), speeds)
+            self.estimator.update_nodes("abc", "abc", self.now_s)
+        return self.estimator.speeds
+
+    def _advance_worker(self, group, slot):
+        key = f"{slot.node_id}{slot.index}"
+        record_count = round(600 * self.rate_factors[key])
+        work_s = (0.03 + record_count * 1e-3 * self.cost_factors[key]) * self._random.lognormvariate(0, 0.05)
+        busy_s = work_s / self.speeds[key]
+        self._counters[group, key] += (
+            record_count,
+            busy_s,
+            work_s * self.cpu_fraction,
+            busy_s * self.core_wait_ratios[key],
+        )
+        return GroupWork(slot, group, self.now_s, *self._counters[group, key].tolist(), key in self.hot_slots)
+
+
+def start_job(groups):
+    job = ScriptedJob(groups)
+    assert job.run_for(30) == {}
+    return job
+
+
+@pytest.mark.parametrize("groups", [WIDE, DEEP, ONE_WORKER_PER_NODE, TWO_NODES])
+def test_half_speed_and_its_end_are_found_within_four_samples(groups):
+    job = start_job(groups)
+    job.set_node_speed("a", 0.5)
+    for duration_s in (4, 300):
+        assert job.run_for(duration_s) == {"a": pytest.approx(0.5, abs=0.06)}
+    job.set_node_speed("a", 1.0)
+    assert job.run_for(4) == {}
+
+
+def test_nodes_that_differ_from_the_start_are_compared_with_the_median():
+    job = ScriptedJob(WIDE)
+    job.set_node_speed("a", 0.75)
+    job.set_node_speed("c", 1.4)
+    assert job.run_for(60) == pytest.approx({"a": 0.75, "c": 1.4}, rel=0.08)
+
+
+def test_policy_sees_the_cost_at_normal_speed_from_the_first_slow_sample():
+    job = start_job(DEEP)
+    job.set_node_speed("a", 0.5)
+    for _ in range(10):
+        previous_s = job.normalized.operators["group-a0"].busy_s
+        job.run_for(1)
+        assert job.normalized.operators["group-a0"].busy_s - previous_s == pytest.approx(0.63, rel=0.25)
+
+
+def test_shedding_load_does_not_make_a_node_look_slower():
+    job = start_job(WIDE)
+    job.set_node_speed("a", 0.5)
+    for _ in range(20):
+        job.rate_factors["a0"] = job.rate_factors["a1"] = job.run_for(10)["a"] / 2
+    assert job.estimator.speeds["a"] > 0.44
+
+
+@pytest.mark.parametrize("groups", [WIDE, DEEP, ONE_WORKER_PER_NODE])
+@pytest.mark.parametrize("factors", ["rate_factors", "cost_factors"])
+def test_frequent_or_costly_key_is_not_a_slow_node(groups, factors):
+    job = start_job(groups)
+    getattr(job, factors)["a0"] = 3
+    assert all(job.run_for(1) == {} for _ in range(100))
+
+
+def test_hot_key_on_every_worker_of_a_node_is_not_a_slow_node():
+    job = start_job({"first": "a0 b0 c0", "second": "a1 b1 c1"})
+    job.hot_slots = {"a0", "a1"}
+    job.cost_factors.update(a0=2, a1=2)
+    assert job.run_for(100) == {}
+
+
+@pytest.mark.parametrize("groups", [WIDE, DEEP, {"first": "a0", "second": "a1"}, {"first": "a0 a1", "second": "b0 b1"}])
+def test_higher_cost_of_a_group_or_the_whole_job_is_not_a_slow_node(groups):
+    for slots in (next(iter(groups.values())), " ".join(groups.values())):
+        job = start_job(groups)
+        job.cost_factors.update(dict.fromkeys(slots.split(), 2))
+        assert all(job.run_for(1) == {} for _ in range(50))
+
+
+def test_stall_of_two_samples_changes_no_speed():
+    job = start_job(WIDE)
+    job.set_node_speed("a", 0.1)
+    job.run_for(2)
+    job.set_node_speed("a", 1.0)
+    assert all(job.run_for(1) == {} for _ in range(30))
+
+
+def test_external_waits_are_no_evidence():
+    job = start_job(WIDE)
+    job.cpu_fraction = 0.05
+    job.cost_factors.update(a0=2, a1=2)
+    assert job.run_for(30) == {}
+
+
+@pytest.mark.parametrize(("workers_per_slot", "expected_speeds"), [(1, {"a": 0.5}), (2, {})])
+def test_waits_for_a_core_count_unless_the_placement_causes_them(workers_per_slot, expected_speeds):
+    job = start_job(WIDE)
+    job.workers_per_slot = workers_per_slot
+    job.core_wait_ratios.update(a0=1, a1=1)
+    assert job.run_for(10) == pytest.approx(expected_speeds, abs=0.06)
+
+
+def test_jobs_that_each_run_on_one_node_are_pooled():
+    estimator = NodeSpeeds()
+    jobs = [ScriptedJob({"only": slot}, estimator, slot) for slot in WIDE["wide"].split()]
+    for time_s in range(35):
+        for job in jobs:
+            job.set_node_speed("a", 0.5 if time_s >= 30 else 1.0)
+            job.run_for(1)
+    assert estimator.speeds == {"a": pytest.approx(0.5, abs=0.06)}
