@@ -8,11 +8,14 @@ from dataclasses import dataclass, field
 from streamscale.control.work_comparison import MIN_INTERVAL_S, get_median_near_one
 
 SPEED_RANGE = (0.05, 1.5)
-# The parameters of a CUSUM test on the logarithm of the speed. It accepts half speed after 3 samples and a node that
-# is 1.2 times slower after about 15. No single stall, which can span 2 samples, passes it.
-SPEED_TOLERANCE = 0.1
-MAX_SAMPLE_DEVIATION = 0.65
-CHANGE_THRESHOLD = 1.2
+# A CUSUM test on the logarithm of the speed confirms a change. Its allowance is the measured noise of a sample, but
+# at least SPEED_RESOLUTION, and its threshold is a multiple of the allowance.
+SPEED_RESOLUTION = 0.05
+THRESHOLD_PER_ALLOWANCE = 8.0
+# A sample adds at most this fraction of the threshold, since a single stall can span two samples.
+MAX_SAMPLE_WEIGHT = 0.45
+INITIAL_NOISE = 0.1
+NOISE_SAMPLE_COUNT = 100  # of all nodes, over which the noise is smoothed
 OBSERVATION_LIFETIME_S = 10.0  # longer than the controller takes to evaluate every job
 ESTIMATE_LIFETIME_S = 300.0  # without observations
 
@@ -21,6 +24,7 @@ ESTIMATE_LIFETIME_S = 300.0  # without observations
 class _NodeEvidence:
     observations: dict[str, tuple[float, list[float]]] = field(default_factory=dict)  # by job: (time, speeds)
     sampled_at_s: float = -math.inf
+    last_sample: float = 1.0
     deviating_samples: list[float] = field(default_factory=list)  # since cumulative_deviation was last 0
     cumulative_deviation: float = 0.0  # negative for a slowdown
 
@@ -31,6 +35,11 @@ class NodeSpeeds:
     def __init__(self) -> None:
         self.speeds: dict[str, float] = {}  # by node ID, unless 1
         self._evidence: dict[str, _NodeEvidence] = {}
+        self._noise = INITIAL_NOISE  # the mean logarithmic difference of a node's consecutive samples
+
+    @property
+    def _allowance(self) -> float:
+        return max(SPEED_RESOLUTION, self._noise)
 
     def add_observations(self, job: str, observations: Mapping[str, list[float]], now_s: float) -> None:
         for node_id, values in observations.items():
@@ -44,8 +53,8 @@ class NodeSpeeds:
         speeds = {}
         for node_id in node_ids:
             speed, evidence = self.speeds.get(node_id, 1.0), self._evidence.get(node_id)
-            if evidence and abs(evidence.cumulative_deviation) > SPEED_TOLERANCE:
-                speed = evidence.deviating_samples[-1]
+            if evidence and abs(evidence.cumulative_deviation) > self._allowance:
+                speed = evidence.last_sample
             if speed != 1:
                 speeds[node_id] = speed
         return speeds
@@ -72,19 +81,23 @@ class NodeSpeeds:
         # It takes two observations to leave normal speed, and one to return to it.
         sample = get_median_near_one(values if len(values) > 1 else [*values, speed])
         sample = min(max(sample, SPEED_RANGE[0]), SPEED_RANGE[1])
-        deviation = min(max(math.log(sample / speed), -MAX_SAMPLE_DEVIATION), MAX_SAMPLE_DEVIATION)
+        self._noise += (abs(math.log(sample / evidence.last_sample)) - self._noise) / NOISE_SAMPLE_COUNT
+        evidence.last_sample = sample
+        allowance, threshold = self._allowance, THRESHOLD_PER_ALLOWANCE * self._allowance
+        max_deviation = allowance + MAX_SAMPLE_WEIGHT * threshold
+        deviation = min(max(math.log(sample / speed), -max_deviation), max_deviation)
         total = evidence.cumulative_deviation + deviation
         if total * evidence.cumulative_deviation <= 0:
             evidence.deviating_samples = []
-        evidence.cumulative_deviation = math.copysign(max(0.0, abs(total) - SPEED_TOLERANCE), total)
+        evidence.cumulative_deviation = math.copysign(max(0.0, abs(total) - allowance), total)
         evidence.deviating_samples.append(sample)
-        if abs(evidence.cumulative_deviation) > CHANGE_THRESHOLD:
+        if abs(evidence.cumulative_deviation) > threshold:
             samples = evidence.deviating_samples
             self._set_speed(node_id, statistics.median(samples[len(samples) // 2 :]))
 
     def _set_speed(self, node_id: str, speed: float) -> None:
         self._evidence[node_id].cumulative_deviation = 0.0
-        if abs(math.log(speed)) > SPEED_TOLERANCE:
+        if abs(math.log(speed)) > SPEED_RESOLUTION:
             self.speeds[node_id] = round(speed, 3)
         else:
             self.speeds.pop(node_id, None)
