@@ -13,7 +13,7 @@ from streamscale.control.actions import PlacementAction
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import get_parallelism, has_repeated_slot
-from streamscale.graph.fitting import MAX_DIVISIBLE_KEY_GROUP_LOAD, count_subtasks_for_state
+from streamscale.graph.fitting import count_subtasks_for_state, is_group_divisible
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -174,9 +174,15 @@ class ManagedJob:
     def _is_divisible(self, group: str, metrics: JobMetrics | None) -> bool:
         if metrics is None:
             return self.demand[group].is_divisible
-        names = metrics.operators.keys() & self.view.graph.groups[group].operators
-        return (
-            sum(metrics.operators[name].max_key_group_busy_fraction for name in names) <= MAX_DIVISIBLE_KEY_GROUP_LOAD
+        graph, demand = self.view.graph, self.demand[group]
+        members = [metrics.operators[name] for name in graph.groups[group].operators if name in metrics.operators]
+        key_group_slots = sum(member.max_key_group_busy_fraction for member in members)
+        count = sum(member.partition_count for member in members) or graph.key_group_count
+        if any(member.hot_key for member in members):
+            hot_count = sum(work.has_hot_key for work in metrics.work if work.group == group)
+            count = hot_count if 2 * hot_count > demand.parallelism else count  # a few keys have most of the load
+        return is_group_divisible(
+            demand.reserved_slots * self.target_utilization, key_group_slots, count / demand.parallelism
         )
 
     def _estimate_demand(self) -> JobDemand:

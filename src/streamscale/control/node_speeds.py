@@ -24,8 +24,7 @@ ESTIMATE_LIFETIME_S = 300.0  # without observations
 class _NodeEvidence:
     observations: dict[str, tuple[float, list[float]]] = field(default_factory=dict)  # by job: (time, speeds)
     sampled_at_s: float = -math.inf
-    last_sample: float = 1.0
-    deviating_samples: list[float] = field(default_factory=list)  # since cumulative_deviation was last 0
+    samples: tuple[float, ...] = (1.0,)  # the last three
     cumulative_deviation: float = 0.0  # negative for a slowdown
 
 
@@ -54,7 +53,7 @@ class NodeSpeeds:
         for node_id in node_ids:
             speed, evidence = self.speeds.get(node_id, 1.0), self._evidence.get(node_id)
             if evidence and abs(evidence.cumulative_deviation) > self._allowance:
-                speed = evidence.last_sample
+                speed = evidence.samples[-1]
             if speed != 1:
                 speeds[node_id] = speed
         return speeds
@@ -81,19 +80,15 @@ class NodeSpeeds:
         # It takes two observations to leave normal speed, and one to return to it.
         sample = get_median_near_one(values if len(values) > 1 else [*values, speed])
         sample = min(max(sample, SPEED_RANGE[0]), SPEED_RANGE[1])
-        self._noise += (abs(math.log(sample / evidence.last_sample)) - self._noise) / NOISE_SAMPLE_COUNT
-        evidence.last_sample = sample
+        self._noise += (abs(math.log(sample / evidence.samples[-1])) - self._noise) / NOISE_SAMPLE_COUNT
+        evidence.samples = (*evidence.samples[-2:], sample)
         allowance, threshold = self._allowance, THRESHOLD_PER_ALLOWANCE * self._allowance
         max_deviation = allowance + MAX_SAMPLE_WEIGHT * threshold
         deviation = min(max(math.log(sample / speed), -max_deviation), max_deviation)
         total = evidence.cumulative_deviation + deviation
-        if total * evidence.cumulative_deviation <= 0:
-            evidence.deviating_samples = []
         evidence.cumulative_deviation = math.copysign(max(0.0, abs(total) - allowance), total)
-        evidence.deviating_samples.append(sample)
         if abs(evidence.cumulative_deviation) > threshold:
-            samples = evidence.deviating_samples
-            self._set_speed(node_id, statistics.median(samples[len(samples) // 2 :]))
+            self._set_speed(node_id, statistics.median(evidence.samples))
 
     def _set_speed(self, node_id: str, speed: float) -> None:
         self._evidence[node_id].cumulative_deviation = 0.0

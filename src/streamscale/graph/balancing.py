@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Placement, Shares, Slot, get_slot_shares
+from streamscale.graph.fitting import is_group_divisible
 from streamscale.graph.key_groups import mix_integers
 
 # A changed placement moves at most this multiple of the bytes that an even distribution requires.
@@ -43,6 +44,10 @@ class KeyGroupStats(NamedTuple):
     max_subtask_bytes: float = float("inf")
     # If True, each new owner gets consecutive key groups of few old owners, which it reads with few store requests.
     moves_in_runs: bool = False
+
+    def is_divisible(self, busy_slots: float, parallelism: int) -> bool:
+        max_fraction = self.loads.max() / (self.loads.sum() or 1)
+        return is_group_divisible(busy_slots, busy_slots * max_fraction, np.count_nonzero(self.loads) / parallelism)
 
 
 def build_assignment(

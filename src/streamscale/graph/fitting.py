@@ -8,13 +8,22 @@ from collections.abc import Iterator, Mapping
 DISK_FILL_LIMIT = 0.85
 # State that has grown to this fraction of a disk is moved or split.
 DISK_OVERLOAD_LIMIT = 0.92
-# A group whose busiest key group takes more of a slot than this cannot be divided into chosen shares.
-MAX_DIVISIBLE_KEY_GROUP_LOAD = 0.15
+_SMALL_KEY_GROUP_SLOTS = 0.15
+_MIN_DIVISIBLE_KEY_GROUP_COUNT = 5  # per subtask
 
 
 def count_subtasks_for_state(state_bytes: float, disk_bytes: float, limit: float = DISK_FILL_LIMIT) -> int:
     """Return the lowest parallelism at which a subtask's state fills at most limit of a disk."""
     return math.ceil(state_bytes / (limit * disk_bytes))
+
+
+def is_group_divisible(busy_slots: float, max_key_group_slots: float, key_groups_per_subtask: float) -> bool:
+    """Return whether a group's subtasks can get chosen shares of its load. Only key groups with load count.
+
+    A few large key groups among many do not prevent that, since balancing gives them to subtasks with full shares.
+    """
+    has_many = key_groups_per_subtask >= _MIN_DIVISIBLE_KEY_GROUP_COUNT and max_key_group_slots <= busy_slots / 3
+    return bool(has_many or max_key_group_slots <= _SMALL_KEY_GROUP_SLOTS)
 
 
 def iterate_bottleneck_first(

@@ -9,7 +9,6 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.planning import get_balancing_stats
 from streamscale.graph.assignment import Assignment, get_node_ids
 from streamscale.graph.balancing import KeyGroupStats, build_recovery_assignment
-from streamscale.graph.fitting import MAX_DIVISIBLE_KEY_GROUP_LOAD
 from streamscale.scheduler.demand import GroupDemand, WeightedPlacement
 from streamscale.scheduler.recovery import place_lost_subtasks
 
@@ -58,5 +57,5 @@ def plan_recovery(
 
 def _build_demand(context: JobContext, group: str, parallelism: int, stats: KeyGroupStats) -> GroupDemand:
     busy_slots = parallelism * context.loads.get(group, SubtaskLoad()).cpu
-    is_divisible = bool(busy_slots * stats.loads.max() <= MAX_DIVISIBLE_KEY_GROUP_LOAD * stats.loads.sum())
+    is_divisible = stats.is_divisible(busy_slots, parallelism)
     return GroupDemand(parallelism, busy_slots, context.measurements.state_bytes.get(group, 0), is_divisible)

@@ -16,7 +16,7 @@ from streamscale.graph.balancing import (
     build_recovery_assignment,
     find_moved_key_groups,
 )
-from streamscale.graph.fitting import DISK_FILL_LIMIT, MAX_DIVISIBLE_KEY_GROUP_LOAD
+from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.measurements import RescaleMeasurement
@@ -268,7 +268,7 @@ class Coordinator:
         loads, stats = self._sum_by_group(job, self._dataflow.loads), self._get_key_group_stats(job)
         demand = {}
         for name, parallelism in current.get_parallelism().items():
-            is_divisible = bool(loads[name] * stats[name].loads.max() <= MAX_DIVISIBLE_KEY_GROUP_LOAD)
+            is_divisible = stats[name].is_divisible(loads[name], parallelism)
             demand[name] = GroupDemand(parallelism, loads[name], state_bytes[name], is_divisible)
         lost_slots = {slot for slot in current.get_slots() if slot.node_id not in headroom}
         return place_lost_subtasks(WeightedPlacement(current.placement, current.shares), lost_slots, demand, headroom)
