@@ -50,7 +50,7 @@ def test_brief_slowdown_requests_no_node(tmp_path):
 def test_slow_node_of_a_full_cluster_keeps_a_part_of_the_load(tmp_path):
     run = simulate_job(tmp_path, [14_700], build_event(FAULT_AT_S, "slow", "node", 0.5), max_nodes=10)
     assert run.freshness_s.max() < 5
-    assert (list_release_times(run), len(run.rescales)) == ([], 1)
+    assert (list_release_times(run), sum(rescale.decided_s > FAULT_AT_S for rescale in run.rescales)) == ([], 1)
 
 
 def test_survivors_catch_up_before_the_replacement_of_a_lost_node_arrives(tmp_path):

@@ -94,7 +94,11 @@ class Coordinator:
         if find_state_overflow(
             current.placement, action.placement, state_bytes, free_bytes, current.shares, action.shares
         ):
-            self.rescales.append(RescaleMeasurement(name, now_s, now_s, False, job.get_operator_parallelism(), 0, 0.0))
+            self.rescales.append(
+                RescaleMeasurement(
+                    name, now_s, now_s, False, job.get_operator_parallelism(), 0, 0.0, reason=action.reason
+                )
+            )
             self.changed_jobs.add(name)
             return
         job.last_generation += 1
@@ -112,7 +116,9 @@ class Coordinator:
             prefetch_s, pause_s = self._estimate_live_transfer(job, assignment, load_s)
         switch_s = math.ceil((now_s + constants.RESERVE_S + prefetch_s) / self._interval_s) * self._interval_s
         finished_s = switch_s + pause_s + constants.RESCALE_COMMIT_S
-        measurement = RescaleMeasurement(name, now_s, finished_s, False, {}, int(sum(loaded_bytes.values())), pause_s)
+        measurement = RescaleMeasurement(
+            name, now_s, finished_s, False, {}, int(sum(loaded_bytes.values())), pause_s, reason=action.reason
+        )
         # A restart deletes the old copies before it loads the new ones.
         job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)
         self.rescales_in_flight[name] = rescale
