@@ -41,7 +41,7 @@ def test_frames_survive_any_split_of_the_stream(seed):
     frames = generate_frames(generator, 30)
     stream = memoryview(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
     recorder = Recorder()
-    connection = Connection(None, *recorder.handlers, MAX_FRAME_BYTES, crosses_network=False)
+    connection = Connection(None, *recorder.handlers, MAX_FRAME_BYTES)
     while stream:
         buffer = connection.get_buffer(-1)
         size = min(len(buffer), len(stream), generator.choice([1, 2, 5, 104, 16_384, 1 << 20]))
@@ -123,23 +123,6 @@ async def test_frame_limit_applies_to_both_directions():
     connection.send([bytes(101)])
     await wait_until_async(lambda: server.close_reasons)
     assert (server.frames, server.close_reasons) == ([], ["received a frame of 101 bytes; the limit is 100"])
-    listener.close()
-
-
-async def test_partition_holds_frames_and_connection_attempts(set_partitioned):
-    server = Recorder()
-    listener = await listen(CREDENTIALS, *server.handlers)
-    connection = await connect(listener.address, CREDENTIALS, *Recorder().handlers)
-    connection.send([bytes(1000)])
-    set_partitioned(True)
-    connection.send([b"held"])
-    connection.close()
-    with pytest.raises(TimeoutError):
-        await connect(listener.address, CREDENTIALS, *Recorder().handlers, timeout_s=0.2)
-    assert server.frames == server.close_reasons == []
-    set_partitioned(False)
-    await wait_until_async(lambda: server.close_reasons)
-    assert server.frames == [bytes(1000), b"held"]
     listener.close()
 
 

@@ -14,9 +14,9 @@ from streamscale.cluster.records import JobSummary, ProgramRef
 from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand, WorkerEvent
 from streamscale.scheduler.demand import NodeCapacity
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
-HEARTBEAT_INTERVAL_S = 0.5
+HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.
 KEEPALIVE_INTERVAL_S = 4.0
 # An agent or controller closes a connection that has been silent for this long, and dials again.
@@ -133,11 +133,12 @@ class HostedJob(msgspec.Struct, array_like=True):
 class NodeStatus(msgspec.Struct):
     capacity: NodeCapacity
     jobs: dict[str, HostedJob]  # of all coordinators
-    is_accepting: bool = True  # False once the node is being released
+    is_accepting: bool = True  # False once the node is being released, or its agent is terminating
+    store_error: str = ""  # empty unless the node's latest probes of the checkpoint store are unanswered or failed
 
 
 class NodeReport(msgspec.Struct, array_like=True):
-    """The heartbeat. An urgent event sends it early; metrics wait for the next one."""
+    """The heartbeat. An urgent event sends it early."""
 
     events: list[RelayedEvent | WorkersSet] = []
     status: NodeStatus | None = None  # only if it changed, at most once per HEARTBEAT_INTERVAL_S
@@ -146,6 +147,7 @@ class NodeReport(msgspec.Struct, array_like=True):
 class AgentHello(msgspec.Struct, tag=True):
     node_id: str
     status: NodeStatus
+    address: str = ""  # the agent's own port, on which a coordinator probes it
     protocol_version: int = PROTOCOL_VERSION
 
 

@@ -7,12 +7,9 @@ import asyncio
 import socket
 import struct
 import threading
-from collections import deque
 from collections.abc import Callable, Sequence
-from functools import partial
 from typing import cast
 
-from streamscale import partition_gate
 from streamscale.buffers import Buffer, count_bytes
 
 MAX_FRAME_BYTES = 256 << 20
@@ -52,7 +49,6 @@ class Connection(asyncio.BufferedProtocol):
         on_frame: FrameHandler,
         on_close: ConnectionHandler,
         max_frame_bytes: int,
-        crosses_network: bool,
     ) -> None:
         self.on_frame = on_frame
         self.on_close = on_close
@@ -61,12 +57,10 @@ class Connection(asyncio.BufferedProtocol):
         self.close_reason = ""
         self.transport: asyncio.Transport
         self._on_open = on_open
-        self._crosses_network = crosses_network
         self._read_buffer = _thread_state.get_read_buffer()
         self._partial_length = b""
         self._partial_frame: bytearray | None = None
         self._missing_bytes = 0
-        self._held_actions: deque[Callable[[], None]] | None = None
 
     def send(self, buffers: Sequence[Buffer]) -> None:
         """Queue the concatenation of buffers as one frame. Never blocks; does nothing once closed.
@@ -84,10 +78,7 @@ class Connection(asyncio.BufferedProtocol):
                 chunks.append(buffer)
             elif buffer.nbytes:
                 chunks.append(buffer.cast("B"))
-        if self._is_holding():
-            self._hold_action(partial(self._write_chunks, chunks))
-        else:
-            self._write_chunks(chunks)
+        self._write_chunks(chunks)
 
     def get_buffered_bytes(self) -> int:
         """Return the bytes queued by send that the kernel has not accepted yet."""
@@ -108,7 +99,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._partial_frame = None
-        self._run_or_hold(partial(self._report_close, repr(exc) if exc else "closed by the peer"))
+        self._report_close(repr(exc) if exc else "closed by the peer")
 
     def eof_received(self) -> bool:
         return False
@@ -131,7 +122,7 @@ class Connection(asyncio.BufferedProtocol):
         self._missing_bytes -= consumed_bytes
         if not self._missing_bytes:
             self._partial_frame = None
-            self._receive_frame(frame)
+            self._deliver_frame(frame)
             self._parse_frames(consumed_bytes, nbytes)
 
     def _parse_frames(self, offset: int, end: int) -> None:
@@ -140,8 +131,7 @@ class Connection(asyncio.BufferedProtocol):
         while end - offset >= _LENGTH.size:
             (size_bytes,) = _LENGTH.unpack_from(data, offset)
             offset += _LENGTH.size
-            # A held handshake frame has not raised max_frame_bytes yet.
-            if size_bytes > (MAX_FRAME_BYTES if self._held_actions else self.max_frame_bytes):
+            if size_bytes > self.max_frame_bytes:
                 self.abort(f"received a frame of {size_bytes} bytes; the limit is {self.max_frame_bytes}")
                 return
             if offset + size_bytes > end:
@@ -149,15 +139,9 @@ class Connection(asyncio.BufferedProtocol):
                 memoryview(self._partial_frame)[: end - offset] = data[offset:end]
                 self._missing_bytes = offset + size_bytes - end
                 return
-            self._receive_frame(bytearray(data[offset : offset + size_bytes]))
+            self._deliver_frame(bytearray(data[offset : offset + size_bytes]))
             offset += size_bytes
         self._partial_length = bytes(data[offset:end])
-
-    def _receive_frame(self, frame: bytearray) -> None:
-        if self._is_holding():
-            self._hold_action(partial(self._deliver_frame, frame))
-        else:
-            self._deliver_frame(frame)
 
     def _deliver_frame(self, frame: bytearray) -> None:
         if self.is_closed:
@@ -175,36 +159,12 @@ class Connection(asyncio.BufferedProtocol):
     def _shut_down(self, reason: str, close_transport: Callable[[], None]) -> None:
         self.is_closed = True
         self.close_reason = self.close_reason or reason
-        self._run_or_hold(close_transport)
+        close_transport()
 
     def _report_close(self, reason: str) -> None:
         self.is_closed = True
         self.close_reason = self.close_reason or reason
         self.on_close(self)
-
-    def _is_holding(self) -> bool:
-        return self._crosses_network and (self._held_actions is not None or partition_gate.is_partitioned())
-
-    def _run_or_hold(self, action: Callable[[], None]) -> None:
-        if self._is_holding():
-            self._hold_action(action)
-        else:
-            action()
-
-    def _hold_action(self, action: Callable[[], None]) -> None:
-        """Delay action until the injected partition ends."""
-        if self._held_actions is None:
-            self._held_actions = deque()
-            asyncio.get_running_loop().call_soon(self._release_held_actions)
-        self._held_actions.append(action)
-
-    def _release_held_actions(self) -> None:
-        if partition_gate.is_partitioned():
-            asyncio.get_running_loop().call_later(partition_gate.POLL_INTERVAL_S, self._release_held_actions)
-            return
-        while self._held_actions:
-            self._held_actions.popleft()()
-        self._held_actions = None
 
 
 def read_frame_blocking(local_socket: socket.socket) -> bytes:

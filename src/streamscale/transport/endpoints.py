@@ -3,7 +3,6 @@
 import asyncio
 import socket
 
-from streamscale.partition_gate import wait_while_partitioned
 from streamscale.transport.addresses import LOOPBACK_HOST, format_address, parse_address
 from streamscale.transport.connection import MAX_FRAME_BYTES, Connection, ConnectionHandler, FrameHandler
 from streamscale.transport.credentials import Credentials
@@ -63,9 +62,7 @@ async def listen(
             handshake.cancel_timer()
             connections.discard(connection)
 
-        return Connection(
-            start_handshake, handshake.handle_frame, discard_connection, MAX_HANDSHAKE_FRAME_BYTES, crosses_network=True
-        )
+        return Connection(start_handshake, handshake.handle_frame, discard_connection, MAX_HANDSHAKE_FRAME_BYTES)
 
     context = credentials.get_server_context(host)
     server = await asyncio.get_running_loop().create_server(create_connection, host, port, ssl=context, backlog=4096)
@@ -96,13 +93,10 @@ async def connect(
         finished.set()
 
     handshake = Handshake(credentials.token, is_server=False, on_success=admit_connection)
-    connection = Connection(
-        handshake.send_greeting, handshake.handle_frame, report_failure, MAX_HANDSHAKE_FRAME_BYTES, crosses_network=True
-    )
+    connection = Connection(handshake.send_greeting, handshake.handle_frame, report_failure, MAX_HANDSHAKE_FRAME_BYTES)
     context = credentials.get_client_context(host)
     try:
         async with asyncio.timeout(timeout_s):
-            await wait_while_partitioned()
             await asyncio.get_running_loop().create_connection(lambda: connection, host, port, ssl=context)
             try:
                 _enable_keepalive(connection, acknowledgement_timeout_s)
@@ -121,7 +115,7 @@ async def connect(
 
 async def adopt_socket(local_socket: socket.socket, on_frame: FrameHandler, on_close: ConnectionHandler) -> Connection:
     """Carry frames over one end of a socket pair. It has no port, so it needs no handshake."""
-    connection = Connection(None, on_frame, on_close, MAX_FRAME_BYTES, crosses_network=False)
+    connection = Connection(None, on_frame, on_close, MAX_FRAME_BYTES)
     await asyncio.get_running_loop().create_unix_connection(lambda: connection, sock=local_socket)
     return connection
 

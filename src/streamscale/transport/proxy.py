@@ -6,8 +6,9 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from streamscale.partition_gate import POLL_INTERVAL_S
 from streamscale.transport.addresses import LOOPBACK_HOST
+
+POLL_INTERVAL_S = 0.02
 
 # Gets each chunk of one connection, in both directions, and returns True for as long as it must be held.
 HoldPredicate = Callable[[bytes], bool]

@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import os
+import signal
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -86,7 +88,7 @@ def start_agent(tmp_path, monkeypatch, pytestconfig):
             access=access, node_id="node", data_directory=str(tmp_path / "node"), **options
         )
         listener = await listen(coordinator.credentials, coordinator.handle_frame, lambda _: None)
-        agent = asyncio.create_task(run_agent(coordinator.config, scripted_worker.__name__))
+        agent = coordinator.agent = asyncio.create_task(run_agent(coordinator.config, scripted_worker.__name__))
         try:
             async with open_store(access.metadata_url) as metadata:
                 record = records.CoordinatorRecord("coordinator", listener.address)
@@ -192,6 +194,16 @@ async def test_faulty_worker_is_reported_and_others_continue(start_agent, monkey
         assert (await coordinator.set_workers("healthy")).addresses == healthy_addresses
 
 
+async def test_stopped_worker_is_killed_without_a_back_off(start_agent):
+    async with start_agent() as coordinator:
+        worker = psutil.Process(int((await coordinator.set_workers("job")).addresses[0]))
+        scores = [int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in (os.getpid(), worker.pid)]
+        assert scores[1] == min(1000, scores[0] + 500)
+        worker.suspend()
+        failure = await coordinator.wait_for_event("job", Failed)
+        assert failure.is_node_fault and not failure.is_persistent and "stopped by a signal" in failure.reason
+
+
 async def test_unavailable_store_stalls_the_checkpoint_until_it_returns(start_agent, tmp_path):
     async with start_agent() as coordinator:
         await coordinator.set_workers("job")
@@ -226,3 +238,30 @@ async def test_agent_reconnects_after_every_registration_has_expired(start_agent
             coordinator.connection.close()
             await wait_until_async(lambda: not coordinator.connection.is_closed)
         assert (await coordinator.set_workers("job")).addresses
+
+
+async def test_hang_timeout_doubles_after_each_kill(start_agent):
+    async with start_agent(hang_timeout_s=1) as coordinator:
+        for expected_text in ("no progress for 1 s", "no progress for 2 s"):
+            await coordinator.set_workers("job", action="hang")
+            coordinator.start_checkpoint("job")
+            assert expected_text in (await coordinator.wait_for_event("job", Failed)).reason
+            coordinator.events.clear()
+
+
+@pytest.mark.parametrize("drain_timeout_s", [3600, 0.1])
+async def test_terminated_agent_exits_once_it_is_drained_or_at_its_timeout(start_agent, drain_timeout_s):
+    async with (
+        start_agent(drain_timeout_s=drain_timeout_s) as coordinator,
+        open_store(coordinator.config.access.metadata_url) as metadata,
+    ):
+        addresses = (await coordinator.set_workers("job")).addresses
+        signal.raise_signal(signal.SIGTERM)
+        if drain_timeout_s == 3600:
+            key = records.NODE_PREFIX + "node"
+            while not records.decode_record((await metadata.get(key)).value, records.NodeRecord).is_terminating:
+                await asyncio.sleep(0.02)
+            assert "terminating" in (await coordinator.set_workers("other")).refusal
+            assert (await coordinator.set_workers("job")).addresses == addresses
+            coordinator.send_commands(protocol.SetWorkers("job", 1, {}))
+        await asyncio.wait_for(coordinator.agent, 60)

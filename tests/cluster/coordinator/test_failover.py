@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from streamscale.scenario.bench.partition import PARTITION_ENVIRONMENT, set_partitioned
 from tests.support.cluster import CountingJob, rescale_and_wait, start_cluster, wait_for_state
 from tests.support.waiting import wait_until
 
@@ -27,18 +28,18 @@ def count_takeovers(coordinator):
 
 
 def test_output_continues_through_coordinator_faults_without_a_controller(tmp_path):
-    with start_cluster(tmp_path, coordinator_count=2) as cluster:
+    with start_cluster(tmp_path, coordinator_count=2, environment=PARTITION_ENVIRONMENT) as cluster:
         job = start_job(cluster)
         standby, owner = sorted(cluster.coordinators, key=count_takeovers)
         cluster.controllers[0].kill()
         owner.pause()
         wait_for_new_output(job)
         owner.resume()
-        standby.set_partitioned(True)
+        set_partitioned(standby, True)
         # The standby can still commit until it next polls its partition file.
         wait_until(lambda: count_takeovers(owner) >= 2, description="the takeover from the partitioned coordinator")
         wait_for_new_output(job)
-        standby.set_partitioned(False)
+        set_partitioned(standby, False)
         owner.kill()
         wait_for_new_output(job)
         job.verify_output()

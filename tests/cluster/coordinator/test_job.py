@@ -13,7 +13,7 @@ from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.records import ProgramRef, apply_bounds, get_bounds
 from streamscale.engine.protocol import Failed, Prefetch, Prefetched, SourceBacklog
 from streamscale.graph.assignment import Slot, get_node_ids
-from tests.cluster.coordinator.simulation.cluster import SimulatedCluster, parse_placement
+from tests.cluster.coordinator.simulation.cluster import SimulatedCluster, parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import CAPACITY, JOB
 from tests.cluster.coordinator.simulation.worker import GRAPH, ModelWorker
 
@@ -23,13 +23,7 @@ LARGER_PLACEMENT = parse_placement("c0", "a1 b0 c1")
 
 @pytest.fixture
 def cluster():
-    """A running job. Every test ends with the check of all promises."""
-    cluster = SimulatedCluster(seed=0)
-    cluster.run_rescale(INITIAL_PLACEMENT)
-    cluster.scheduler.run_for(8)
-    assert cluster.summary.state == "running"
-    yield cluster
-    cluster.verify_promises()
+    yield from run_checked_job(INITIAL_PLACEMENT)
 
 
 def wait_for_state(cluster, state):
@@ -128,11 +122,11 @@ def test_bounds_change_without_movement_keeps_the_generation(cluster):
 
 
 def test_prefetch_is_sent_to_one_batch_of_nodes_at_a_time(cluster, monkeypatch):
-    monkeypatch.setattr("streamscale.cluster.coordinator.prefetch.NODES_PER_SEND_BATCH", 1)
+    monkeypatch.setattr("streamscale.cluster.coordinator.prefetch.SEND_BATCH_BYTES", 1)
     send_segments, node_ids_by_time = WorkerSet.send_segments, {}
 
     def record_batch(workers, command, segments):
-        if isinstance(command, Prefetch) and command.assignment:
+        if isinstance(command, Prefetch) and command.change:
             node_ids_by_time[cluster.scheduler.now_s] = sorted({slot.node_id for slot in segments})
         send_segments(workers, command, segments)
 
@@ -361,3 +355,53 @@ def test_state_skew_is_limited_on_small_disks(cluster):
     context.measurements.state_bytes = {"count": 120 << 20}
     context.nodes.get_min_disk_bytes = lambda: 100 << 20
     assert planning.get_balancing_stats(context, LARGER_PLACEMENT)["count"].max_subtask_bytes < 50 << 20
+
+
+def test_aborted_rescale_reports_the_pause_until_output_resumes(cluster):
+    cluster.change_record(rescale=cluster.build_request(LARGER_PLACEMENT))
+    wait_for_phase(cluster, "prefetch")
+    cluster.get_workers()[Slot("c", 1)].make_progress = lambda: None
+    cluster.scheduler.run_for(6)
+    cluster.data.error = "the next attempts fail too"
+    cluster.agents["c"].crash()
+    cluster.scheduler.run_for(3)
+    cluster.data.error, stopped_at_s = "", cluster.summary.last_commit_time_s
+    cluster.run_until(lambda: cluster.summary.last_commit_time_s > stopped_at_s)
+    record, gap_s = cluster.summary.last_rescale, cluster.summary.last_commit_time_s - stopped_at_s
+    assert record.outcome == "aborted" and record.pause_s == pytest.approx(gap_s - 1) and gap_s > 9
+    assert record.lag_window_s == pytest.approx(gap_s - 5, abs=0.5)
+
+
+def test_withdrawn_request_is_aborted_without_a_rollback(cluster, monkeypatch):
+    ignore_prefetch_commands(monkeypatch)
+    attempt, request = cluster.summary.attempt, cluster.build_request(LARGER_PLACEMENT)
+    cluster.change_record(rescale=request)
+    wait_for_phase(cluster, "prefetch")
+    cluster.change_record(rescale=replace(request, is_withdrawn=True))
+    cluster.run_until(lambda: cluster.record.rescale is None, timeout_s=0.5)
+    assert (cluster.summary.last_rescale.outcome, cluster.summary.attempt) == ("aborted", attempt)
+
+
+def test_live_rescale_reserves_only_on_the_nodes_that_it_changes(cluster):
+    cluster.run_rescale(parse_placement("a0", "b0"))
+    cluster.agents["a"].refusal = "node a was asked"
+    assert cluster.run_rescale(parse_placement("a0", "b0 c0")).outcome == "completed"
+
+
+def test_freshness_counts_unpublished_output_across_attempts_and_coordinators(cluster):
+    cluster.data.nodes_without_sink.update(cluster.agents)
+    cluster.run_until(lambda: cluster.list_coordinators()[0].core.jobs[JOB].context.committed.unpublished)
+    stalled_at_s = cluster.scheduler.now_s
+    for inject_fault in (lambda: None, cluster.agents["b"].crash, cluster.start_coordinator):
+        inject_fault()
+        cluster.scheduler.run_for(20)
+        assert 0 <= cluster.summary.freshness_s - (cluster.summary.time_s - stalled_at_s) < 5
+    cluster.data.nodes_without_sink.clear()
+    cluster.run_until(lambda: cluster.summary.freshness_s < 2)
+
+
+def test_crash_and_recovery_are_reported(cluster):
+    cluster.agents["b"].crash()
+    cluster.scheduler.run_for(5)
+    crash, recovery = (event for event in cluster.summary.events if event.kind != "info")
+    assert (crash.kind, recovery.kind) == ("crash", "recovery") and "node b was lost" in crash.text

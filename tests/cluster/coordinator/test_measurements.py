@@ -54,25 +54,3 @@ def test_loads_need_complete_metrics():
         add_metrics(measurements, "a", now_s, events=source, count=source, publish=source)
         loads = measurements.sample_loads(measurements.merge_metrics(1, 1, now_s), GRAPH, PARALLELISM)
     assert {group: load.cpu for group, load in loads.items()} == {"events": 0.25}
-
-
-def test_freshness_follows_the_arrival_times_of_a_backlog_without_metrics():
-    measurements = JobMeasurements({}, None)
-    assert measurements.estimate_freshness_s(0) is None
-    # 100 records/s arrive during a stall from 10 to 20 s, and 10 records/s afterwards.
-    for cut_time_s, records_read, unread_count, expected_s in [
-        (10, 100, 0, 0),
-        (20, 100, 900, 9),
-        (21, 400, 510, 6),
-        (22, 510, 10, 1),
-        (23, 5, 0, 0),
-    ]:
-        measurements.record_checkpoint(cut_time_s, records_read, unread_count, now_s=cut_time_s + 0.5)
-        assert measurements.estimate_freshness_s(cut_time_s + 2) == expected_s + 2
-
-
-def test_freshness_recovers_from_an_overestimated_backlog():
-    measurements = JobMeasurements({}, None)
-    for cut_time_s, unread_count in enumerate([10**6, 10**7, 100, 100, 100]):
-        measurements.record_checkpoint(cut_time_s, 100, unread_count, now_s=cut_time_s)
-    assert measurements.estimate_freshness_s(4) == 1

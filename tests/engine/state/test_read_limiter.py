@@ -1,3 +1,4 @@
+from contextlib import ExitStack
 from unittest import mock
 
 import numpy as np
@@ -21,17 +22,37 @@ class FakeTime:
 @pytest.fixture
 def clock(monkeypatch):
     monkeypatch.setattr(read_limiter, "time", clock := FakeTime())
+    condition = mock.MagicMock(wait=clock.sleep)
+    monkeypatch.setattr(read_limiter, "threading", mock.Mock(Condition=lambda: condition))
     return clock
 
 
-@pytest.mark.parametrize("read_s", [0.01, 1.0])
+@pytest.mark.parametrize("read_s", [0.2, 1.0])
 @pytest.mark.parametrize(("concurrency", "is_enabled", "expected"), [(0.2, True, 0.2), (1, True, 1), (0.2, False, 1)])
-def test_reads_run_for_the_given_fraction_of_the_time(clock, read_s, concurrency, is_enabled, expected):
+def test_slow_reads_run_for_the_given_fraction_of_the_time(clock, read_s, concurrency, is_enabled, expected):
     limiter = ReadLimiter(concurrency, lambda: is_enabled)
     for _ in range(200):
         with limiter.acquire_permit():
             clock.sleep(read_s)
     assert 200 * read_s / clock.now_s == pytest.approx(expected, rel=0.03)
+
+
+def test_concurrency_rises_while_reads_are_fast_and_returns_to_the_share(clock):
+    limiter = ReadLimiter(0.2, lambda: True)
+
+    def run_reads(count, concurrency, read_s):
+        start_s = clock.now_s
+        for _ in range(count):
+            with ExitStack() as stack:
+                for _ in range(concurrency):
+                    stack.enter_context(limiter.acquire_permit())
+                clock.sleep(read_s)
+        return clock.now_s - start_s
+
+    run_reads(20, 1, 0.05)
+    assert run_reads(10, read_limiter.MAX_CONCURRENCY, 0.05) == pytest.approx(0.5)
+    run_reads(1, read_limiter.MAX_CONCURRENCY, 0.3)
+    assert run_reads(10, 1, 0.3) == pytest.approx(15)
 
 
 def test_first_read_of_a_tiny_share_starts_soon(clock):

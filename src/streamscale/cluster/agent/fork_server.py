@@ -31,6 +31,8 @@ PROCESS_NOTICE = struct.Struct("<i?i")
 # A worker that crashes, or gets this signal, writes its stacks to this file beside its state directory and exits.
 TRACEBACK_SIGNAL = signal.SIGUSR1
 TRACEBACK_FILE_NAME = "traceback.txt"
+_WORKER_OOM_SCORE_INCREMENT = 500
+_MAX_OOM_SCORE_ADJUSTMENT = 1000
 
 
 class _Server:
@@ -95,7 +97,9 @@ def _run_worker(worker_module: ModuleType, agent_socket: socket.socket) -> None:
     numpy.random.seed()
     with suppress(OSError):
         # If memory runs out before the agent notices, the kernel must kill a worker and not the agent.
-        Path("/proc/self/oom_score_adj").write_text("500")
+        # The value is inherited from the agent, and Kubernetes gives a container up to 999.
+        path = Path("/proc/self/oom_score_adj")
+        path.write_text(str(min(_MAX_OOM_SCORE_ADJUSTMENT, int(path.read_text()) + _WORKER_OOM_SCORE_INCREMENT)))
     config = msgspec.msgpack.decode(read_frame_blocking(agent_socket), type=WorkerConfig)
     configure_logging("worker", node=config.slot.node_id, job=config.job_name, slot=config.slot.index)
     with Path(config.state_directory).with_name(TRACEBACK_FILE_NAME).open("w") as traceback_file:

@@ -55,6 +55,7 @@ class WorkerLauncher:
                 node_disk_bytes=build_node_capacity(self._config.size).disk_bytes,
                 budget_path=self._budget_path,
                 node_slot_count=self._config.size.slot_count,
+                ports=self._config.worker_ports,
             )
 
         return await process.run(self._fork_client, build_config())

@@ -3,30 +3,41 @@
 from streamscale.autoscaler.metrics import OperatorMetrics, merge_operator_metrics
 from streamscale.engine.protocol import MetricsReport
 
+# Workers report at whole seconds.
+_MAX_WAIT_S = 0.25
+
 
 class MetricsMerger:
     def __init__(self) -> None:
         self._latest: dict[int, tuple[MetricsReport, float]] = {}
-        self._has_new_report = False
+        self._unsent_slot_indexes: set[int] = set()
 
     def add_report(self, slot_index: int, report: MetricsReport, now_s: float) -> None:
         self._latest[slot_index] = (report, now_s)
-        self._has_new_report = True
+        self._unsent_slot_indexes.add(slot_index)
 
     def remove_worker(self, slot_index: int) -> None:
         self._latest.pop(slot_index, None)
+        self._unsent_slot_indexes.discard(slot_index)
+
+    def is_due(self, now_s: float) -> bool:
+        """Return whether every worker has a new report, or one has waited _MAX_WAIT_S for the others."""
+        unsent = self._unsent_slot_indexes
+        return len(unsent) == len(self._latest) or any(now_s - self._latest[each][1] >= _MAX_WAIT_S for each in unsent)
 
     def take_reports(self, now_s: float) -> list[MetricsReport]:
         """Return one report for each (attempt, generation), or none if no worker has reported since the last call.
 
         A silent worker stays covered by its last report, whose age is added to age_s.
         """
-        if not self._has_new_report:
+        if not self._unsent_slot_indexes:
             return []
-        self._has_new_report = False
-        merged: dict[tuple[int, int], dict[str, OperatorMetrics]] = {}
+        self._unsent_slot_indexes.clear()
+        merged: dict[tuple[int, int], MetricsReport] = {}
         for report, received_s in self._latest.values():
-            totals = merged.setdefault((report.attempt, report.generation), {})
+            deployment = (report.attempt, report.generation)
+            total = merged.setdefault(deployment, MetricsReport(*deployment, {}))
+            total.work += report.work
             for name, metrics in report.operators.items():
-                merge_operator_metrics(totals.setdefault(name, OperatorMetrics()), metrics, now_s - received_s)
-        return [MetricsReport(*deployment, merged[deployment]) for deployment in sorted(merged)]
+                merge_operator_metrics(total.operators.setdefault(name, OperatorMetrics()), metrics, now_s - received_s)
+        return [merged[deployment] for deployment in sorted(merged)]

@@ -12,6 +12,7 @@ from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
 from streamscale.cluster.agent.reservations import WorkerAccount, find_refusal, sum_reservations
+from streamscale.cluster.agent.store_monitor import StoreMonitor
 from streamscale.cluster.agent.worker_process import WorkerProcess
 from streamscale.cluster.node_protocol import (
     ALL_SLOTS,
@@ -25,7 +26,7 @@ from streamscale.cluster.node_protocol import (
     WorkersSet,
 )
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import Deploy, EpochDone, Failed, MetricsReport, StartEpoch, WorkerEvent
+from streamscale.engine.protocol import Deploy, EpochDone, Failed, MetricsReport, Stalled, StartEpoch, WorkerEvent
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
 
@@ -71,6 +72,9 @@ class Node:
         # Kept after a job has left the node, to fence its earlier coordinators.
         self._latest_attempts: dict[str, int] = {}
         self._is_released = False
+        self._is_terminating = False
+        self._store_monitor = StoreMonitor(store)
+        self._oldest_epochs: set[tuple[str, int, int]] = set()  # (job, attempt, epoch), at the last check_store call
 
     def list_workers(self) -> list[Worker]:
         return [worker for job in self._jobs.values() for worker in job.workers.values()]
@@ -83,7 +87,8 @@ class Node:
             )
             for name, job in self._jobs.items()
         }
-        return NodeStatus(self._capacity, jobs, is_accepting=not self._is_released)
+        is_accepting = not (self._is_released or self._is_terminating)
+        return NodeStatus(self._capacity, jobs, is_accepting, self._store_monitor.error)
 
     def set_released(self, is_released: bool) -> bool:
         """Return False, and change nothing, if the node cannot be released because it has workers."""
@@ -92,11 +97,18 @@ class Node:
         self._is_released = is_released
         return True
 
+    def refuse_new_workers(self) -> None:
+        self._is_terminating = True
+
     def queue_metrics(self) -> None:
-        now_s = asyncio.get_running_loop().time()
         for job in self._jobs.values():
-            for report in job.metrics.take_reports(now_s):
-                self._send_event(RelayedEvent(job.name, ALL_SLOTS, report))
+            self._send_due_metrics(job)
+
+    def check_store(self) -> None:
+        """Call it once per heartbeat."""
+        epochs = {(name, *epoch) for name, job in self._jobs.items() if (epoch := job.epoch_reports.get_oldest_epoch())}
+        self._store_monitor.run_tick(is_blocked=not epochs.isdisjoint(self._oldest_epochs))
+        self._oldest_epochs = epochs
 
     def handle_command(self, link: CoordinatorLink, command: NodeCommand) -> None:
         if command.attempt < self._latest_attempts.get(command.job, 0):
@@ -134,6 +146,8 @@ class Node:
     def _find_refusal(self, job: _Job, command: SetWorkers) -> str:
         if self._is_released and command.workers:
             return "it is being released"
+        if self._is_terminating and command.workers.keys() - job.workers.keys():
+            return "its agent is terminating"
         if not all(0 <= slot_index < self._capacity.slot_count for slot_index in command.workers):
             return f"it has {self._capacity.slot_count} slots, and slots {sorted(command.workers)} were requested"
         other_workers = (worker for worker in self.list_workers() if job.workers.get(worker.slot_index) is not worker)
@@ -184,7 +198,12 @@ class Node:
     async def _run_worker(self, job: _Job, worker: Worker) -> None:
         worker_exit = await self._launcher.run_process(worker.process, job.name, worker.slot_index, worker.program)
         if job.workers.get(worker.slot_index) is worker:
-            failure = Failed(self._latest_attempts[job.name], self._describe_exit(worker), worker_exit.is_persistent)
+            failure = Failed(
+                self._latest_attempts[job.name],
+                self._describe_exit(worker),
+                worker_exit.is_persistent,
+                is_node_fault=worker_exit.is_node_fault,
+            )
             logger.warning("worker failed", job=job.name, reason=failure.reason)
             self._send_event(RelayedEvent(job.name, worker.slot_index, failure))
             self._remove_worker(job, worker)
@@ -200,12 +219,18 @@ class Node:
         if isinstance(event, MetricsReport):
             worker.account.record_metrics(event)
             job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
+            self._send_due_metrics(job)
         elif not isinstance(event, EpochDone):
             self._send_event(RelayedEvent(job.name, worker.slot_index, event))
             if isinstance(event, Failed) and event.is_persistent:
                 worker.has_failed = True
         elif self._is_running(job.name, event.attempt):
             self._bundler.add_event(job.name, worker.slot_index, event)
+
+    def _send_due_metrics(self, job: _Job) -> None:
+        now_s = asyncio.get_running_loop().time()
+        for report in job.metrics.take_reports(now_s) if job.metrics.is_due(now_s) else ():
+            self._send_event(RelayedEvent(job.name, ALL_SLOTS, report))
 
     def _send_event(self, relayed: RelayedEvent) -> None:
         if (job := self._jobs.get(relayed.job)) is None:
@@ -215,7 +240,9 @@ class Node:
             for merged, is_urgent in job.epoch_reports.add_report(relayed.slot_index, event):
                 job.link.send_event(RelayedEvent(job.name, ALL_SLOTS, merged), is_urgent)
         else:
-            job.link.send_event(relayed, is_urgent=not isinstance(event, MetricsReport))
+            job.link.send_event(relayed)
+            if isinstance(event, Stalled) and event.reason:
+                self._store_monitor.test_writes()
 
     def _is_running(self, job_name: str, attempt: int) -> bool:
         return job_name in self._jobs and self._latest_attempts[job_name] == attempt

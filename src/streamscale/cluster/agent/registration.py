@@ -1,13 +1,10 @@
 """Keeps the node's record in the metadata store."""
 
 import asyncio
-import time
-from contextlib import suppress
 
 import msgspec
 import structlog
 
-from streamscale.cluster.agent.starvation import SAMPLE_INTERVAL_S, StarvationDetector
 from streamscale.cluster.metadata.base import MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.lease import Lease
 from streamscale.cluster.records import NODE_PREFIX, NodeRecord, encode_record
@@ -18,22 +15,16 @@ _RETRY_DELAY_S = 0.5
 logger = structlog.get_logger()
 
 
-async def keep_registered(metadata: MetadataStore, record: NodeRecord) -> None:
-    """Register again whenever the lease has expired. Cancellation removes the record."""
-    key, detector = NODE_PREFIX + record.node_id, StarvationDetector()
+async def keep_registered(
+    metadata: MetadataStore, record: NodeRecord, terminating: asyncio.Event | None = None
+) -> None:
+    """Register again whenever the lease has expired, and once terminating is set. Cancellation removes the record."""
+    terminating = terminating or asyncio.Event()
     while True:
         try:
             lease = await Lease.grant(metadata, NODE_LEASE_TTL_S)
             try:
-                await metadata.put(key, encode_record(record), lease_id=lease.id)
-                logger.info("node registered", address=record.address)
-                stored_record = record
-                while not await _wait_for_loss(lease, SAMPLE_INTERVAL_S):
-                    record = msgspec.structs.replace(record, is_cpu_starved=detector.take_sample(time.monotonic()))
-                    if record != stored_record:
-                        with suppress(MetadataUnavailableError):  # the next sample tries again
-                            await metadata.put(key, encode_record(record), lease_id=lease.id)
-                            stored_record = record
+                await _keep_record_current(metadata, lease, record, terminating)
             finally:
                 await lease.revoke()
         except MetadataUnavailableError as error:
@@ -41,8 +32,18 @@ async def keep_registered(metadata: MetadataStore, record: NodeRecord) -> None:
             await asyncio.sleep(_RETRY_DELAY_S)
 
 
-async def _wait_for_loss(lease: Lease, timeout_s: float) -> bool:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            await lease.lost.wait()
-    return lease.lost.is_set()
+async def _keep_record_current(
+    metadata: MetadataStore, lease: Lease, record: NodeRecord, terminating: asyncio.Event
+) -> None:
+    """Return once the lease is lost."""
+    while not lease.lost.is_set():
+        record = msgspec.structs.replace(record, is_terminating=terminating.is_set())
+        await metadata.put(NODE_PREFIX + record.node_id, encode_record(record), lease_id=lease.id)
+        logger.info("node registered", address=record.address, is_terminating=record.is_terminating)
+        events = [lease.lost] if record.is_terminating else [lease.lost, terminating]
+        waiters = [asyncio.create_task(event.wait()) for event in events]
+        try:
+            await asyncio.wait(waiters, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for waiter in waiters:
+                waiter.cancel()

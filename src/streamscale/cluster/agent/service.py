@@ -3,9 +3,12 @@
 import asyncio
 import fcntl
 import shutil
+import signal
 from collections.abc import Iterator
-from contextlib import AsyncExitStack, closing, contextmanager
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from pathlib import Path
+
+import structlog
 
 from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
 from streamscale.cluster.agent.forking import ForkClient
@@ -27,9 +30,18 @@ WORKER_MODULE = "streamscale.engine.worker.main"
 # An agent watches only for new coordinators. A failover goes to one that it is already connected to.
 _METADATA_POLL_INTERVAL_S = 0.25
 
+logger = structlog.get_logger()
+
+
+class _DrainEndedError(Exception):
+    """Makes the agent's task group cancel its tasks."""
+
 
 async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> None:
-    """Run until cancelled. worker_module provides run_worker(WorkerConfig, socket)."""
+    """Run until cancelled or, with config.drain_timeout_s, until the node is drained after SIGTERM.
+
+    worker_module provides run_worker(WorkerConfig, socket).
+    """
     access, capacity = config.access, build_node_capacity(config.size)
     credentials = load_credentials(Path(access.credentials_directory))
     credentials.validate_host(access.advertise_host)
@@ -46,19 +58,43 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         stack.callback(listener.close)
         record = NodeRecord(config.node_id, format_address(access.advertise_host, listener.port), capacity)
         links = CoordinatorLinks(
-            credentials, lambda: AgentHello(config.node_id, node.get_status()), node.handle_command
+            credentials, lambda: AgentHello(config.node_id, node.get_status(), record.address), node.handle_command
         )
-        async with tasks:
-            tasks.create_task(fork_client.read_notices())
-            tasks.create_task(links.run(metadata))
-            tasks.create_task(keep_registered(metadata, record))
-            tasks.create_task(
-                watch_workers(node.list_workers, fork_client.server_pid, capacity.memory_bytes, config.hang_timeout_s)
-            )
-            while True:
+        terminating = asyncio.Event()
+        if config.drain_timeout_s:
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminating.set)
+        try:
+            async with tasks:
+                tasks.create_task(fork_client.read_notices())
+                tasks.create_task(links.run(metadata))
+                tasks.create_task(keep_registered(metadata, record, terminating))
+                tasks.create_task(
+                    watch_workers(
+                        node.list_workers, fork_client.server_pid, capacity.memory_bytes, config.hang_timeout_s
+                    )
+                )
+                tasks.create_task(_send_heartbeats(node, links))
+                await terminating.wait()
+                await _wait_until_drained(node, config.drain_timeout_s)
+                raise _DrainEndedError
+        except* _DrainEndedError:
+            logger.info("agent exits after SIGTERM", worker_count=len(node.list_workers()))
+
+
+async def _send_heartbeats(node: Node, links: CoordinatorLinks) -> None:
+    while True:
+        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        node.queue_metrics()
+        node.check_store()
+        links.send_heartbeats(node.get_status())
+
+
+async def _wait_until_drained(node: Node, timeout_s: float) -> None:
+    node.refuse_new_workers()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while node.list_workers():
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-                node.queue_metrics()
-                links.send_heartbeats(node.get_status())
 
 
 @contextmanager

@@ -1,15 +1,22 @@
-"""Kills a worker that hangs or exhausts the node's memory, so that the other jobs keep running."""
+"""Kills a worker that hangs, is stopped or exhausts the node's memory, so that the other jobs keep running."""
 
 import asyncio
 import mmap
 import re
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from os import getpid
+from pathlib import Path
 
 from streamscale.cluster.agent.node import Worker
+from streamscale.cluster.records import ProgramRef
 
 _INTERVAL_S = 0.25
+# A CPU limiter that alternates SIGSTOP and SIGCONT lets the worker run between these checks.
+_MAX_STOPPED_CHECK_COUNT = 4
+# The hang timeout doubles after each kill, in case the job's code is only slow.
+_MAX_HANG_TIMEOUT_MULTIPLE = 16
 # The rest is the margin for what workers allocate between two checks.
 _USABLE_MEMORY_FRACTION = 0.9
 _PROPORTIONAL_ANONYMOUS_KIB = re.compile(rb"^Pss_Anon:\s+(\d+)", re.MULTILINE)
@@ -18,22 +25,45 @@ _PROPORTIONAL_ANONYMOUS_KIB = re.compile(rb"^Pss_Anon:\s+(\d+)", re.MULTILINE)
 async def watch_workers(
     list_workers: Callable[[], list[Worker]], fork_server_pid: int, memory_bytes: int, hang_timeout_s: float
 ) -> None:
+    hang_counts = Counter[ProgramRef]()
+    stopped_counts = Counter[bytes]()
     while True:
         await asyncio.sleep(_INTERVAL_S)
         workers = {worker.process.pid: worker for worker in list_workers() if worker.process.pid}
         for worker in workers.values():
-            _check_progress(worker, hang_timeout_s)
+            _check_progress(worker, hang_timeout_s, hang_counts)
+        stopped_counts = _check_stopped(workers, stopped_counts)
         if workers:
             await _check_memory(workers, fork_server_pid, memory_bytes)
 
 
-def _check_progress(worker: Worker, hang_timeout_s: float) -> None:
+def _check_progress(worker: Worker, hang_timeout_s: float, hang_counts: Counter[ProgramRef]) -> None:
     process = worker.process
     if process.address and not worker.is_deployed:
         return  # A worker sends nothing between its hello and its first Deploy.
-    process.silence_s += _INTERVAL_S
-    if process.silence_s > hang_timeout_s and not process.is_killed:
-        process.kill(f"made no progress for {hang_timeout_s:g} s", dumps_traceback=True)
+    timeout_s = hang_timeout_s * min(_MAX_HANG_TIMEOUT_MULTIPLE, 2 ** hang_counts[worker.program])
+    if process.add_silence(_INTERVAL_S) > timeout_s and not process.is_killed:
+        hang_counts[worker.program] += 1
+        process.kill(f"made no progress for {timeout_s:g} s", dumps_traceback=True)
+
+
+def _check_stopped(workers: dict[int, Worker], previous_counts: Counter[bytes]) -> Counter[bytes]:
+    """Return, for each result of _read_stop_signature, the number of consecutive checks that have seen it."""
+    counts = Counter[bytes]()
+    for pid, worker in workers.items():
+        if signature := _read_stop_signature(pid):
+            counts[signature] = previous_counts[signature] + 1
+            if counts[signature] == _MAX_STOPPED_CHECK_COUNT:
+                worker.process.kill_stopped()
+    return counts
+
+
+def _read_stop_signature(pid: int) -> bytes:
+    """Return a value that changes whenever the process runs, or b"" unless a signal has stopped it."""
+    with suppress(OSError), open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+        if file.read(128).rpartition(b") ")[2].startswith(b"T"):
+            return b"%d %s" % (pid, Path(f"/proc/{pid}/schedstat").read_bytes())
+    return b""
 
 
 async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory_bytes: int) -> None:

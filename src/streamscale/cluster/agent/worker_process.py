@@ -15,6 +15,8 @@ from streamscale.cluster.agent.fork_server import TRACEBACK_FILE_NAME, TRACEBACK
 from streamscale.cluster.agent.forking import ForkClient, ForkedProcess
 from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
+from streamscale.engine.worker.progress import read_current_operator
+from streamscale.error_messages import get_error_message
 from streamscale.transport.connection import Connection
 from streamscale.transport.endpoints import adopt_socket
 
@@ -27,6 +29,7 @@ _event_decoder: msgspec.msgpack.Decoder[WorkerEvent] = msgspec.msgpack.Decoder(W
 class WorkerExit(msgspec.Struct, frozen=True):
     reason: str
     is_persistent: bool
+    is_node_fault: bool = False
 
 
 class WorkerProcess:
@@ -37,7 +40,8 @@ class WorkerProcess:
         # Set once either address or exit is known.
         self.start_finished = asyncio.Event()
         # Advanced by the watchdog, not read from a clock, so that a pause of the whole node is not a hang.
-        self.silence_s = 0.0
+        self._silence_s = 0.0
+        self._was_stopped = False
         self._directory = directory
         self._on_event = on_event
         self._process: ForkedProcess | None = None
@@ -52,6 +56,15 @@ class WorkerProcess:
     @property
     def is_killed(self) -> bool:
         return bool(self._kill_reason)
+
+    def add_silence(self, duration_s: float) -> float:
+        """Return the total since the worker's last frame."""
+        self._silence_s += duration_s
+        return self._silence_s
+
+    def kill_stopped(self) -> None:
+        self._was_stopped = not self.is_killed
+        self.kill("was stopped by a signal, and killed")
 
     def send_frame(self, frame: bytes) -> None:
         if self._connection:
@@ -71,7 +84,7 @@ class WorkerProcess:
             self.exit = await self._run_process(fork_client, await config)
         except Exception as error:
             self.kill("failed to start")
-            self.exit = WorkerExit(f"could not start: {error}", is_persistent=True)
+            self.exit = WorkerExit(f"could not start: {get_error_message(error)}", is_persistent=True)
         self.start_finished.set()
         return self.exit
 
@@ -79,7 +92,8 @@ class WorkerProcess:
         await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
     async def _run_process(self, fork_client: ForkClient, config: WorkerConfig) -> WorkerExit:
-        self.state_directory.mkdir(parents=True)
+        # A busy disk must not delay the agent's heartbeats.
+        await asyncio.to_thread(self.state_directory.mkdir, parents=True)
         agent_socket, child_socket = socket.socketpair()
         with child_socket:
             process = self._process = await fork_client.fork_process(child_socket)
@@ -95,10 +109,10 @@ class WorkerProcess:
         await asyncio.wait([closed, process.exit_code], timeout=_EXIT_TIMEOUT_S)
         self._connection.abort()
         process.send_signal(signal.SIGKILL)
-        return self._describe_exit(await asyncio.shield(process.exit_code))
+        return await asyncio.to_thread(self._describe_exit, await asyncio.shield(process.exit_code))
 
     def _handle_frame(self, _connection: Connection, frame: bytearray) -> None:
-        self.silence_s = 0.0
+        self._silence_s = 0.0
         if self.address:
             self._on_event(_event_decoder.decode(frame))
         else:
@@ -106,9 +120,15 @@ class WorkerProcess:
             self.start_finished.set()
 
     def _describe_exit(self, exit_code: int) -> WorkerExit:
+        if self._was_stopped:
+            return WorkerExit(self._kill_reason, is_persistent=False, is_node_fault=True)
         cause = f"exited with status {exit_code}" if exit_code >= 0 else f"was killed by signal {-exit_code}"
+        operator = read_current_operator(self.state_directory)
+        location = f" in operator {operator!r}" if operator else ""
         stacks = ""
         with suppress(OSError):
             stacks = (self._directory / TRACEBACK_FILE_NAME).read_text(errors="replace")[-_MAX_TRACEBACK_CHARACTERS:]
         is_external_kill = not self.is_killed and -exit_code in (signal.SIGKILL, signal.SIGTERM)
-        return WorkerExit(f"{self._kill_reason or cause}\n{stacks}".strip(), is_persistent=not is_external_kill)
+        return WorkerExit(
+            f"{self._kill_reason or cause}{location}\n{stacks}".strip(), is_persistent=not is_external_kill
+        )

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -12,7 +13,6 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs import CheckpointDraft, EpochTracker
 from streamscale.cluster.coordinator.measurements import LOAD_REPORT_INTERVAL_S
 from streamscale.cluster.coordinator.publication import (
-    MAX_UNPUBLISHED_CHECKPOINT_COUNT,
     PublicationQueue,
     distribute_parts,
 )
@@ -82,6 +82,12 @@ class Attempt:
 
     def has_unpublished_output(self) -> bool:
         return bool(self._publications)
+
+    def get_oldest_unpublished_epoch(self) -> int | None:
+        return self._publications.get_oldest_epoch()
+
+    def get_node_ids(self) -> Collection[str]:
+        return self._recipients.keys()
 
     def is_ready_for_rescale(self) -> bool:
         return self.has_checkpoint and self._committed_assignment is self.assignment and not self._has_leaving_workers
@@ -163,7 +169,11 @@ class Attempt:
                 self._publications.add_parts((writers[output.info.part_index], output) for output in outputs)
             self._announce_commit()
             self._release_leaving_workers()
+        self._context.freshness.record_checkpoint(draft, draft.epoch == self.restored_epoch + 1)
         return draft
+
+    def allow_checkpoint(self) -> None:
+        self._publications.allow_checkpoint()
 
     def handle_published(self, slot: Slot, epoch: int) -> None:
         if self._publications.record_published(slot, epoch):
@@ -197,6 +207,8 @@ class Attempt:
             unpublished=unpublished,
             variables=context.record.variables,
             lazy_restore=lazy_restore,
+            lineage=context.committed.lineage,
+            partition_states={source: dict(states) for source, states in context.committed.partition_states.items()},
         )
         context.workers.send_segments(deploy, segments)
 
@@ -225,7 +237,7 @@ class Attempt:
         if (
             (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
             or (running_count and epochs.processed_epoch == 0)  # epoch 1 loads the initial state
-            or len(self._publications) > MAX_UNPUBLISHED_CHECKPOINT_COUNT
+            or self._publications.is_full()
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)
         ):
             return math.inf
@@ -300,9 +312,11 @@ class Attempt:
             cut_time_s=draft.cut_time_s,
             cuts=draft.cuts,
             new_partitions=draft.new_partitions,
+            partition_states=draft.partition_states,
             outputs=outputs,
             segments=draft.segments,
             state_bytes=self._context.measurements.state_bytes,
+            covered_until_s=self._context.freshness.covered_until_s,
         )
         return self._context.submit_commit(
             now_s, checkpoint=checkpoint, deployment=deployment, rescale=rescale, published_epoch=published_epoch
@@ -322,7 +336,7 @@ class Attempt:
         if not self._has_leaving_workers:
             return
         workers = self._context.workers
-        reservations = compute_reservations(self.assignment.placement, self._context.loads)
+        reservations = compute_reservations(self.assignment, self._context.loads)
         publishers = self._publications.get_holders() - self.slots
         for slot in publishers:
             reservations.setdefault(slot.node_id, {})[slot.index] = workers.reservations[slot.node_id][slot.index]

@@ -38,6 +38,7 @@ class InboundConnections:
 
     def __init__(self, core: CoordinatorCore, get_time_s: Callable[[], float], on_event: Callable[[], None]) -> None:
         self.subscribers: set[Connection] = set()
+        self.agent_addresses: dict[str, str] = {}  # by node ID
         self._core = core
         self._get_time_s = get_time_s
         self._on_event = on_event
@@ -51,7 +52,7 @@ class InboundConnections:
             connection.close()
         elif isinstance(hello, AgentHello):
             self.drop_agent(hello.node_id, "the agent connected again")
-            self._agents[hello.node_id] = connection
+            self._agents[hello.node_id], self.agent_addresses[hello.node_id] = connection, hello.address
             connection.on_frame = partial(self._handle_report, hello.node_id)
             connection.on_close = partial(self._handle_agent_close, hello.node_id)
             self._core.add_node(hello.node_id, hello.status, self._get_time_s())
@@ -69,6 +70,7 @@ class InboundConnections:
         if connection := self._agents.pop(node_id, None):
             logger.info("node disconnected", node=node_id, reason=reason)
             connection.abort(reason)
+            del self.agent_addresses[node_id]
             self._core.remove_node(node_id, self._get_time_s())
             self._on_event()
 
@@ -77,14 +79,14 @@ class InboundConnections:
         deadline_s = time.monotonic() + _MAX_SEND_TIME_S
         now_s = self._get_time_s()
         for node_id in list(pending):
-            self._core.nodes.record_command(node_id, now_s)
+            self._core.nodes.liveness.record_command(node_id, now_s)
             self._agents[node_id].send([_encoder.encode(NodeCommands(pending.pop(node_id)))])
             if time.monotonic() > deadline_s:
                 asyncio.get_running_loop().call_soon(self._on_event)
                 return
 
     def send_keepalives(self) -> None:
-        for node_id, is_poll in self._core.nodes.plan_keepalives(self._get_time_s()).items():
+        for node_id, is_poll in self._core.nodes.liveness.plan_keepalives(self._get_time_s()).items():
             _broadcast_message([self._agents[node_id]], NodeCommands([], is_poll))
 
     def send_status(self, status: PeerStatus) -> None:

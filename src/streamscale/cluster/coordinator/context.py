@@ -3,12 +3,14 @@
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.checkpoint.shard_state import ShardState
+from streamscale.cluster.coordinator.freshness import FreshnessTracker
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.cluster.coordinator.workers import WorkerSet
-from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
+from streamscale.cluster.recent_events import RecentEvents
+from streamscale.cluster.records import JobEvent, JobRecord, RescaleRequest, get_bounds
 from streamscale.graph.assignment import Assignment, KeyGroupMask
 from streamscale.graph.spec import JobGraph
 
@@ -21,7 +23,13 @@ class JobContext:
     """
 
     def __init__(
-        self, record: JobRecord, revision: int, shard: ShardState, nodes: NodeTable, instructions: Instructions
+        self,
+        record: JobRecord,
+        revision: int,
+        shard: ShardState,
+        nodes: NodeTable,
+        instructions: Instructions,
+        now_s: float,
     ) -> None:
         self.name = record.name
         self.record = record
@@ -36,6 +44,12 @@ class JobContext:
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
         self.measurements = JobMeasurements(self.committed.state_bytes, self.committed.checkpoint_time_s)
+        self.freshness = FreshnessTracker(
+            self.committed.covered_until_s
+            or self.committed.checkpoint_time_s
+            or min(now_s, record.submitted_at_s or now_s)
+        )
+        self.events = RecentEvents()
         self._shard = shard
         self._inherited_attempt = self.attempt
         self._max_generation = self.committed.max_generation
@@ -87,6 +101,11 @@ class JobContext:
 
     def select_segments(self, operator: str, key_groups: KeyGroupMask, after_epoch: int) -> list[SegmentRef]:
         return self._shard.catalogs[self.name].select_segments(operator, key_groups, after_epoch)
+
+    def record_event(self, event: JobEvent) -> None:
+        """Write event to the process log, and report it to the controllers."""
+        self.events.add_event(event)
+        self.log_message(event.text)
 
     def log_message(self, message: str) -> None:
         self.instructions.log_messages.append((self.name, message))

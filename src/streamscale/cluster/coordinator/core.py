@@ -14,6 +14,7 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.job import JobMachine
 from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT, NodeReport, NodeStatus, WorkersSet
 from streamscale.cluster.records import JobRecord, JobSummary
 from streamscale.engine.protocol import MetricsReport
@@ -89,14 +90,17 @@ class CoordinatorCore:
     def remove_node(self, node_id: str, now_s: float) -> None:
         self.nodes.remove_node(node_id)
         self.instructions.commands.pop(node_id, None)
-        for name, job in self.jobs.items():
-            if job.handle_node_lost(node_id, now_s):
-                self._due_jobs[name] = None
+        self._fail_node(node_id, f"node {node_id} was lost", now_s)
+
+    def handle_store_probe(self, has_succeeded: bool, now_s: float) -> None:
+        """The driver has written to the checkpoint store, because nodes.store_faults.needs_write()."""
+        for node_id in self.nodes.store_faults.record_write(has_succeeded, now_s):
+            self._fail_node(node_id, self.nodes.store_faults.faults[node_id], now_s)
 
     def handle_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
-        self.nodes.record_heartbeat(node_id, now_s)
+        self.nodes.liveness.record_heartbeat(node_id, now_s)
         if report.status is not None:
-            self.nodes.update_status(node_id, report.status)
+            self.nodes.update_status(node_id, report.status, now_s)
             self._check_hosted_jobs(node_id, report.status)
         for event in report.events:
             job = self.jobs.get(event.job)
@@ -144,9 +148,14 @@ class CoordinatorCore:
     def has_lagging_job(self, shard: str, now_s: float) -> bool:
         return any(self.jobs[name].is_lagging(now_s) for name in self.job_names[shard] if name in self.jobs)
 
+    def _fail_node(self, node_id: str, reason: str, now_s: float) -> None:
+        for name, job in self.jobs.items():
+            if job.handle_node_lost(node_id, reason, now_s):
+                self._due_jobs[name] = None
+
     def _add_job(self, name: str, now_s: float) -> None:
         record, revision = self.records[name]
-        context = JobContext(record, revision, self._shards[record.shard], self.nodes, self.instructions)
+        context = JobContext(record, revision, self._shards[record.shard], self.nodes, self.instructions, now_s)
         self.jobs[name] = JobMachine(context, now_s)
         self._due_jobs[name] = None
         self.instructions.changed_jobs.add(name)
@@ -155,6 +164,13 @@ class CoordinatorCore:
         for name in status.jobs:
             if job := self.jobs.get(name):
                 job.handle_hosted_workers(node_id)
+            elif name not in self.records:
+                self._stop_deleted_job(name, node_id)
+
+    def _stop_deleted_job(self, name: str, node_id: str) -> None:
+        for state in self._shards.values():
+            if (committed := state.jobs.get(name)) and committed.is_deleted:
+                WorkerSet(name, self.nodes, self.instructions).stop_stray_workers(committed.attempt, node_id)
 
 
 def _isolate_error(job: JobMachine, now_s: float) -> float:

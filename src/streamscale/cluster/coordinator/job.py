@@ -12,7 +12,12 @@ from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.planning import AssignmentPlanner
-from streamscale.cluster.coordinator.requests import clear_request, find_bounds_violation, find_request_error
+from streamscale.cluster.coordinator.requests import (
+    WITHDRAWAL_REASON,
+    clear_request,
+    find_bounds_violation,
+    find_request_error,
+)
 from streamscale.cluster.coordinator.rescale import (
     end_orphaned_rescale,
     end_request_without_movement,
@@ -35,10 +40,11 @@ from streamscale.cluster.coordinator.states import (
     WithLaunch,
     WithRescale,
 )
+from streamscale.cluster.coordinator.summary import build_summary
 from streamscale.cluster.coordinator.transitions import TRANSITIONS, is_abortable, poll_state
 from streamscale.cluster.coordinator.workers import group_by_node
 from streamscale.cluster.node_protocol import WorkersSet
-from streamscale.cluster.records import JobRecord, JobState, JobSummary
+from streamscale.cluster.records import JobEvent, JobRecord, JobSummary
 from streamscale.engine import protocol
 from streamscale.graph.assignment import Assignment, Slot, get_node_ids
 from streamscale.graph.spec import JobGraph
@@ -60,6 +66,7 @@ class JobMachine:
         self._planner: AssignmentPlanner | None = None  # the partial result for a request that is not logged yet
         self._retries = RetryPolicy(context)
         self._cancel_deadline_s = math.inf
+        self._failed_at_s: float | None = None  # the first failure since the last attempt that committed
         self._reservation_updater = ReservationUpdater(context, now_s)
         self._outcomes = OutcomeReporter(context)
         end_orphaned_rescale(context, "another coordinator took over the job", now_s)
@@ -73,11 +80,7 @@ class JobMachine:
             self._cancel_deadline_s = now_s + CANCEL_TIMEOUT_S
             if record.desired_state == "running":
                 self._apply_event(AttemptEnded("the job was submitted again", is_failure=False), now_s)
-        is_changed = (record.program, record.checkpoint_interval_s) != (
-            previous.program,
-            previous.checkpoint_interval_s,
-        )
-        if is_changed or self._get_graph() != previous_graph:
+        if _get_attempt_settings(record) != _get_attempt_settings(previous) or self._get_graph() != previous_graph:
             self._retries.reset_backoff()
             self._apply_event(AttemptEnded("the job's code or configuration changed", is_failure=False), now_s)
         if record.variables != previous.variables and isinstance(self.state, WithAttempt):
@@ -101,31 +104,20 @@ class JobMachine:
             self.context.workers.handle_reply(node_id, reply)
 
     def handle_worker_event(self, slot: Slot, event: protocol.WorkerEvent, now_s: float) -> None:
-        if not self._is_current_attempt(event.attempt):
-            return
-        match event, self.state:
-            case protocol.EpochDone() as report, WithAttempt(attempt=attempt):
-                attempt.handle_epoch_done(slot.node_id, report, now_s)
-            case protocol.MetricsReport() as metrics, _:
-                self.context.measurements.add_metrics(slot, metrics, now_s)
-            case protocol.SourceBacklog() as backlog, WithAttempt(attempt=attempt):
-                attempt.handle_backlog(slot.node_id, backlog)
-            case protocol.Published(epoch=epoch), WithAttempt(attempt=attempt):
-                attempt.handle_published(slot, epoch)
-            case protocol.Prefetched() as reply, Prefetching(prefetch=prefetch):
-                prefetch.handle_reply(slot, reply, now_s)
-            case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):
-                attempt.handle_stall(slot, reason)
-            case protocol.Failed() as failure, _ if slot in self.context.workers:
-                self._handle_failure(slot, failure, now_s)
+        if isinstance(event, protocol.Printed):
+            self.context.events.add_output(slot, event.lines, now_s)
+        elif isinstance(event, protocol.PeerUnreachable):
+            self._handle_broken_link(slot, event.address, now_s)
+        elif self._is_current_attempt(event.attempt):
+            self._handle_attempt_event(slot, event, now_s)
 
-    def handle_node_lost(self, node_id: str, now_s: float) -> bool:
+    def handle_node_lost(self, node_id: str, reason: str, now_s: float) -> bool:
         """Return whether the job had workers on the node."""
         slots = {Slot(node_id, index) for index in self.context.workers.reservations.get(node_id, ())}
         if isinstance(self.state, WithLaunch):
             slots = {slot for slot in self.context.deployment.assignment.get_slots() if slot.node_id == node_id}
         if slots:
-            self._handle_lost_workers(slots, f"node {node_id} was lost", now_s)
+            self._handle_lost_workers(slots, reason, now_s)
         return bool(slots)
 
     def handle_hosted_workers(self, node_id: str) -> None:
@@ -151,9 +143,12 @@ class JobMachine:
         if isinstance(state := self.state, WithAttempt):
             while draft := state.attempt.take_durable_checkpoint():
                 self._record_checkpoint(state.attempt, draft, now_s)
+            context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
             self._check_progress(state.attempt, now_s)
         if context.record.desired_state != "running":
             self._advance_cancellation(now_s)
+        if (request := context.record.rescale) and request.is_withdrawn and is_abortable(self.state):
+            self._apply_event(RescaleFailed(WITHDRAWAL_REASON), now_s)
         while event := poll_state(context, self.state, now_s) or self._plan_recovery(now_s):
             self._apply_event(event, now_s)
         if event := self._plan_rescale(now_s):
@@ -169,52 +164,14 @@ class JobMachine:
         return math.inf if is_idle else min(next_call_s, now_s + POLL_INTERVAL_S)
 
     def build_summary(self, store_error: str, now_s: float) -> JobSummary:
-        """store_error is why the shard's log cannot be written, or empty."""
-        context, committed = self.context, self.context.committed
-        assignment = committed.deployment.assignment
-        state, reason = self._describe_state(store_error, now_s)
-        rescale = self.state.rescale.record if isinstance(self.state, WithRescale) else context.rescale
-        last_rescale = self._outcomes.last_rescale
-        if rescale and last_rescale and rescale.rescale_id == last_rescale.rescale_id:
-            rescale = None
-        return JobSummary(
-            name=context.name,
-            time_s=now_s,
-            state=state,
-            attempt=committed.attempt,
-            generation=assignment.generation,
-            placement=assignment.placement,
-            reason=reason,
-            bounds=committed.deployment.bounds,
-            metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),
-            state_bytes=context.measurements.state_bytes,
-            committed_epoch=committed.epoch,
-            last_commit_time_s=context.measurements.last_commit_time_s,
-            freshness_s=None if state == "cancelled" else context.measurements.estimate_freshness_s(now_s),
-            lost_nodes=self._retries.lost_nodes,
-            rescale=rescale and msgspec.structs.replace(rescale, outcome="in_flight"),
-            last_rescale=last_rescale,
-        )
+        return build_summary(self.context, self.state, self._retries, self._outcomes.last_rescale, store_error, now_s)
 
     def is_lagging(self, now_s: float) -> bool:
         """Return whether the job is deployed and has used over half of its freshness target."""
         context = self.context
-        freshness_s = context.measurements.estimate_freshness_s(now_s) or 0.0
+        freshness_s = context.freshness.get_freshness_s(now_s)
         is_deployed = bool(context.deployment.assignment.placement)
         return is_deployed and freshness_s > context.record.settings.freshness_target_s / 2
-
-    def _describe_state(self, store_error: str, now_s: float) -> tuple[JobState, str]:
-        if store_error:
-            return "stalled", store_error
-        if not self.context.committed.deployment.assignment.placement:
-            return "pending" if self.context.record.desired_state == "running" else "cancelled", ""
-        if self._retries.lost_nodes:
-            return "stalled", f"no node has room for the subtasks of lost node {', '.join(self._retries.lost_nodes)}"
-        if isinstance(state := self.state, WithAttempt) and (reason := state.attempt.describe_stall(now_s)):
-            return "stalled", reason
-        if self._retries.reason:
-            return "failing", self._retries.reason
-        return "running" if isinstance(state, WithAttempt) and state.attempt.has_checkpoint else "starting", ""
 
     def _is_current_attempt(self, attempt: int) -> bool:
         return attempt == self.context.attempt
@@ -235,7 +192,9 @@ class JobMachine:
         duration_s, self._entered_state_at_s = now_s - self._entered_state_at_s, now_s
         context.log_message(f"{type(previous).__name__} -> {type(state).__name__} after {duration_s:.2f} s")
         if isinstance(event, AttemptEnded) and isinstance(previous, WithAttempt | WithLaunch):
-            context.log_message(f"attempt {context.attempt} ended: {event.reason}")
+            text = f"Attempt {context.attempt} ended: {event.reason}"
+            context.record_event(JobEvent(now_s, "crash" if event.is_failure else "info", text))
+            self._failed_at_s = (self._failed_at_s or now_s) if event.is_failure else None
             if event.refusing_nodes:
                 self._retries.record_refusals(event.refusing_nodes, event.reason, now_s)
         elif isinstance(state, WithLaunch):
@@ -243,12 +202,58 @@ class JobMachine:
         elif isinstance(previous, WithLaunch):
             self._retries.record_workers_started()
 
+    def _handle_attempt_event(self, slot: Slot, event: protocol.WorkerEvent, now_s: float) -> None:
+        match event, self.state:
+            case protocol.EpochDone() as report, WithAttempt(attempt=attempt):
+                attempt.handle_epoch_done(slot.node_id, report, now_s)
+            case protocol.MetricsReport() as metrics, _:
+                self.context.measurements.add_metrics(slot, metrics, now_s)
+                # The controller compares a job's nodes to find a slow one, and any delay adds to the job's lag.
+                node_count = len(self.context.workers.reservations)
+                if node_count > 1 and self.context.measurements.take_complete_round(node_count, now_s):
+                    self.context.instructions.changed_jobs.add(self.context.name)
+            case protocol.Progress(is_setup=is_setup), WithAttempt(attempt=attempt):
+                attempt.epochs.record_progress(now_s)
+                if is_setup and isinstance(self.state, Prefetching):
+                    self.state.prefetch.record_setup_progress(now_s)
+            case protocol.SourceBacklog() as backlog, WithAttempt(attempt=attempt):
+                attempt.handle_backlog(slot.node_id, backlog)
+            case protocol.Published(epoch=epoch), WithAttempt(attempt=attempt):
+                attempt.handle_published(slot, epoch)
+            case protocol.CheckpointRequest(), WithAttempt(attempt=attempt) if slot in attempt.slots:
+                attempt.allow_checkpoint()
+            case protocol.CheckpointRequest(), WithAttempt():
+                # A worker that has left joins no checkpoint. The next attempt gives its output to a current one.
+                self._apply_event(AttemptEnded("a removed worker has rejected output", is_failure=False), now_s)
+            case protocol.Prefetched() as reply, Prefetching(prefetch=prefetch):
+                prefetch.handle_reply(slot, reply, now_s)
+            case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):
+                attempt.handle_stall(slot, reason)
+            case protocol.Failed() as failure, _ if slot in self.context.workers:
+                self._handle_failure(slot, failure, now_s)
+
+    def _handle_broken_link(self, slot: Slot, address: str, now_s: float) -> None:
+        peer = self.context.workers.find_slot(address)
+        if peer is None or slot not in self.context.workers or peer.node_id not in self.context.nodes:
+            return
+        # A node that the job has not run on yet is the more likely cause. Otherwise the receiver may have failed.
+        suspect, other = sorted((peer, slot), key=lambda each: each.node_id in self._get_node_ids())
+        self._retries.node_faults.record_broken_link(suspect.node_id, other.node_id, now_s)
+        # Until a launch has replaced the workers, those of the previous attempt still report.
+        if isinstance(self.state, WithLaunch) and suspect.node_id not in self._get_node_ids():
+            return
+        reason = f"node {slot.node_id} cannot reach node {peer.node_id}"
+        if self._handle_lost_workers({suspect}, reason, now_s):
+            self._retries.record_failure(reason, False, now_s)
+
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
         had_attempt = isinstance(self.state, WithAttempt)
         if self._handle_lost_workers({slot}, failure.reason, now_s):
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)
-            if (peer_id := self.context.workers.find_node(failure.unreachable_address)) and peer_id != slot.node_id:
-                self._retries.record_connection_failure(slot.node_id, peer_id)
+            if (peer := self.context.workers.find_slot(failure.unreachable_address)) and peer.node_id != slot.node_id:
+                self._retries.node_faults.record_closed_connection(slot.node_id, peer.node_id, now_s)
+            elif failure.is_node_fault:
+                self._retries.node_faults.record_stopped_worker(slot.node_id, now_s)
         elif failure.is_persistent and not had_attempt:
             self._retries.record_cause(failure.reason)
 
@@ -317,8 +322,21 @@ class JobMachine:
             self.state.rescale.record_checkpoint(now_s)
         else:
             self._outcomes.record_checkpoint(now_s)
-        context.measurements.record_checkpoint(draft.cut_time_s, draft.records_read, draft.unread_count, now_s)
+        context.measurements.record_checkpoint(now_s)
         if draft.epoch == attempt.restored_epoch + 1:
-            context.log_message(f"attempt {context.attempt} is running from epoch {attempt.restored_epoch}")
+            text = f"Attempt {context.attempt} is running from epoch {attempt.restored_epoch}"
+            text += f". Its first checkpoint took {now_s - attempt.started_at_s:.1f} s"
+            if self._failed_at_s is None:
+                context.record_event(JobEvent(now_s, "info", f"{text}."))
+            else:
+                text += f", and ended {now_s - self._failed_at_s:.1f} s after the failure."
+                context.record_event(JobEvent(now_s, "recovery", text))
+            self._failed_at_s = None
         if now_s - attempt.started_at_s > STABLE_ATTEMPT_S:
             self._retries.reset_backoff()
+            self._retries.node_faults.record_stable_attempt(attempt.get_node_ids())
+
+
+def _get_attempt_settings(record: JobRecord) -> tuple[object, ...]:
+    """Return the fields, besides the graph, whose change needs a new attempt."""
+    return record.program, record.checkpoint_interval_s, record.restore

@@ -20,7 +20,7 @@ class Launch:
         self.deadline_s = float("inf")
         self._context = context
         self._has_requested_workers = False
-        self._reservations = compute_reservations(deployment.assignment.placement, deployment.loads)
+        self._reservations = compute_reservations(deployment.assignment, deployment.loads)
         changed_deployment = None if deployment == context.deployment else deployment
         self._commit_number = context.submit_commit(
             now_s, starts_attempt=True, deployment=changed_deployment, rescale=rescale

@@ -1,6 +1,5 @@
-"""What a job's workers report: operator metrics, the load of each key group, and the resulting freshness."""
+"""What a job's workers report: operator metrics and the load of each key group."""
 
-from collections import deque
 from typing import Any
 
 import numpy as np
@@ -17,6 +16,7 @@ from streamscale.graph.spec import JobGraph
 # The load, in records, that a partition has in addition to its traffic, so that idle partitions are spread too.
 _IDLE_PARTITION_LOAD = 1e-3
 LOAD_REPORT_INTERVAL_S = 3.0
+_METRICS_ROUND_S = 0.5
 # Applied at each report, so loads average about the last 20 s, across rescales too.
 _LOAD_DECAY = 0.85
 
@@ -25,15 +25,24 @@ class JobMeasurements:
     def __init__(self, state_bytes: dict[str, int], last_commit_time_s: float | None) -> None:
         self.state_bytes = state_bytes  # by forward group; replaced, never modified
         self.last_commit_time_s = last_commit_time_s
-        self._committed_record_count = 0
-        # (cut time, records that had arrived by then), from the last cut whose arrivals are all committed.
-        self._arrivals = deque([] if last_commit_time_s is None else [(last_commit_time_s, 0)])
+        self._new_report_times_s: dict[Slot, float] = {}  # oldest first
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
         self._key_groups: dict[str, KeyGroupStats] = {}
         self._rate_sample: JobMetrics | None = None
 
     def add_metrics(self, slot: Slot, report: MetricsReport, now_s: float) -> None:
         self._reports[slot] = (now_s, report)
+        self._new_report_times_s.pop(slot, None)
+        self._new_report_times_s[slot] = now_s
+
+    def take_complete_round(self, node_count: int, now_s: float) -> bool:
+        """Return True, once for each second, when node_count nodes have sent their metrics of that second."""
+        times_s = self._new_report_times_s
+        while times_s and now_s - times_s[oldest := next(iter(times_s))] > _METRICS_ROUND_S:
+            del times_s[oldest]
+        if is_complete := len(times_s) >= node_count:
+            times_s.clear()
+        return is_complete
 
     def add_loads(self, reports: dict[str, KeyGroupLoad], key_group_count: int) -> None:
         """Add EpochDone.loads, merged over all workers."""
@@ -64,13 +73,15 @@ class JobMeasurements:
 
     def merge_metrics(self, attempt: int, generation: int, now_s: float) -> JobMetrics | None:
         operators: dict[str, OperatorMetrics] = {}
+        work = []
         for slot, (received_at_s, report) in list(self._reports.items()):
             if (report.attempt, report.generation) < (attempt, generation):
                 del self._reports[slot]
             elif report.generation == generation:
+                work += report.work
                 for name, part in report.operators.items():
                     merge_operator_metrics(operators.setdefault(name, OperatorMetrics()), part, now_s - received_at_s)
-        return JobMetrics(now_s, attempt, generation, operators) if operators else None
+        return JobMetrics(now_s, attempt, generation, operators, work) if operators else None
 
     def sample_loads(self, metrics: JobMetrics, graph: JobGraph, parallelism: dict[str, int]) -> dict[str, SubtaskLoad]:
         """Return the mean subtask load since the previous call, for the groups with complete metrics in both."""
@@ -91,25 +102,5 @@ class JobMeasurements:
             for group, busy_fraction in busy_fractions.items()
         }
 
-    def record_checkpoint(self, cut_time_s: float, records_read: int, unread_count: int, now_s: float) -> None:
+    def record_checkpoint(self, now_s: float) -> None:
         self.last_commit_time_s = now_s
-        self._committed_record_count += records_read
-        arrived_count = self._committed_record_count + unread_count
-        # Unread counts are estimates, and a checkpoint that commits after its attempt has ended is not recorded.
-        while len(self._arrivals) > 1 and self._arrivals[-1][1] > arrived_count:
-            self._arrivals.pop()
-        if self._arrivals:
-            self._arrivals[0] = (self._arrivals[0][0], min(self._arrivals[0][1], arrived_count))
-        self._arrivals.append((cut_time_s, arrived_count))
-        while len(self._arrivals) > 1 and self._arrivals[1][1] <= self._committed_record_count:
-            self._arrivals.popleft()
-
-    def estimate_freshness_s(self, now_s: float) -> float | None:
-        """Return the age of the oldest uncommitted record, if records are read in the order of their arrival."""
-        if not self._arrivals:
-            return None
-        arrived_at_s, arrived_count = self._arrivals[0]
-        if (later_count := self._committed_record_count - arrived_count) > 0:
-            next_time_s, next_count = self._arrivals[1]
-            arrived_at_s += (next_time_s - arrived_at_s) * later_count / (next_count - arrived_count)
-        return now_s - arrived_at_s

@@ -6,13 +6,13 @@ from contextlib import closing, suppress
 
 import msgspec
 
-from streamscale.cluster.coordinator.nodes import SILENCE_TIMEOUT_S
 from streamscale.cluster.node_protocol import PeerHello, PeerStatus
 from streamscale.cluster.reconnection import keep_connected
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import connect
 
+_SILENCE_TIMEOUT_S = 3.0
 _DIAL_INTERVAL_S = 0.25
 _CHECK_INTERVAL_S = 0.1
 
@@ -44,7 +44,7 @@ class PeerMonitor:
         ):
             peer.send([msgspec.msgpack.encode(PeerHello())])
             # Counting sleeps instead of reading a clock leaves out this process's own stalls.
-            while not peer.is_closed and silence_s < SILENCE_TIMEOUT_S:
+            while not peer.is_closed and silence_s < _SILENCE_TIMEOUT_S:
                 await asyncio.sleep(_CHECK_INTERVAL_S)
                 silence_s += _CHECK_INTERVAL_S
         if status := self._statuses.pop(address, None):

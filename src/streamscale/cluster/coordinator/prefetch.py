@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,6 +13,7 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.segment_distribution import OperatorReads, group_reads_by_slot, select_reads
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.graph.assignment import Assignment, Slot, get_node_ids
+from streamscale.graph.assignment_change import describe_change, find_involved_slots
 
 # A round may take this long, plus the time to load its segments at the lowest expected rate of a worker or a read.
 ROUND_TIMEOUT_S = 60.0
@@ -34,8 +36,8 @@ _MAX_LAST_COPY_DURATION_S = 2.0
 _WORKER_COPY_BYTES_PER_S = 25e6
 _NEW_NODE_COPY_BYTES_PER_S = 100e6
 _RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
-# A wide job's Prefetch is about 0.5 MB per node. Sent to all nodes at once, it would delay their epochs by a second.
-NODES_PER_SEND_BATCH = 8
+# A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
+SEND_BATCH_BYTES = 4 << 20
 _MAX_SEND_BATCH_COUNT = 8
 _SEND_BATCH_INTERVAL_S = 0.15
 
@@ -58,6 +60,8 @@ class PrefetchRounds:
         self._context = context
         self._current = current
         self._target = target
+        self._involved_slots = find_involved_slots(current, target)
+        self._round_count = 0
         self._deadline_s = now_s + ROUND_TIMEOUT_S
         self._loading: set[Slot] = set()
         self._unsent_batches: list[tuple[Prefetch, dict[Slot, list[SegmentRef]]]] = []
@@ -71,6 +75,9 @@ class PrefetchRounds:
     def get_loaded_bytes(self) -> int:
         return sum(self._loaded_bytes.values())
 
+    def record_setup_progress(self, now_s: float) -> None:
+        self._deadline_s = max(self._deadline_s, now_s + ROUND_TIMEOUT_S)
+
     def handle_reply(self, slot: Slot, reply: Prefetched, now_s: float) -> None:
         if reply.generation != self._target.generation:
             return
@@ -81,19 +88,23 @@ class PrefetchRounds:
             self._loaded_bytes[slot] = reply.loaded_bytes
             if not self._loading:
                 self._durations_s.append(now_s - self._round_started_at_s)
+                self._context.log_message(
+                    f"prefetch round {self._round_count} took {self._durations_s[-1]:.2f} s; "
+                    f"{self.get_loaded_bytes() >> 20} MiB are loaded, {reply.loaded_bytes >> 20} by the last worker"
+                )
 
     def advance_rounds(self, now_s: float) -> bool:
         """Return whether the switch can start."""
         if self._loading and now_s >= self._deadline_s:
             self.failure = "a prefetch round missed its deadline"
-        if not (self._loading or self._is_last_round or self.failure):
+        if not (self._loading or self._unsent_batches or self._is_last_round or self.failure):
             self._start_next_round(now_s)
         if self.failure:
             return False
         if self._unsent_batches and now_s >= self._next_batch_s:
             self._context.workers.send_segments(*self._unsent_batches.pop())
             self._next_batch_s = now_s + _SEND_BATCH_INTERVAL_S
-        return not self._loading
+        return not (self._loading or self._unsent_batches)
 
     def _start_next_round(self, now_s: float) -> None:
         """Start a round, unless the switch can replace it or the rounds have stopped getting shorter."""
@@ -104,7 +115,7 @@ class PrefetchRounds:
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
         if worker_bytes <= MAX_HANDOVER_BYTES and node_bytes <= MAX_NODE_HANDOVER_BYTES:
             # The first round also announces the generation, so it is needed even without segments.
-            if not durations_s:
+            if not self._round_count:
                 self._is_last_round = True
                 self._start_round(self.epoch, {}, None, now_s)
         elif len(durations_s) >= MAX_ROUND_COUNT or (len(durations_s) >= 4 and durations_s[-1] > 0.8 * durations_s[-3]):
@@ -126,15 +137,22 @@ class PrefetchRounds:
         node_count = len(get_node_ids(self._current.placement))
         read_count = max(MIN_CONCURRENT_READ_COUNT, CONCURRENT_READS_PER_NODE * node_count)
         command.cost_per_concurrent_read = max(1.0, sum(costs) / read_count)
-        if not self._durations_s:
-            command.assignment, command.addresses = self._target, context.workers.list_addresses(new_slots)
-        if peer_copy or not self._durations_s:
+        if peer_copy:
+            segments = {slot: [] for slot in self._involved_slots}
+        self._loading, self._round_count, command_bytes = set(segments), self._round_count + 1, 1
+        if self._round_count == 1:
+            command.change = describe_change(self._current, self._target)
+            command.addresses = context.workers.list_addresses(new_slots)
+            command_bytes = len(msgspec.msgpack.encode(command))
             segments = {slot: segments.get(slot, []) for slot in self._current.get_slots() | new_slots}
-        self._unsent_batches, self._next_batch_s = [(command, batch) for batch in _split_by_node(segments)], now_s
+            # Every sender routes by the change, but it has connections to open only if the placement changes.
+            is_same_placement = self._target.placement == self._current.placement
+            self._loading = set(self._involved_slots if is_same_placement else segments)
+        self._unsent_batches = [(command, batch) for batch in _split_by_node(segments, command_bytes)]
         if peer_copy or costs:
             source = "the old owners" if peer_copy else "the checkpoint store"
-            context.log_message(f"prefetch round {len(self._durations_s) + 1} loads from {source}")
-        self.epoch, self._loading = epoch, set(segments)
+            context.log_message(f"prefetch round {self._round_count} loads from {source}")
+        self.epoch, self._next_batch_s = epoch, now_s
         load_s = max([command.cost_per_concurrent_read, *costs]) / _MIN_BYTES_PER_S
         self._round_started_at_s = now_s
         self._deadline_s = now_s + ROUND_TIMEOUT_S + (peer_copy.duration_s if peer_copy else load_s)
@@ -160,9 +178,11 @@ class PrefetchRounds:
         return _Remainder(total_bytes, max_worker_bytes, max_node_bytes, duration_s)
 
 
-def _split_by_node(segments: dict[Slot, list[SegmentRef]]) -> list[dict[Slot, list[SegmentRef]]]:
+def _split_by_node(segments: dict[Slot, list[SegmentRef]], command_bytes: int) -> list[dict[Slot, list[SegmentRef]]]:
     node_indexes = {node_id: index for index, node_id in enumerate(sorted({slot.node_id for slot in segments}))}
-    batch_count = min(_MAX_SEND_BATCH_COUNT, math.ceil(len(node_indexes) / NODES_PER_SEND_BATCH))
+    batch_count = min(
+        _MAX_SEND_BATCH_COUNT, len(node_indexes), math.ceil(len(node_indexes) * command_bytes / SEND_BATCH_BYTES)
+    )
     return [
         {slot: each for slot, each in segments.items() if node_indexes[slot.node_id] % batch_count == batch_index}
         for batch_index in range(batch_count)

@@ -6,9 +6,11 @@ from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.records import JobRecord, RescaleRequest, apply_bounds, get_bounds
 from streamscale.errors import InvalidInputError
-from streamscale.graph.assignment import Placement, get_node_ids
+from streamscale.graph.assignment import Assignment, Placement, get_node_ids
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.recovery import find_state_overflow
+
+WITHDRAWAL_REASON = "the controller withdrew the request for a more urgent one"
 
 
 def find_bounds_violation(placement: Placement, graph: JobGraph) -> str | None:
@@ -25,6 +27,8 @@ def find_request_error(request: RescaleRequest, record: JobRecord, generation: i
     """Return why request must be refused for a job whose assignment has generation, if it must."""
     if record.desired_state != "running":
         return "the job is cancelled"
+    if request.is_withdrawn:
+        return WITHDRAWAL_REASON
     if request.expected_generation != generation:
         return f"the request expects generation {request.expected_generation}, but the job is at {generation}"
     if request.bounds != get_bounds(record.graph):
@@ -35,8 +39,12 @@ def find_request_error(request: RescaleRequest, record: JobRecord, generation: i
         return str(error)
 
 
-def find_capacity_error(context: JobContext, placement: Placement) -> str | None:
-    """Return why the nodes of placement, which must be connected, cannot hold it, if they cannot."""
+def find_capacity_error(context: JobContext, target: Assignment) -> str | None:
+    """Return why the nodes of target, which must be connected, cannot hold it, if they cannot."""
+    current, placement = context.deployment.assignment, target.placement
+    faults = context.nodes.store_faults.faults
+    if node_ids := faults.keys() & get_node_ids(placement):
+        return faults[min(node_ids)]
     headrooms = {node_id: context.nodes.get_headroom(node_id) for node_id in get_node_ids(placement)}
     for slots in placement.values():
         for slot in slots:
@@ -44,7 +52,9 @@ def find_capacity_error(context: JobContext, placement: Placement) -> str | None
                 return f"node {slot.node_id} has no slot {slot.index}"
     free_bytes = {node_id: headroom.free_disk_bytes for node_id, headroom in headrooms.items()}
     state_bytes = {group: context.measurements.state_bytes.get(group, 0) for group in placement}
-    full_node_id = find_state_overflow(context.deployment.assignment.placement, placement, state_bytes, free_bytes)
+    full_node_id = find_state_overflow(
+        current.placement, placement, state_bytes, free_bytes, current.shares, target.shares
+    )
     return None if full_node_id is None else f"the state would not fit on the disk of node {full_node_id}"
 
 

@@ -20,6 +20,7 @@ from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.cluster.node_protocol import Reservation
 from streamscale.cluster.records import RescaleRequest, apply_bounds
 from streamscale.graph.assignment import Assignment, get_node_ids, get_parallelism
+from streamscale.graph.assignment_change import find_involved_slots
 
 # A controller can see a new node a moment before its agent has connected to this coordinator.
 NODE_CONNECT_TIMEOUT_S = 5.0
@@ -105,7 +106,7 @@ class Rescale:
         if missing := sorted(node_id for node_id in get_node_ids(placement) if node_id not in context.nodes):
             is_overdue = now_s - self.record.started_at_s > NODE_CONNECT_TIMEOUT_S
             return f"node {missing[0]} is not connected to the coordinator" if is_overdue else ""
-        if error := find_capacity_error(context, placement):
+        if error := find_capacity_error(context, self.target):
             return error
         self._request_workers()
         return ""
@@ -141,7 +142,10 @@ class Rescale:
     def _request_workers(self) -> None:
         """Reserve memory and disk for both generations. CPU passes from one to the other at the switch."""
         context = self._context
-        reservations = compute_reservations(self.target.placement, self.deployment.loads)
+        reservations = compute_reservations(self.target, self.deployment.loads)
+        if self.record.mode == "live":
+            node_ids = {slot.node_id for slot in find_involved_slots(context.deployment.assignment, self.target)}
+            reservations = {node_id: node for node_id, node in reservations.items() if node_id in node_ids}
         for node_id, node in reservations.items():
             for index, old in self._old_reservations.get(node_id, {}).items():
                 new = node.get(index, Reservation())

@@ -15,7 +15,7 @@ def add_output_delay(context: JobContext, rescale: RescaleRecord, now_s: float) 
     # An outage that began before the rescale is not its pause. Lag before ended_at_s has been added already.
     due_at_s = max(measurements.last_commit_time_s + record.checkpoint_interval_s, rescale.started_at_s)
     counted_until_s = max(measurements.last_commit_time_s, rescale.ended_at_s or rescale.started_at_s)
-    excess_s = (measurements.estimate_freshness_s(now_s) or 0.0) - record.settings.freshness_target_s
+    excess_s = context.freshness.get_freshness_s(now_s) - record.settings.freshness_target_s
     return msgspec.structs.replace(
         rescale,
         pause_s=max(rescale.pause_s, now_s - due_at_s),

@@ -29,7 +29,7 @@ class ReservationUpdater:
         loads = context.measurements.sample_loads(metrics, context.record.graph, assignment.get_parallelism())
         if any(_exceeds_load_tolerance(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
             context.update_loads(loads)
-            context.workers.retain_workers(context.attempt, compute_reservations(assignment.placement, context.loads))
+            context.workers.retain_workers(context.attempt, compute_reservations(assignment, context.loads))
 
 
 def _exceeds_load_tolerance(first: SubtaskLoad, second: SubtaskLoad) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -15,6 +16,7 @@ from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.garbage_process import supervise_collector
 from streamscale.cluster.coordinator.job_records import JobRecords
 from streamscale.cluster.coordinator.leases import ShardLeases
+from streamscale.cluster.coordinator.liveness import CHECK_INTERVAL_S, MAX_SILENCE_TIMEOUT_S
 from streamscale.cluster.coordinator.peers import PeerMonitor
 from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
 from streamscale.cluster.metadata.base import MetadataStore, MetadataUnavailableError
@@ -22,13 +24,15 @@ from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, PeerStatus, SummaryBatch
 from streamscale.cluster.records import JobRecord
 from streamscale.cluster.store_binding import verify_store_binding
-from streamscale.storage.base import ObjectStore, StoreUnavailableError
+from streamscale.cluster.store_probe import probe_write
+from streamscale.errors import InvalidInputError
+from streamscale.storage.base import ObjectStore, StoreError, StoreUnavailableError
 from streamscale.storage.factory import open_store
 from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials, load_credentials
-from streamscale.transport.endpoints import listen
+from streamscale.transport.endpoints import connect, listen
 
-_TICKS_PER_S = 10
+_TICKS_PER_S = round(1 / CHECK_INTERVAL_S)
 _STORE_PROBE_TIMEOUT_S = 2.0
 
 logger = structlog.get_logger()
@@ -66,7 +70,7 @@ class _Service:
         self._core = CoordinatorCore(self._get_time_s())
         self._has_events = asyncio.Event()
         self._connections = InboundConnections(self._core, self._get_time_s, self._has_events.set)
-        self._records = JobRecords(metadata, self._handle_record)
+        self._records = JobRecords(metadata, self._handle_record, self._core.remove_job)
         self._environment = ShardEnvironment(
             config.coordinator_id, self._core, store, self._records, self._get_time_s, self._has_events.set
         )
@@ -96,6 +100,7 @@ class _Service:
             async with self._tasks as tasks:
                 tasks.create_task(self._leases.run(format_address(access.advertise_host, listener.port)))
                 tasks.create_task(self._run_ticks())
+                tasks.create_task(self._confirm_store_faults())
                 tasks.create_task(self._peers.run(self._leases.list_peer_addresses))
                 tasks.create_task(supervise_collector(access.store_url, self._owns_first_shard))
                 await self._drive_core()
@@ -115,7 +120,7 @@ class _Service:
 
     async def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> None:
         """If this coordinator reaches no store or no agent, the peer is no worse off and keeps its shards."""
-        if not failed_peer.shards or not self._core.nodes.hears_any_node(self._get_time_s()):
+        if not failed_peer.shards or not self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()):
             return
         try:
             await asyncio.wait_for(asyncio.to_thread(list_shards, self._environment.store), _STORE_PROBE_TIMEOUT_S)
@@ -166,17 +171,40 @@ class _Service:
             summaries = self._core.build_summaries(names, self._get_time_s())
             self._connections.send_summaries(SummaryBatch(self._config.coordinator_id, summaries))
 
+    async def _probe_agent(self, node_id: str, address: str) -> None:
+        """The handshake of a new connection needs the agent's event loop, but none of the old connection's packets."""
+        with suppress(OSError, InvalidInputError):
+            connection = await connect(
+                address, self._credentials, lambda *_: None, lambda _: None, timeout_s=MAX_SILENCE_TIMEOUT_S
+            )
+            connection.close()
+            self._core.nodes.liveness.record_probe_reply(node_id)
+
+    async def _confirm_store_faults(self) -> None:
+        while True:
+            next_write_s = time.monotonic() + CHECK_INTERVAL_S / 2
+            if self._core.nodes.store_faults.needs_write():
+                has_succeeded = False
+                with suppress(StoreError):
+                    await asyncio.to_thread(probe_write, self._environment.store)
+                    has_succeeded = True
+                self._core.handle_store_probe(has_succeeded, self._get_time_s())
+                self._has_events.set()
+            await asyncio.sleep(next_write_s - time.monotonic())
+
     async def _run_ticks(self) -> None:
         next_tick_s = time.monotonic()
         for tick in itertools.count():
             next_tick_s = max(next_tick_s + 1 / _TICKS_PER_S, time.monotonic())
             await asyncio.sleep(next_tick_s - time.monotonic())
-            for node_id in self._core.nodes.find_silent_nodes(self._get_time_s()):
+            for node_id in self._core.nodes.liveness.find_silent_nodes(self._get_time_s()):
                 self._connections.drop_agent(node_id, "no heartbeat")
+            for node_id in self._core.nodes.liveness.plan_probes():
+                self._tasks.create_task(self._probe_agent(node_id, self._connections.agent_addresses[node_id]))
             if tick % round(HEARTBEAT_INTERVAL_S * _TICKS_PER_S) == 0:
                 self._connections.send_keepalives()
             # Silence makes the other coordinators take over, if they can do better.
-            if self._core.nodes.hears_any_node(self._get_time_s()) and not self._core.store_errors:
+            if self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()) and not self._core.store_errors:
                 self._connections.send_status(PeerStatus(self._config.coordinator_id, sorted(self._runners)))
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
             self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])

@@ -18,7 +18,7 @@ from streamscale.cluster.node_protocol import (
 )
 from streamscale.cluster.records import ProgramRef
 from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand
-from streamscale.graph.assignment import Placement, Slot
+from streamscale.graph.assignment import Assignment, Slot, get_slot_shares
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 
 # Node ID -> slot index -> reservation.
@@ -27,14 +27,12 @@ Reservations = dict[str, dict[int, Reservation]]
 Recipients = dict[str, list[int]]
 
 
-def compute_reservations(placement: Placement, loads: Mapping[str, SubtaskLoad]) -> Reservations:
+def compute_reservations(assignment: Assignment, loads: Mapping[str, SubtaskLoad]) -> Reservations:
     reservations: Reservations = {}
-    for group, slots in placement.items():
+    for group, slots in assignment.placement.items():
         load = loads.get(group, SubtaskLoad())
-        # As in the scheduler, each slot of a group gets an equal share, however many of its subtasks run there.
-        distinct_slots = dict.fromkeys(slots)
-        share = len(slots) / len(distinct_slots)
-        for slot in distinct_slots:
+        for slot, fraction in get_slot_shares(slots, assignment.shares.get(group)).items():
+            share = fraction * len(slots)
             node = reservations.setdefault(slot.node_id, {})
             held = node.get(slot.index, Reservation())
             cpu = min(1.0, held.cpu + share * load.cpu)
@@ -106,8 +104,8 @@ class WorkerSet:
     def describe_refusals(self) -> str:
         return "; ".join(self.refusals.values())
 
-    def find_node(self, address: str) -> str | None:
-        return next((slot.node_id for slot, each in self.addresses.items() if each == address), None)
+    def find_slot(self, address: str) -> Slot | None:
+        return next((slot for slot, each in self.addresses.items() if each == address), None)
 
     def list_addresses(self, slots: Iterable[Slot]) -> list[tuple[Slot, str]]:
         return [(slot, self.addresses[slot]) for slot in sorted(slots)]

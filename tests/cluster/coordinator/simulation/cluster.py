@@ -21,6 +21,16 @@ def parse_placement(events, count):
     return {group: tuple(Slot(name[0], int(name[1])) for name in text.split()) for group, text in groups.items()}
 
 
+def run_checked_job(placement):
+    """Yield a cluster whose job runs on placement, and then check all promises."""
+    cluster = SimulatedCluster(seed=0)
+    cluster.run_rescale(placement)
+    cluster.scheduler.run_for(8)
+    assert cluster.summary.state == "running"
+    yield cluster
+    cluster.verify_promises()
+
+
 class SimulatedCluster:
     def __init__(self, seed):
         self.scheduler = Scheduler(seed)

@@ -141,7 +141,7 @@ class SimulatedCoordinator(Process):
             self._cluster.compare_and_swap(self._cluster.revision, cleared)
 
     def _run_tick(self):
-        for node_id in self.core.nodes.find_silent_nodes(self.scheduler.now_s):
+        for node_id in self.core.nodes.liveness.find_silent_nodes(self.scheduler.now_s):
             self.drop_link(self._links[node_id])
         self._send_summary()
         self.schedule_step(0.25, self._run_tick)

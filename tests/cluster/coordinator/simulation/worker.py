@@ -75,7 +75,8 @@ class ModelWorker:
                 if command.generation == self._assignment.generation:
                     self._state = {key_group: self._state[key_group] for key_group in self._list_owned("count")}
             case protocol.Prefetch():
-                self._next_assignment = command.assignment or self._next_assignment
+                if command.change:
+                    self._next_assignment = command.change.apply_to(self._assignment)
                 self._load_segments(self._prefetched, command.segments)
                 if command.peer_copy:
                     self._copy_from_peers(command)

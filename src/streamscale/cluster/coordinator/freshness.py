@@ -1,0 +1,48 @@
+"""Tracks how far a job's output trails its input. Where an event's arrival time is unknown, it assumes the earliest."""
+
+from collections import deque
+from typing import NamedTuple
+
+from streamscale.cluster.coordinator.epochs import CheckpointDraft
+
+
+class _Coverage(NamedTuple):
+    epoch: int
+    until_s: float
+
+
+class FreshnessTracker:
+    """One per job. It outlives attempts, whose sources do not know when the input that they find has arrived."""
+
+    def __init__(self, covered_until_s: float) -> None:
+        self._read_until_s = covered_until_s
+        # The last checkpoint whose output is all published, and the later ones.
+        self._checkpoints = deque([_Coverage(0, covered_until_s)])
+        # The due_since_s that the attempt reports for the results that were due before it started.
+        self._inherited_due_since_s: float | None = None
+
+    @property
+    def covered_until_s(self) -> float:
+        """Published output covers every event that arrived, and every window or timer that was due, before it."""
+        return self._checkpoints[0].until_s
+
+    def get_freshness_s(self, now_s: float) -> float:
+        return max(0.0, now_s - self.covered_until_s)
+
+    def record_checkpoint(self, draft: CheckpointDraft, is_first_of_attempt: bool) -> None:
+        """Add a durable checkpoint. It counts once record_publication shows that its output is published."""
+        read_until_s = draft.cut_time_s if draft.unread_since_s is None else min(draft.cut_time_s, draft.unread_since_s)
+        until_s = self._read_until_s = max(self._read_until_s, read_until_s)
+        if is_first_of_attempt:
+            self._inherited_due_since_s = draft.due_since_s
+        if draft.due_since_s is not None:
+            is_inherited = draft.due_since_s == self._inherited_due_since_s
+            until_s = min(until_s, self._checkpoints[-1].until_s if is_inherited else draft.due_since_s)
+        self._checkpoints.append(_Coverage(draft.epoch, until_s))
+
+    def record_publication(self, oldest_unpublished_epoch: int | None) -> None:
+        checkpoints = self._checkpoints
+        while len(checkpoints) > 1 and (
+            oldest_unpublished_epoch is None or checkpoints[1].epoch < oldest_unpublished_epoch
+        ):
+            checkpoints.popleft()

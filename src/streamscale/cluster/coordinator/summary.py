@@ -1,0 +1,74 @@
+"""Describes a job to the controllers."""
+
+import msgspec
+
+from streamscale.checkpoint.manifest import RescaleRecord
+from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
+from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.retries import RetryPolicy
+from streamscale.cluster.coordinator.states import State, WithAttempt, WithRescale
+from streamscale.cluster.records import JobState, JobSummary
+from streamscale.graph.watermark import NO_WATERMARK_MS
+
+
+def build_summary(
+    context: JobContext,
+    state: State,
+    retries: RetryPolicy,
+    last_rescale: RescaleRecord | None,
+    store_error: str,
+    now_s: float,
+) -> JobSummary:
+    """store_error is why the shard's log cannot be written, or empty."""
+    committed = context.committed
+    assignment = committed.deployment.assignment
+    job_state, reason = _describe_state(context, state, retries, store_error, now_s)
+    rescale = state.rescale.record if isinstance(state, WithRescale) else context.rescale
+    if rescale and last_rescale and rescale.rescale_id == last_rescale.rescale_id:
+        rescale = None
+    return JobSummary(
+        name=context.name,
+        time_s=now_s,
+        state=job_state,
+        attempt=committed.attempt,
+        generation=assignment.generation,
+        placement=assignment.placement,
+        shares=assignment.shares,
+        reason=reason,
+        bounds=committed.deployment.bounds,
+        metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),
+        state_bytes=context.measurements.state_bytes,
+        committed_epoch=committed.epoch,
+        last_commit_time_s=context.measurements.last_commit_time_s,
+        freshness_s=None if job_state == "cancelled" else context.freshness.get_freshness_s(now_s),
+        lost_nodes=retries.lost_nodes,
+        rescale=rescale and msgspec.structs.replace(rescale, outcome="in_flight"),
+        last_rescale=last_rescale,
+        failed_nodes=tuple(sorted(retries.select_avoided_nodes(now_s))),
+        watermark_lag_s=_get_watermark_lag_s(context, state, now_s),
+        dead_letter_count=committed.output_counts.get(DEAD_LETTER_OUTPUT, 0),
+        events=context.events.get_events(now_s),
+    )
+
+
+def _describe_state(
+    context: JobContext, state: State, retries: RetryPolicy, store_error: str, now_s: float
+) -> tuple[JobState, str]:
+    if store_error:
+        return "stalled", store_error
+    if not context.committed.deployment.assignment.placement:
+        return "pending" if context.record.desired_state == "running" else "cancelled", ""
+    if retries.lost_nodes:
+        return "stalled", f"no node has room for the subtasks of lost node {', '.join(retries.lost_nodes)}"
+    if isinstance(state, WithAttempt) and (reason := state.attempt.describe_stall(now_s)):
+        return "stalled", reason
+    if retries.reason:
+        return "failing", retries.reason
+    return "running" if isinstance(state, WithAttempt) and state.attempt.has_checkpoint else "starting", ""
+
+
+def _get_watermark_lag_s(context: JobContext, state: State, now_s: float) -> float | None:
+    if isinstance(state, WithAttempt):
+        return state.attempt.epochs.watermarks.get_lag_s(now_s)
+    watermark_ms = context.committed.watermark_ms
+    return None if watermark_ms is None or watermark_ms <= NO_WATERMARK_MS else max(0.0, now_s - watermark_ms / 1000)

@@ -1,0 +1,33 @@
+from streamscale.cluster.coordinator.epochs import CheckpointDraft
+from streamscale.cluster.coordinator.freshness import FreshnessTracker
+
+
+def record_checkpoint(tracker, epoch, is_first=False, unpublished_epoch=None, **fields):
+    """The epoch is cut at the time of its number."""
+    tracker.record_checkpoint(CheckpointDraft(epoch=epoch, cut_time_s=epoch, **fields), is_first)
+    tracker.record_publication(unpublished_epoch)
+    return tracker.covered_until_s
+
+
+def test_backlog_keeps_its_age_across_attempts():
+    tracker = FreshnessTracker(5)
+    assert tracker.get_freshness_s(8) == 3
+    assert record_checkpoint(tracker, 10) == 10
+    assert record_checkpoint(tracker, 20, unread_since_s=12) == 12
+    assert record_checkpoint(tracker, 30, is_first=True, unread_since_s=0.0) == 12
+    assert record_checkpoint(tracker, 40, unread_since_s=99) == 40  # a worker's clock is ahead
+
+
+def test_results_that_are_due_keep_their_age_across_attempts():
+    tracker = FreshnessTracker(0)
+    assert record_checkpoint(tracker, 20, due_since_s=12) == 12
+    assert record_checkpoint(tracker, 30, is_first=True, due_since_s=20) == 12
+    assert record_checkpoint(tracker, 31, due_since_s=20) == 12
+    assert record_checkpoint(tracker, 40, due_since_s=35) == 35
+
+
+def test_checkpoint_counts_once_its_output_is_published():
+    tracker = FreshnessTracker(0)
+    assert [record_checkpoint(tracker, epoch, unpublished_epoch=2) for epoch in (1, 2, 3, 4)] == [1] * 4
+    tracker.record_publication(4)
+    assert tracker.covered_until_s == 3
