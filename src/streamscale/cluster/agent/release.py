@@ -33,7 +33,7 @@ async def cancel_release(address: str, credentials: Credentials, node_id: str) -
 
 
 async def serve_release_requests(
-    credentials: Credentials, host: str, node_id: str, set_released: Callable[[bool], bool]
+    credentials: Credentials, host: str, node_id: str, set_released: Callable[[bool], bool], port: int = 0
 ) -> Listener:
     def handle_request(connection: Connection, frame: bytearray) -> None:
         request = msgspec.msgpack.decode(frame, type=_Request)
@@ -41,7 +41,9 @@ async def serve_release_requests(
             connection.send([msgspec.msgpack.encode(set_released(request.is_released))])
         connection.close()
 
-    return await listen(credentials, handle_request, lambda _: None, host=host, max_frame_bytes=_MAX_REQUEST_BYTES)
+    return await listen(
+        credentials, handle_request, lambda _: None, host=host, port=port, max_frame_bytes=_MAX_REQUEST_BYTES
+    )
 
 
 async def _send_request(address: str, credentials: Credentials, request: _Request) -> bool:

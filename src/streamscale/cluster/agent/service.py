@@ -54,7 +54,9 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         tasks = asyncio.TaskGroup()
         launcher = WorkerLauncher(config, credentials, store, fork_client, directory)
         node = Node(config.node_id, capacity, launcher, store, tasks)
-        listener = await serve_release_requests(credentials, access.bind_host, config.node_id, node.set_released)
+        listener = await serve_release_requests(
+            credentials, access.bind_host, config.node_id, node.set_released, config.port
+        )
         stack.callback(listener.close)
         record = NodeRecord(config.node_id, format_address(access.advertise_host, listener.port), capacity)
         links = CoordinatorLinks(
