@@ -1,6 +1,8 @@
 import asyncio
 
-from streamscale.checkpoint.references import SegmentInfo
+import pytest
+
+from streamscale.checkpoint.references import OutputInfo, SegmentInfo
 from streamscale.cluster.agent import bundler
 from streamscale.engine.protocol import EpochDone
 from streamscale.storage.directory import DirectoryStore
@@ -15,3 +17,35 @@ async def test_checkpoint_does_not_wait_for_the_same_jobs_next_checkpoint(tmp_pa
             node_bundler.expect_checkpoint("job", 0, epoch)
         node_bundler.add_event("job", 0, EpochDone(1, 1, pending_segments=[(SegmentInfo("count", 0, 1, b""), b"rows")]))
     assert [(relayed.event.epoch, len(relayed.event.segments)) for relayed in events] == [(1, 1)]
+
+
+@pytest.mark.parametrize(
+    ("state_bytes", "output_bytes", "expected_kinds"),
+    [
+        (500_000, 100, ["state"]),
+        (100, 5000, ["output"]),
+        (500_000, 500_000, ["output"]),
+        (500_000, 5000, ["output", "state"]),
+    ],
+)
+async def test_tick_writes_one_bundle_unless_its_output_would_retain_much_state(
+    tmp_path, state_bytes, output_bytes, expected_kinds
+):
+    store, events = DirectoryStore(tmp_path).initialize(), []
+    contents = [(bytes([index]) * state_bytes, bytes([index + 2]) * output_bytes) for index in range(2)]
+    async with asyncio.TaskGroup() as tasks:
+        node_bundler = bundler.Bundler(store, tasks, events.append, lambda *_: True)
+        for slot_index in range(2):
+            node_bundler.expect_checkpoint("job", slot_index, 1)
+        for slot_index, (state, output) in enumerate(contents):
+            segments, outputs = [(SegmentInfo("count", 0, 1, b""), state)], [(OutputInfo("sink", 1, 0, 1, 0), output)]
+            node_bundler.add_event(
+                "job", slot_index, EpochDone(1, 1, pending_segments=segments, pending_outputs=outputs)
+            )
+
+    def read_content(content):
+        return content if isinstance(content, bytes) else store.get_range(content.path, content.offset, content.length)
+
+    references = [(each.event.segments[0].location, each.event.outputs[0].content) for each in events]
+    assert [tuple(map(read_content, pair)) for pair in references] == contents
+    assert [kind for kind in ("output", "state") for _ in store.list_objects(kind)] == expected_kinds

@@ -36,6 +36,7 @@ def test_rewrites_add_less_than_the_deltas(operator):
 def test_new_bases_that_are_due_on_all_workers_at_once_are_spread_evenly(operator, monkeypatch):
     operator.run_checkpoints(2)
     monkeypatch.setattr(compaction, "MAX_BYTES_RATIO", 0.9)
+    monkeypatch.setattr(compaction, "SLACK_BYTES", 0)
     uploaded, *_ = np.transpose(operator.run_checkpoints(200))
     assert uploaded.max() < 16 * uploaded.min()  # all bases together are about 100 deltas
     assert all(store._writer.planner.base_epochs.max() > 1 for store in operator.stores)

@@ -15,6 +15,11 @@ MAX_DELAY_S = 0.25
 _TICK_WIDTH_S = 0.2
 _MAX_BUNDLE_BYTES = 16 << 20
 _RETRY_DELAY_S = 0.25
+# So much output of one tick is stored in the manifest instead.
+MAX_INLINE_OUTPUT_BYTES = 4 << 10
+# State in a bundle with output takes up space for as long as that output is retained. It shares one if it is no
+# larger than the output, or than this.
+MAX_SHARED_STATE_BYTES = 64 << 10
 
 
 class _Upload(NamedTuple):
@@ -100,25 +105,30 @@ class Bundler:
         self._queued, self._queued_bytes = [], 0
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:
-        segments, outputs = await asyncio.gather(
-            self._write_with_retries("state", uploads), self._write_with_retries("output", uploads)
-        )
-        if segments is None or outputs is None:
+        states, outputs = _list_parts(uploads, is_output=False), _list_parts(uploads, is_output=True)
+        state_bytes, output_bytes = (sum(len(part.data) for part in parts) for parts in (states, outputs))
+        inlines_output = output_bytes <= MAX_INLINE_OUTPUT_BYTES
+        bundles: dict[BundleKind, list[BundlePart]] = {"state": states, "output": outputs}
+        if inlines_output:
+            bundles = {"state": states}
+        elif state_bytes <= max(MAX_SHARED_STATE_BYTES, output_bytes):
+            bundles = {"output": states + outputs}
+        results = await asyncio.gather(*(self._write_with_retries(*bundle, uploads) for bundle in bundles.items()))
+        if None in results:
             return
-        segment_locations, output_locations = iter(segments), iter(outputs)
+        locations = (location for result in results for location in result or ())
+        for _, _, event in uploads:
+            event.segments += [SegmentRef(info, next(locations)) for info, _ in event.pending_segments]
         for job, slot_index, event in uploads:
-            event.segments += [SegmentRef(info, next(segment_locations)) for info, _ in event.pending_segments]
-            event.outputs += [OutputRef(info, next(output_locations)) for info, _ in event.pending_outputs]
+            for info, data in event.pending_outputs:
+                event.outputs.append(OutputRef(info, data if inlines_output else next(locations)))
             event.pending_segments, event.pending_outputs = [], []
             self._send_event(RelayedEvent(job, slot_index, event))
 
-    async def _write_with_retries(self, kind: BundleKind, uploads: list[_Upload]) -> list[ObjectRange] | None:
-        """Return the locations of the parts of kind, or None if every attempt that waited for them has ended."""
-        parts = [
-            BundlePart(job, event.attempt, event.epoch, data)
-            for job, _, event in uploads
-            for _, data in (event.pending_segments if kind == "state" else event.pending_outputs)
-        ]
+    async def _write_with_retries(
+        self, kind: BundleKind, parts: list[BundlePart], uploads: list[_Upload]
+    ) -> list[ObjectRange] | None:
+        """Return the locations of parts, or None if every attempt that waited for them has ended."""
         if not parts:
             return []
         is_stalled = False
@@ -138,3 +148,11 @@ class Bundler:
     def _report_stall(self, uploads: list[_Upload], reason: str) -> None:
         for job, slot_index, event in uploads:
             self._send_event(RelayedEvent(job, slot_index, Stalled(event.attempt, reason)))
+
+
+def _list_parts(uploads: list[_Upload], is_output: bool) -> list[BundlePart]:
+    return [
+        BundlePart(job, event.attempt, event.epoch, data, is_output)
+        for job, _, event in uploads
+        for _, data in (event.pending_outputs if is_output else event.pending_segments)
+    ]

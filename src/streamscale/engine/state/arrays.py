@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from streamscale.engine.state.layout import Rows
+from streamscale.engine.state.layout import Rows, view_opaque
 from streamscale.graph.key_groups import mix_integers
 from streamscale.storage.base import CorruptObjectError
 
@@ -52,10 +52,14 @@ class SpillingArray:
             self._checksums.put(indexes, self._compute_checksums(elements))
 
     def read_field(self, name: str, indexes: Rows) -> NDArray[Any]:
+        field = self._data[name]
         if self._checksums is None:
-            return self._data[name][indexes]
-        chunks = np.array_split(indexes, len(indexes) // _CHUNK_LENGTH + 1)
-        return np.concatenate([self.take(chunk)[name].copy() for chunk in chunks])
+            return view_opaque(field)[indexes].view(field.dtype)
+        values = np.empty(len(indexes), field.dtype)
+        for start in range(0, len(indexes), _CHUNK_LENGTH):
+            chunk = slice(start, start + _CHUNK_LENGTH)
+            view_opaque(values)[chunk] = view_opaque(self.take(indexes[chunk])[name])
+        return values
 
     def write_field(self, name: str, indexes: Rows, values: Any) -> None:
         if self._checksums is None:

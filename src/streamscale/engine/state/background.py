@@ -2,6 +2,7 @@
 
 import math
 import os
+import resource
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -98,12 +99,17 @@ class BackgroundIo:
         yield
         self.download_wait_s += time.monotonic() - start_s
 
-    def record_disk_read(self, wait_s: float) -> None:
-        """Record that a read of local values missed the page cache."""
-        self._disk_read_time_s = time.monotonic()
-        if threading.get_ident() == self._compute_thread_id:
-            self._disk_wait_fraction = self._get_disk_wait_fraction() + max(0.0, wait_s) / _DISK_WAIT_HORIZON_S
-            self._disk_wait_time_s = self._disk_read_time_s
+    @contextmanager
+    def measure_disk_reads(self) -> Iterator[None]:
+        """Record whether the block missed the page cache and, on the compute thread, how long it waited."""
+        block_count, idle_time_s = _count_read_blocks(), time.monotonic() - time.thread_time()
+        yield
+        if _count_read_blocks() > block_count:
+            now_s = self._disk_read_time_s = time.monotonic()
+            if threading.get_ident() == self._compute_thread_id:
+                wait_s = max(0.0, now_s - time.thread_time() - idle_time_s)
+                self._disk_wait_fraction = self._get_disk_wait_fraction() + wait_s / _DISK_WAIT_HORIZON_S
+                self._disk_wait_time_s = now_s
 
     def has_recent_disk_read(self) -> bool:
         return time.monotonic() - self._disk_read_time_s < _UNCACHED_HORIZON_S
@@ -155,3 +161,7 @@ class BackgroundIo:
         self._completed.set()
         if not self._closed.is_set():
             self._wake()
+
+
+def _count_read_blocks() -> int:
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock

@@ -28,6 +28,11 @@ def get_field_name(column: str) -> str:
     return f"column:{column}"
 
 
+def view_opaque(array: NDArray[Any]) -> NDArray[Any]:
+    """Hide the fields of a structured array. NumPy then copies whole elements, which is several times faster."""
+    return array.view((np.void, array.itemsize)) if array.dtype.names else array
+
+
 class RowLayout:
     def __init__(self, schema: dict[str, str], key_group_count: int) -> None:
         fields: dict[str, np.dtype[Any]] = {}

@@ -10,7 +10,7 @@ import numpy as np
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.index import NO_ROW
-from streamscale.engine.state.layout import OFFSET_MASK, Records
+from streamscale.engine.state.layout import OFFSET_MASK, Records, view_opaque
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.segments import INCLUDED, UNCHANGED, SegmentRows, is_cheaper_read_whole, read_rows
 from streamscale.engine.state.sources import ByteSource, create_memory_source
@@ -109,8 +109,7 @@ class SegmentLoader:
             if (is_in_segment & ~is_repeated).any():
                 first_location = value_log.add_segment(segment.source) + segment.values_offset
                 references["location"] += (first_location - INCLUDED) * is_in_segment
-            (kept,) = (is_omitted | is_repeated).nonzero()
-            references[kept] = previous[kept]
+            np.copyto(view_opaque(references), view_opaque(previous), where=is_omitted | is_repeated)
         if len(missing := np.flatnonzero(rows == NO_ROW)):
             rows[missing] = self._table.allocate_rows(hashes[missing])
         self._table.replace_records(rows, records)

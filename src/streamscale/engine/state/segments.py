@@ -16,7 +16,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentInfo
-from streamscale.engine.state.layout import OFFSET_BITS, Records, RowLayout
+from streamscale.engine.state.layout import OFFSET_BITS, VALUE_REFERENCE, Records, RowLayout, view_opaque
 from streamscale.engine.state.packing import RowPacking, decode_packing, find_packing, get_packing_bytes, unmix_hashes
 from streamscale.engine.state.sources import ByteSource, compute_checksums, create_memory_source
 from streamscale.graph.assignment import KeyGroupMask
@@ -29,6 +29,7 @@ _EXTRA_REQUEST_COST_RATIO = 0.25
 INCLUDED = 1 << OFFSET_BITS
 # The location of a value that an earlier segment holds. The rest of its reference is zero.
 UNCHANGED = -1
+_UNCHANGED_REFERENCE = view_opaque(np.array([(0, UNCHANGED, 0, 0)], VALUE_REFERENCE))
 
 _MAGIC = b"SSSG"
 _VERSION = 2
@@ -112,11 +113,11 @@ def _extract_values(draft: SegmentDraft, readers: Mapping[str, ValueReader]) -> 
     for name, is_included in draft.is_included.items():
         references = draft.records[name]
         if len(indexes := (is_included & (references["location"] >= INCLUDED)).nonzero()[0]):
-            values += readers[name](references[indexes])
+            values += readers[name](view_opaque(references)[indexes].view(VALUE_REFERENCE))
             lengths = references["length"][indexes].astype(np.int64)
             references["location"][indexes] = location + lengths.cumsum() - lengths
             location += int(lengths.sum())
-        references[~is_included] = (0, UNCHANGED, 0, 0)
+        np.copyto(view_opaque(references), _UNCHANGED_REFERENCE, where=~is_included)
     return values
 
 

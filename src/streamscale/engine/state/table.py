@@ -11,7 +11,7 @@ from streamscale.engine.state.arrays import SpillingArray
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.index import HashIndex
-from streamscale.engine.state.layout import FREE, LIVE, TOMBSTONE, Records, RowLayout, Rows
+from streamscale.engine.state.layout import FREE, LIVE, TOMBSTONE, Records, RowLayout, Rows, view_opaque
 from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.values import ValueLog
 from streamscale.graph.assignment import KeyGroupMask
@@ -104,7 +104,7 @@ class RowTable:
         size_changes = references["length"].astype(np.int64) - records[name]["length"]
         np.add.at(self.key_group_bytes, records["key_group"].astype(np.int64), size_changes)
         self.value_logs[name].update_references(rows, records[name], references)
-        records[name] = references
+        view_opaque(records[name])[:] = view_opaque(references)
         self._records.put(rows, records)
 
     def write_field(self, name: str, rows: Rows, values: Any) -> None:

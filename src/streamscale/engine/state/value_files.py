@@ -2,8 +2,6 @@
 
 import mmap
 import os
-import resource
-import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import wait
@@ -17,12 +15,19 @@ from numpy.typing import NDArray
 
 from streamscale.buffers import Buffer
 from streamscale.engine.state.background import BackgroundIo
-from streamscale.engine.state.layout import MAX_INLINE_BYTES, OFFSET_BITS, OFFSET_MASK, VALUE_REFERENCE, Records
+from streamscale.engine.state.layout import (
+    MAX_INLINE_BYTES,
+    OFFSET_BITS,
+    OFFSET_MASK,
+    VALUE_REFERENCE,
+    Records,
+    view_opaque,
+)
 from streamscale.engine.state.sources import MAX_GAP_BYTES, ByteSource, compute_checksums
 from streamscale.storage.base import CorruptObjectError
 
-# Whether reads reach the disk is checked after each so many values.
-_READ_CHUNK_LENGTH = 1024
+_FIRST_CHUNK_LENGTH = 512
+_CHUNK_GROWTH_FACTOR = 32
 # One call reads this much of a segment at most, so that it makes few requests and a slow one can be repeated.
 _DOWNLOAD_SPAN_BYTES = 2 << 20
 _INLINE_VALUE = np.dtype(
@@ -74,41 +79,21 @@ class LocalFile(ValueFile):
             written_bytes = os.pwrite(self.descriptor, content, offset)
             content, offset = content[written_bytes:], offset + written_bytes
 
-    def _read_values(self, offsets: NDArray[np.int64], lengths: NDArray[np.int64]) -> list[bytes]:
-        """Cached values are copied from a mapping. Its page faults would be serial and hold the GIL for others."""
-        values: list[bytes] = []
-        for start in range(0, len(offsets), _READ_CHUNK_LENGTH):
-            chunk, block_count = slice(start, start + _READ_CHUNK_LENGTH), _count_read_blocks()
-            blocked_s = time.monotonic() - time.thread_time()
-            read_chunk = self._read_uncached if self._background.has_recent_disk_read() else self._read_cached
-            values += read_chunk(offsets[chunk], lengths[chunk])
-            if _count_read_blocks() > block_count:
-                self._background.record_disk_read(time.monotonic() - time.thread_time() - blocked_s)
-        return values
-
-    def _read_uncached(self, offsets: NDArray[np.int64], lengths: NDArray[np.int64]) -> list[bytes]:
-        if len(offsets) * MAX_GAP_BYTES < offsets[-1] - offsets[0]:
-            # Announced reads run in parallel.
-            for offset, length in zip(offsets.tolist(), lengths.tolist(), strict=True):
-                os.posix_fadvise(self.descriptor, offset, length, os.POSIX_FADV_WILLNEED)
-        return self.source.read_coalesced(offsets, lengths)
-
-    def _read_cached(self, offsets: NDArray[np.int64], lengths: NDArray[np.int64]) -> list[bytes]:
-        mapping = self._mapping
-        if (end := int(offsets[-1] + lengths[-1])) > len(mapping):
+    def get_mapping(self, end: int) -> mmap.mmap | bytes:
+        """Return the file's content up to the offset end at least."""
+        if end > len(mapping := self._mapping):
             if end > os.fstat(self.descriptor).st_size:
                 raise CorruptObjectError(f"{self.source.description} is corrupt: it ends before byte {end}")
             mapping = self._mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
-        return _slice_buffer(mapping, offsets, lengths)
+        return mapping
 
-
-def _slice_buffer(buffer: mmap.mmap | bytes, offsets: NDArray[np.int64], lengths: NDArray[Any]) -> list[bytes]:
-    if np.count_nonzero(lengths != (length := int(lengths[0]))) or not length:
-        return [buffer[start:end] for start, end in zip(offsets.tolist(), (offsets + lengths).tolist(), strict=True)]
-    # An element of this array starts at every byte.
-    elements = np.ndarray(len(buffer) - length + 1, f"V{length}", buffer, strides=(1,))
-    values: list[bytes] = elements[offsets].tolist()
-    return values
+    def _read_values(self, offsets: NDArray[np.int64], lengths: NDArray[np.int64]) -> list[bytes]:
+        with self._background.measure_disk_reads():
+            if len(offsets) * MAX_GAP_BYTES < offsets[-1] - offsets[0]:
+                # Announced reads run in parallel.
+                for offset, length in zip(offsets.tolist(), lengths.tolist(), strict=True):
+                    os.posix_fadvise(self.descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+            return self.source.read_coalesced(offsets, lengths)
 
 
 def build_references(values: Sequence[bytes]) -> tuple[Records, Sequence[bytes]]:
@@ -130,17 +115,56 @@ def build_references(values: Sequence[bytes]) -> tuple[Records, Sequence[bytes]]
 
 
 def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, references: Records) -> list[bytes]:
-    locations = references["location"].copy()
-    if not np.count_nonzero(locations >> OFFSET_BITS):
+    is_inline = references["location"] <= OFFSET_MASK
+    if (inline_count := np.count_nonzero(is_inline)) == len(references):
         return _read_inline_values(references)
-    references = references[order := locations.argsort()]
+    if inline_count:
+        inline_values = iter(_read_inline_values(references.compress(is_inline)))
+        other_values = iter(read_values(files, background, references.compress(~is_inline)))
+        return [next(inline_values if each else other_values) for each in is_inline.tolist()]
+    values: list[bytes] = []
+    # Mappings save a system call per value, but their page faults are serial and hold the GIL. The chunks start
+    # small, so that few values are read that way once the page cache has lost them.
+    while len(values) < len(references) and not background.has_recent_disk_read():
+        chunk = references[len(values) : _CHUNK_GROWTH_FACTOR * len(values) + _FIRST_CHUNK_LENGTH]
+        with background.measure_disk_reads():
+            if (chunk_values := _read_mapped_values(files, chunk)) is None:
+                break
+        values += chunk_values
+    if len(values) < len(references):
+        values += _read_sorted_values(files, background, references[len(values) :])
+    return values
+
+
+def _read_mapped_values(files: Mapping[int, ValueFile], references: Records) -> list[bytes] | None:
+    """Return None if a value is not in a local file or does not match its checksum."""
+    offsets, lengths = references["location"] & OFFSET_MASK, references["length"]
+    ends, length = offsets + lengths, int(lengths[0])
+    is_uniform = not np.count_nonzero(lengths != length)
+    array = np.empty(len(references), (np.void, length) if is_uniform else object)
+    for file_id, indexes in group_by_file(references["location"]):
+        if not isinstance(file := files[file_id], LocalFile):
+            return None
+        starts, stops = offsets.take(indexes), ends.take(indexes)
+        mapping = file.get_mapping(int(stops.max()))
+        if is_uniform:
+            # An element of this view starts at every byte.
+            array[indexes] = np.ndarray(len(mapping) - length + 1, array.dtype, mapping, strides=(1,))[starts]
+        else:
+            slices = map(slice, starts.tolist(), stops.tolist())
+            array[indexes] = np.fromiter(map(mapping.__getitem__, slices), object, len(indexes))
+    values: list[bytes] = array.tolist()
+    return None if np.count_nonzero(compute_checksums(values) != references["checksum"]) else values
+
+
+def _read_sorted_values(files: Mapping[int, ValueFile], background: BackgroundIo, references: Records) -> list[bytes]:
+    locations = references["location"].copy()
+    references = references.take(order := locations.argsort())
     locations = locations.take(order)
     readers: list[Callable[[], list[bytes]]] = []
     downloads = []
     for part in split_at_changes(locations >> OFFSET_BITS):
-        if not (file_id := int(locations[part.start]) >> OFFSET_BITS):
-            readers.append(partial(_read_inline_values, references[part]))
-        elif not (file := files[file_id]).source.is_in_checkpoint_store:
+        if not (file := files[int(locations[part.start]) >> OFFSET_BITS]).source.is_in_checkpoint_store:
             readers.append(partial(file.read_verified, references[part]))
         else:
             for span in split_at_changes(locations[part] // _DOWNLOAD_SPAN_BYTES):
@@ -159,15 +183,21 @@ def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, refere
 
 
 def _read_inline_values(references: Records) -> list[bytes]:
-    if not len(references):
-        return []
-    offsets = np.arange(len(references)) * references.itemsize
-    return _slice_buffer(references.view(f"V{references.itemsize}").tobytes(), offsets, references["length"])
+    lengths = references["length"]
+    if len(lengths) and lengths[0] and not np.count_nonzero(lengths != lengths[0]):
+        view = np.ndarray(len(lengths), (np.void, int(lengths[0])), references, strides=references.strides)
+        values: list[bytes] = view.tolist()
+        return values
+    content = view_opaque(references).tobytes()
+    starts = range(0, len(content), references.itemsize)
+    return [content[start : start + length] for start, length in zip(starts, lengths.tolist(), strict=True)]
 
 
 def group_by_file(locations: NDArray[np.int64]) -> Iterator[tuple[int, NDArray[np.int64]]]:
     """Yield each file ID but 0, with the indexes of its locations."""
     file_ids = locations >> OFFSET_BITS
+    # NumPy sorts integers of up to 16 bits in linear time.
+    file_ids = file_ids.astype(np.min_scalar_type(file_ids.max(initial=0)))
     order = file_ids.argsort(kind="stable")
     for part in split_at_changes(file_ids := file_ids[order]):
         if file_id := int(file_ids[part.start]):
@@ -180,10 +210,6 @@ def split_at_changes(labels: NDArray[Any]) -> list[slice]:
         return [slice(0, len(labels))]
     bounds = [0, *((labels[1:] != labels[:-1]).nonzero()[0] + 1).tolist(), len(labels)]
     return [slice(start, stop) for start, stop in pairwise(bounds) if stop > start]
-
-
-def _count_read_blocks() -> int:
-    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
 
 
 def _read_file_ranges(descriptor: int, ranges: Sequence[tuple[int, int]]) -> list[bytes]:

@@ -162,7 +162,7 @@ class ValueLog:
 
     def _download_needed_parts(self, references: Records) -> None:
         """Complete the copies that are cheaper than reads of the single values that references need from them."""
-        references = references[references["location"].argsort()]
+        references = references.take(references["location"].argsort())
         locations = references["location"].copy()
         for file_id, _ in group_by_file(locations):
             if self._files[file_id].source.is_in_checkpoint_store and self._files[file_id].rows:
@@ -231,7 +231,7 @@ class ValueLog:
         references = self._records.read_field(self._field_name, rows)
         locations, indexes = np.unique(references["location"], return_index=True)
         indexes = indexes[locations >> OFFSET_BITS == file.file_id]
-        rows, references = rows[indexes], references[indexes]
+        rows, references = rows[indexes], references.take(indexes)
         lengths, background = references["length"].astype(np.int64), self._background
         submit = background.submit_download if file.source.is_in_checkpoint_store else background.submit_local_copy
         # The minimum size bounds the number of values in a copy, and so the time for which it holds the GIL.
@@ -257,11 +257,11 @@ class ValueLog:
         self._has_changed = True
         references = self._records.read_field(self._field_name, copy.rows)
         is_current = references["location"] == copy.references["location"]
-        rows, references = copy.rows[is_current], references[is_current]
+        rows, references = copy.rows[is_current], references.compress(is_current)
         if not copy.completion.cancelled() and copy.completion.exception() is None:
             references["location"] = copy.new_locations[is_current]
             self._records.write_field(self._field_name, rows, references)
-            self.update_references(rows, copy.references[is_current], references)
+            self.update_references(rows, copy.references.compress(is_current), references)
         elif len(rows):
             copy.source.rows.append(rows.astype(np.uint32))
             if not copy.completion.cancelled():
