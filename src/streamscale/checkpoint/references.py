@@ -21,7 +21,7 @@ class SegmentInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A state segment: the changes to some key groups in the epochs (since_epoch, epoch].
 
     With since_epoch 0 it holds the whole key groups. For each of its key groups it supersedes the
-    segments of earlier epochs whose since_epoch is not smaller than its own.
+    segments whose range of epochs is a proper subset of its own.
     """
 
     operator: str

@@ -52,6 +52,10 @@ def is_outdated(record: JobRecord, logged: JobDefinition) -> bool:
         return distance <= 0 or record.job_id == logged.job_id
     if distance < 0 or record.job_id != logged.job_id:
         return True
+    if not record.change_count:
+        # Records of format version 1 count no changes. Every later change does, so a different one is older.
+        current = decode_record(logged.record, JobRecord)
+        return (record.program, record.retention_s) != (current.program, current.retention_s)
     return distance < len(record.change_ids) and record.change_ids[-1 - distance] != logged.change_id
 
 

@@ -6,6 +6,7 @@ from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -15,7 +16,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore
-from streamscale.storage.hedging import UploadHedger
+from streamscale.storage.hedging import RequestHedger
 from streamscale.storage.write_log import record_write
 
 if TYPE_CHECKING:
@@ -42,7 +43,8 @@ class S3Store(ObjectStore):
         self._client = _create_client(url, _TRANSFER_TIMEOUT, max_retries=4)
         # An automatic retry of a conditional write would report the caller's own object as another writer's.
         self._conditional_client = _create_client(url, _CREATE_TIMEOUT, max_retries=0)
-        self._hedger = UploadHedger()
+        self._write_hedger = RequestHedger()
+        self._read_hedger = RequestHedger()
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -64,7 +66,7 @@ class S3Store(ObjectStore):
                 path, content, use_multipart=len(content) > _PART_BYTES, chunk_size=_PART_BYTES, max_concurrency=2
             )
 
-        self._hedger.run_upload(upload, len(content))
+        self._write_hedger.run_request(upload, len(content))
 
     def _create(self, path: str, buffers: Sequence[Buffer]) -> bool:
         content = b"".join(buffers)
@@ -96,9 +98,11 @@ class S3Store(ObjectStore):
 
     def _get(self, path: str, max_length: int | None) -> bytes:
         if max_length is None:
-            return self._client.get(path).bytes().to_bytes()
+            # The size is unknown, so only the wait for the response's headers is hedged.
+            return self._read_hedger.run_request(partial(self._client.get, path), 0).bytes().to_bytes()
         try:
-            return self._client.get_range(path, start=0, length=max_length).to_bytes()
+            request = partial(self._client.get_range, path, start=0, length=max_length)
+            return self._read_hedger.run_request(request, max_length).to_bytes()
         except BaseError as error:
             if "InvalidRange" in str(error):  # No range of an empty object is satisfiable.
                 return b""
@@ -107,7 +111,8 @@ class S3Store(ObjectStore):
     def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]:
         starts, ends = _merge_ranges(ranges)
         try:
-            spans = self._client.get_ranges(path, starts=starts, ends=ends, coalesce=0)
+            request = partial(self._client.get_ranges, path, starts=starts, ends=ends, coalesce=0)
+            spans = self._read_hedger.run_request(request, sum(ends) - sum(starts))
         except BaseError as error:
             if "InvalidRange" in str(error):
                 raise CorruptObjectError(f"object {path} in {self.url} ends before byte {ends[-1]}") from error

@@ -160,8 +160,8 @@ class ShardLeases:
                 should_claim = shard in self._running
             else:
                 free_s = time.monotonic() - self._free_since_s.setdefault(shard, time.monotonic())
-                has_room = len(self._running) < self._get_fair_share() or free_s > CLAIM_DELAY_S
-                should_claim = shard in self._running or (may_add_shards and has_room)
+                is_eligible = len(self._running) < self._get_fair_share() or free_s > CLAIM_DELAY_S
+                should_claim = shard in self._running or (may_add_shards and is_eligible)
             if not should_claim:
                 continue
             revision = await self._metadata.compare_and_swap(

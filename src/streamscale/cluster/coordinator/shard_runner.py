@@ -20,11 +20,13 @@ from streamscale.cluster.coordinator.entry_builder import EntryBuilder
 from streamscale.cluster.coordinator.job_records import JobRecords
 from streamscale.cluster.records import JobRecord
 from streamscale.storage.base import ObjectStore, StoreError
-from streamscale.storage.hedging import UploadHedger
+from streamscale.storage.hedging import RequestHedger
 
 # Entries start at least this far apart for each job of the shard, up to the maximum.
 _GATHER_TIME_PER_JOB_S = 0.002
 MAX_GATHER_TIME_S = 0.1
+# Superseded state is freed by a fold. A slow log reaches one after this time, by writing empty entries.
+MAX_FOLD_DELAY_S = 600.0
 _PADDING_INTERVAL_S = 0.02
 MAX_CONCURRENT_ENTRY_COUNT = 8
 _RETRY_DELAY_S = 0.2
@@ -44,7 +46,7 @@ class ShardEnvironment:
     records: JobRecords
     get_time_s: Callable[[], float]
     on_event: Callable[[], None]
-    hedger: UploadHedger = field(default_factory=UploadHedger)
+    hedger: RequestHedger = field(default_factory=RequestHedger)
 
 
 class ShardRunner:
@@ -60,7 +62,7 @@ class ShardRunner:
         self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_ENTRY_COUNT)
         self._has_folds = asyncio.Event()
         self._has_outdated_records = asyncio.Event()
-        self._deleted_sequence = 0  # of the latest deletion of a job
+        self._padded_sequence = 0  # entries up to this one are written even if they are empty
 
     async def run(self) -> None:
         """Coordinate the shard until another coordinator fences this one."""
@@ -112,7 +114,8 @@ class ShardRunner:
         for record in environment.records.list_records(self._shard):
             if not admit_record(record):
                 self._core.remove_job(record.name)
-        self._deleted_sequence = max((job.deleted_sequence for job in log.state.jobs.values()), default=0)
+        if deleted_sequence := max((job.deleted_sequence for job in log.state.jobs.values()), default=0):
+            self._request_truncation(deleted_sequence)
         self._core.add_shard(self._shard, log.state, environment.get_time_s())
         environment.on_event()
         return builder
@@ -126,28 +129,35 @@ class ShardRunner:
         return is_admitted
 
     async def _start_entries(self, log: ManifestLog, builder: EntryBuilder, tasks: asyncio.TaskGroup) -> None:
+        scheduled_fold_sequence = 0
         while True:
             await self._write_slots.acquire()
             self.has_commits.clear()
             commits, changes = builder.take_content()
-            if not (commits or changes or self._needs_padding(log)):
+            if not (commits or changes or log.last_sequence < self._padded_sequence):
                 self._write_slots.release()
                 await self.has_commits.wait()
                 continue
             entry = log.create_entry(commits, changes)
             if any(change.definition.is_deleted for change in changes):
-                self._deleted_sequence = entry.sequence
+                self._request_truncation(entry.sequence)
+            if commits and entry.sequence > scheduled_fold_sequence:
+                scheduled_fold_sequence = self._objects.get_fold_sequence(entry.sequence)
+                asyncio.get_running_loop().call_later(MAX_FOLD_DELAY_S, self._request_padding, scheduled_fold_sequence)
             self._writes.put_nowait((entry, tasks.create_task(self._write_entry(log, entry))))
             gather_s = min(MAX_GATHER_TIME_S, _GATHER_TIME_PER_JOB_S * len(self._core.job_names[self._shard]))
             await asyncio.sleep(gather_s if commits or changes else max(gather_s, _PADDING_INTERVAL_S))
 
-    def _needs_padding(self, log: ManifestLog) -> bool:
-        """A deleted job's data is freed once its entries are truncated. An idle log gets there with empty entries."""
-        end_sequence = self._objects.get_fold_sequence(self._deleted_sequence) + self._objects.snapshot_interval
-        return self._deleted_sequence > 0 and log.last_sequence < end_sequence
+    def _request_padding(self, last_sequence: int) -> None:
+        self._padded_sequence = max(self._padded_sequence, last_sequence)
+        self.has_commits.set()
+
+    def _request_truncation(self, sequence: int) -> None:
+        """A deleted job's output is freed once its entries are truncated, which takes two folds."""
+        self._request_padding(self._objects.get_fold_sequence(sequence) + self._objects.snapshot_interval)
 
     async def _write_entry(self, log: ManifestLog, entry: Manifest) -> None:
-        await self._retry_request(partial(self._environment.hedger.run_upload, partial(log.write_entry, entry), 0))
+        await self._retry_request(partial(self._environment.hedger.run_request, partial(log.write_entry, entry), 0))
 
     async def _acknowledge_entries(self, log: ManifestLog, builder: EntryBuilder) -> None:
         while True:
