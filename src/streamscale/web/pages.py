@@ -12,16 +12,16 @@ SHARED_SCRIPTS = ("elements.js", "charts.js")
 
 
 def render_dashboard() -> str:
-    return _render_page(("graph.js", "table.js", "pages.js", "dashboard.js"), None)
+    return render_page(("graph.js", "table.js", "pages.js", "dashboard.js"), None)
 
 
 def write_report_html(report: object, path: Path, freshness_target_s: float) -> None:
     """Write the charts and figures of report, which is the content of report.json, to path."""
     data = {"report": report, "freshness_target_s": freshness_target_s}
-    path.write_text(_render_page(("report.js",), data), encoding="utf-8")
+    path.write_text(render_page(("report.js",), data), encoding="utf-8")
 
 
-def _render_page(script_names: tuple[str, ...], data: object) -> str:
+def render_page(script_names: tuple[str, ...], data: object) -> str:
     script = "\n".join(_read_asset(name) for name in SHARED_SCRIPTS + script_names)
     style = _read_asset("style.css")
     return Template(_read_asset("page.html")).substitute(
