@@ -6,12 +6,10 @@ import os
 import pytest
 import uvloop
 
-from streamscale import partition_gate
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.storage.factory import open_store
 from tests.support.services import MinioServer, PostgresServer
 from tests.support.tools import extend_path
-from tests.support.waiting import wait_until
 
 
 def pytest_configure():
@@ -96,17 +94,3 @@ def postgres_server():
 def postgres_dsn(postgres_server):
     """An empty database."""
     return postgres_server.create_database()
-
-
-@pytest.fixture
-def set_partitioned(tmp_path, monkeypatch):
-    """A function that partitions or heals the test process."""
-    path = tmp_path / "partitioned"
-    monkeypatch.setenv(partition_gate.PARTITION_FILE_VARIABLE, str(path))
-
-    def set_state(is_partitioned):
-        path.touch() if is_partitioned else path.unlink(missing_ok=True)
-        wait_until(lambda: partition_gate.is_partitioned() == is_partitioned)
-
-    yield set_state
-    set_state(False)

@@ -1,6 +1,7 @@
 """`streamscale submit`: starts a job, or replaces its code. The file runs here, never in the controller."""
 
 import argparse
+import os
 import sys
 from contextlib import redirect_stdout
 from pathlib import Path
@@ -66,6 +67,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_submit(arguments: argparse.Namespace) -> None:
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # A thread for each core doubles the cost of importing NumPy.
     from streamscale.cli.job_loading import load_submission, rebuild_previous_graph
     from streamscale.cli.tables import print_json, print_text
     from streamscale.cluster.submission import SubmitRequest

@@ -17,7 +17,6 @@ from typing import TextIO
 import msgspec
 
 from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize, RoleConfig
-from streamscale.partition_gate import PARTITION_FILE_VARIABLE
 from streamscale.storage.durable_files import write_atomically
 
 KILL_POLL_INTERVAL_S = 0.005
@@ -95,7 +94,6 @@ class RoleProcess:
         self._environment = environment or {}
         self._spec_path = directory.processes / f"{name}.json"
         self.pid_path = directory.processes / f"{name}.pid"
-        self._partition_path = directory.processes / f"{name}.partitioned"
 
     def start(self) -> None:
         """Start the process, unless it is running."""
@@ -114,7 +112,6 @@ class RoleProcess:
                     **os.environ,
                     **self._environment,
                     "STREAMSCALE_PID_FILE": str(self.pid_path),
-                    PARTITION_FILE_VARIABLE: str(self._partition_path),
                 },
                 pass_fds=[pid_file.fileno()],
                 start_new_session=True,
@@ -154,13 +151,6 @@ class RoleProcess:
 
     def resume(self) -> None:
         self._send_signal(signal.SIGCONT)
-
-    def set_partitioned(self, is_partitioned: bool) -> None:
-        """Block or unblock all network, metadata and store traffic of the process and its workers."""
-        if is_partitioned:
-            self._partition_path.touch()
-        else:
-            self._partition_path.unlink(missing_ok=True)
 
     def _send_signal(self, signal_number: int) -> bool:
         pid = self.get_pid()

@@ -139,7 +139,6 @@ class NodeRecord(msgspec.Struct, frozen=True):
     node_id: str
     address: str  # the agent's own port, on which a controller asks for the node's release
     capacity: NodeCapacity
-    is_cpu_starved: bool = False  # see StarvationDetector
     is_terminating: bool = False  # the agent received SIGTERM, and exits once the node is drained
 
 
