@@ -43,8 +43,6 @@ class RequestHedger:
             self._unit_latencies_s.append((time.monotonic() - start_s) / unit_count)
         return result
 
-    run_upload = run_request
-
     def _acquire_hedge(self, elapsed_s: float, unit_count: float) -> bool:
         with self._lock:
             expected_s = statistics.median_high(self._unit_latencies_s) * unit_count
@@ -53,6 +51,3 @@ class RequestHedger:
                 return False
             self._hedge_budget = max(0.0, self._hedge_budget - 1)
             return True
-
-
-UploadHedger = RequestHedger

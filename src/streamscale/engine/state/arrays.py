@@ -108,6 +108,59 @@ class SpillingArray:
             raise CorruptObjectError(f"local state file {self._path} is corrupt: it does not match its checksums")
 
 
+class RecordArray(SpillingArray):
+    """Adds a write-back cache of one batch's elements, so that all its reads and writes cost one gather and scatter."""
+
+    def __init__(self, dtype: DTypeLike, length: int, path: Path) -> None:
+        super().__init__(dtype, length, path)
+        self._cached_indexes: Rows | None = None
+        self._cached_elements = self._data[:0].copy()
+        self._is_dirty = False
+
+    def cache_elements(self, indexes: Rows, elements: NDArray[Any]) -> None:
+        """Take ownership of elements, which must equal take(indexes)."""
+        self._flush_cache()
+        self._cached_indexes, self._cached_elements = indexes.copy(), elements
+
+    def take(self, indexes: Rows) -> NDArray[Any]:
+        if self._access_cache(indexes):
+            return view_opaque(self._cached_elements).copy().view(self._data.dtype)
+        return super().take(indexes)
+
+    def put(self, indexes: Rows, elements: NDArray[Any]) -> None:
+        self._flush_cache()
+        super().put(indexes, elements)
+
+    def read_field(self, name: str, indexes: Rows) -> NDArray[Any]:
+        if self._access_cache(indexes):
+            return view_opaque(field := self._cached_elements[name]).copy().view(field.dtype)
+        return super().read_field(name, indexes)
+
+    def write_field(self, name: str, indexes: Rows, values: Any) -> None:
+        if self._access_cache(indexes):
+            self._cached_elements[name], self._is_dirty = values, True
+        else:
+            super().write_field(name, indexes, values)
+
+    def scan_chunks(self, length: int) -> Iterator[tuple[int, NDArray[Any]]]:
+        self._flush_cache()
+        return super().scan_chunks(length)
+
+    def _access_cache(self, indexes: Rows) -> bool:
+        """Return whether the cache holds exactly indexes. Otherwise flush it."""
+        cached = self._cached_indexes
+        if cached is not None and len(cached) == len(indexes) and not np.count_nonzero(cached != indexes):
+            return True
+        self._flush_cache()
+        return False
+
+    def _flush_cache(self) -> None:
+        if self._cached_indexes is not None:
+            if self._is_dirty:
+                super().put(self._cached_indexes, self._cached_elements)
+            self._cached_indexes, self._cached_elements, self._is_dirty = None, self._data[:0].copy(), False
+
+
 def _map_file(path: Path, current: NDArray[Any], length: int, is_new: bool) -> NDArray[Any]:
     with open(path, "w+b" if is_new else "r+b") as file:
         if is_new:

@@ -10,9 +10,9 @@ from streamscale.checkpoint.references import ObjectRange, SegmentInfo, SegmentR
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.compaction import CompactionPlanner
 from streamscale.engine.state.exports import build_compaction_export, build_delta_export, copy_rows
-from streamscale.engine.state.layout import Rows
 from streamscale.engine.state.segments import SegmentDraft, ValueReader, encode_segment
 from streamscale.engine.state.table import RowTable
+from streamscale.engine.state.undo import ChangedRows
 from streamscale.graph.assignment import KeyGroupMask
 
 # A smaller compaction replaces its checkpoint's delta. It delays the commit by milliseconds, and saves a request.
@@ -49,16 +49,18 @@ class CheckpointWriter:
         self,
         since_epoch: int,
         epoch: int,
-        rows: Rows,
+        changes: ChangedRows,
         owned: KeyGroupMask,
         allow_new_bases: bool,
         upload: Upload | None,
     ) -> Iterator[WrittenSegment]:
-        """Yield the segments of the checkpoint at epoch, in which rows changed."""
+        """Yield the segments of the checkpoint at epoch."""
         delta_key_groups = np.ones_like(owned)
         if self._compaction is not None:
             yield from self._finish_compaction(self._compaction, epoch)
-        elif len(rows) and (compaction := self.planner.plan_compaction(owned, len(rows), allow_new_bases)):
+        elif len(changes.rows) and (
+            compaction := self.planner.plan_compaction(owned, len(changes.rows), allow_new_bases)
+        ):
             export = build_compaction_export(self._table, epoch, compaction, self.planner.base_epochs)
             drafts = list(copy_rows(self._table, export))
             size_bytes = len(export.rows) * self.planner.row_bytes + sum(draft.value_bytes for draft in drafts)
@@ -71,7 +73,7 @@ class CheckpointWriter:
             else:
                 delta_key_groups = ~compaction.key_groups
                 yield from self._encode_drafts(iter(drafts), epoch, is_delta=False)
-        if len(rows) and (delta := build_delta_export(self._table, rows, delta_key_groups, since_epoch, epoch)):
+        if len(changes.rows) and (delta := build_delta_export(changes, delta_key_groups, since_epoch, epoch)):
             yield from self._encode_drafts(copy_rows(self._table, delta), epoch, is_delta=True)
 
     def release_key_groups(self, key_groups: KeyGroupMask) -> None:

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from streamscale.engine.state.arrays import SpillingArray
-from streamscale.engine.state.layout import FREE, Rows
+from streamscale.engine.state.layout import FREE, Records, Rows
 from streamscale.graph.key_groups import Hashes
 
 # Row 0 is never allocated, so a zero slot is empty.
@@ -30,13 +30,14 @@ class HashIndex:
         self._previous_slots: SpillingArray | None = None
         self._unmigrated_rows = range(0)
 
-    def find_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
-        """Return the row of each identity, or NO_ROW."""
-        rows = _probe_slots(self._slots, self._records, hashes, tags)
+    def find_rows(self, hashes: Hashes, tags: Hashes) -> tuple[Rows, Records]:
+        """Return the row of each identity, or NO_ROW, and a copy of those rows."""
+        rows, records = _probe_slots(self._slots, self._records, hashes, tags)
         if self._previous_slots is not None:
             missing = np.flatnonzero(rows == NO_ROW)
-            rows[missing] = _probe_slots(self._previous_slots, self._records, hashes[missing], tags[missing])
-        return rows
+            rows[missing], found = _probe_slots(self._previous_slots, self._records, hashes[missing], tags[missing])
+            records.put(missing, found)
+        return rows, records
 
     def reserve_slots(self, added_count: int, existing_row_count: int) -> None:
         """Prepare for insert_rows. This is the only step that can fail, on a full disk."""
@@ -72,22 +73,23 @@ class HashIndex:
         self._unmigrated_rows = range(len(self._records))
 
 
-def _probe_slots(slots: SpillingArray, records: SpillingArray, hashes: Hashes, tags: Hashes) -> Rows:
+def _probe_slots(slots: SpillingArray, records: SpillingArray, hashes: Hashes, tags: Hashes) -> tuple[Rows, Records]:
     mask = len(slots) - 1
     positions = hashes.view(np.int64) & mask
     rows = slots.take(positions).astype(np.int64)
     candidates, pending, step = rows, np.arange(len(rows)), 0
+    found = stored = records.take(rows)
     while True:
-        stored = records.take(candidates)
         is_other = (stored["hash"] != hashes) | (stored["tag"] != tags)
         (collisions,) = (is_other & (candidates != NO_ROW)).nonzero()
         if not len(collisions):
-            return rows
+            return rows, found
         # Triangular probing visits every slot of a power-of-two array and has shorter tails than linear probing.
         step += 1
         pending, hashes, tags = pending[collisions], hashes[collisions], tags[collisions]
         positions = (positions[collisions] + step) & mask
         rows[pending] = candidates = slots.take(positions).astype(np.int64)
+        found.put(pending, stored := records.take(candidates))
 
 
 def _fill_slots(slots: SpillingArray, rows: Rows, hashes: Hashes) -> None:

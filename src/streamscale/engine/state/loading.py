@@ -96,8 +96,7 @@ class SegmentLoader:
 
     def _apply_records(self, segment: SegmentRows, records: Records) -> None:
         hashes = records["hash"].copy()
-        rows = self._table.index.find_rows(hashes, records["tag"])
-        previous_records = self._table.get_records(rows)
+        rows, previous_records = self._table.index.find_rows(hashes, records["tag"])
         for name, value_log in self._table.value_logs.items():
             references, previous = records[name], previous_records[name]
             is_omitted, is_in_segment = references["location"] == UNCHANGED, references["location"] >= INCLUDED

@@ -58,11 +58,10 @@ def _reduce_rows(operation: np.ufunc, rows: NDArray[np.uint8]) -> Any:
 
 def unmix_hashes(hashes: Hashes) -> Hashes:
     """Invert mix_integers. The hash of an integer key becomes the key, whose high bytes rarely vary."""
-    values = hashes ^ (hashes >> np.uint64(31))
-    values ^= values >> np.uint64(62)
-    for multiplier, shift in ((0x94D049BB133111EB, 27), (0xBF58476D1CE4E5B9, 30)):
+    values, shifted = hashes.copy(), np.empty(len(hashes), np.uint64)
+    for shift, multiplier in ((31, 0x94D049BB133111EB), (27, 0xBF58476D1CE4E5B9), (30, 1)):
+        values ^= np.right_shift(values, np.uint64(shift), out=shifted)
+        values ^= np.right_shift(values, np.uint64(2 * shift), out=shifted)
         values *= np.uint64(pow(multiplier, -1, 2**64))
-        values ^= values >> np.uint64(shift)
-        values ^= values >> np.uint64(2 * shift)
     values -= np.uint64(0x9E3779B97F4A7C15)
     return values

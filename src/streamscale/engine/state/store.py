@@ -26,7 +26,7 @@ from streamscale.engine.state.sources import create_memory_source
 from streamscale.engine.state.table import RowTable
 from streamscale.engine.state.undo import UndoLog
 from streamscale.graph.assignment import KeyGroupMask
-from streamscale.graph.key_groups import Hashes
+from streamscale.graph.key_groups import Hashes, get_key_groups
 from streamscale.storage.base import ObjectStore
 
 _POLL_DURATION_S = 0.008
@@ -92,14 +92,15 @@ class StateStore:
 
     def find_rows(self, hashes: Hashes, tags: Hashes) -> tuple[Rows, NDArray[np.bool_]]:
         """Return (rows, is_new). A missing key gets a row of zeros and empty values."""
-        rows = self._table.index.find_rows(hashes, tags)
+        rows = self._table.find_rows(hashes, tags)
         is_new = self._table.read_field("status", rows) != LIVE
         if is_new.any():
             is_missing = rows == NO_ROW
             self._undo_log.stamp_rows(rows[is_new & ~is_missing], self._epoch)
             rows[is_missing] = created_rows = self._table.allocate_rows(hashes[is_missing])
-            self._undo_log.record_created(created_rows)
+            self._undo_log.record_created(created_rows, get_key_groups(hashes[is_missing], len(self._owned)))
             self._table.reset_rows(rows[is_new], hashes[is_new], tags[is_new], self._epoch, LIVE)
+            self._table.cache_rows(rows)
         return rows, is_new
 
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
@@ -146,10 +147,10 @@ class StateStore:
         """Return the segments of the current epoch, encoded lazily. Consume all of them before any other call."""
         self._finish_restore()
         since_epoch = self._undo_log.checkpoint_epoch
-        rows = self._undo_log.close_interval(self._epoch)
+        changes = self._undo_log.close_interval(self._epoch)
         if allow_new_bases and self._writer.planner.advance_purged_epochs(self._committed_epoch):
             self._table.purge_tombstones(self._writer.planner.purged_epochs)
-        return self._writer.write_checkpoint(since_epoch, self._epoch, rows, self._owned, allow_new_bases, upload)
+        return self._writer.write_checkpoint(since_epoch, self._epoch, changes, self._owned, allow_new_bases, upload)
 
     def commit(self, epoch: int) -> None:
         self._committed_epoch = max(self._committed_epoch, epoch)

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.engine.state.arrays import SpillingArray
+from streamscale.engine.state.arrays import RecordArray
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.index import HashIndex
@@ -29,7 +29,7 @@ class RowTable:
         self.key_group_bytes = np.zeros(layout.key_group_count, np.int64)
         self.row_count = 0  # live rows and tombstones
         self.live_row_count = 0
-        self._records = SpillingArray(layout.dtype, _BLOCK_ROW_COUNT, directory / "rows")
+        self._records = RecordArray(layout.dtype, _BLOCK_ROW_COUNT, directory / "rows")
         self.index = HashIndex(self._records, directory)
         self.value_logs = {
             name: ValueLog(self._records, name, directory / f"values-{index}", background, quota)
@@ -43,6 +43,15 @@ class RowTable:
         self._free_rows: list[Rows] = []
         # Field -> a lower bound of its values in each block of rows, for the fields that find_due_rows has searched.
         self._block_minima: dict[str, NDArray[np.int64]] = {}
+
+    def find_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
+        """Return the row of each identity, or NO_ROW. Accesses to exactly these rows are then sequential."""
+        rows, records = self.index.find_rows(hashes, tags)
+        self._records.cache_elements(rows, records)
+        return rows
+
+    def cache_rows(self, rows: Rows) -> None:
+        self._records.cache_elements(rows, self.get_records(rows))
 
     def read_field(self, name: str, rows: Rows) -> NDArray[Any]:
         return self._records.read_field(name, rows)

@@ -4,12 +4,21 @@ from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from streamscale.engine.state.layout import Records, Rows
 from streamscale.engine.state.table import RowTable
 
-# Changed rows and their previous records; None for rows that were created.
-_Change = tuple[Rows, Records | None]
+
+class ChangedRows(NamedTuple):
+    rows: Rows
+    key_groups: NDArray[np.uint16]  # of each row
+
+
+class _Change(NamedTuple):
+    rows: Rows
+    key_groups: NDArray[np.uint16]
+    previous_records: Records | None  # None if the rows were created
 
 
 class _Interval(NamedTuple):
@@ -32,24 +41,28 @@ class UndoLog:
         since_epochs = [interval.since_epoch for interval in self._intervals]
         return [*since_epochs, self.checkpoint_epoch] if self._changes else since_epochs
 
-    def record_created(self, rows: Rows) -> None:
-        self._changes.append((rows, None))
+    def record_created(self, rows: Rows, key_groups: NDArray[np.int64]) -> None:
+        self._changes.append(_Change(rows, key_groups.astype(np.uint16), None))
 
     def stamp_rows(self, rows: Rows, epoch: int) -> None:
         """Prepare distinct rows for a change in epoch."""
-        unsaved = rows.compress(self._table.read_field("epoch", rows) <= self.checkpoint_epoch)
-        if len(unsaved):
-            self._changes.append((unsaved, self._table.get_records(unsaved)))
-            self._table.write_field("epoch", unsaved, epoch)
+        is_unsaved = self._table.read_field("epoch", rows) <= self.checkpoint_epoch
+        if unsaved_count := np.count_nonzero(is_unsaved):
+            records = self._table.get_records(rows)
+            if unsaved_count < len(rows):
+                records = records.compress(is_unsaved)
+            self._changes.append(_Change(rows.compress(is_unsaved), records["key_group"].copy(), records))
+            self._table.write_field("epoch", rows, epoch)
 
-    def close_interval(self, epoch: int) -> Rows:
+    def close_interval(self, epoch: int) -> ChangedRows:
         """End the interval at the checkpoint of epoch, and return its changed rows."""
         since_epoch, self.checkpoint_epoch = self.checkpoint_epoch, epoch
         if not self._changes:
-            return np.zeros(0, np.int64)
+            return ChangedRows(np.zeros(0, np.int64), np.zeros(0, np.uint16))
         changes, self._changes = self._changes, []
         self._intervals.append(_Interval(since_epoch, epoch, changes))
-        return np.concatenate([rows for rows, _ in changes])
+        rows, key_groups, _ = zip(*changes, strict=True)
+        return ChangedRows(np.concatenate(rows), np.concatenate(key_groups))
 
     def discard_committed(self, epoch: int) -> None:
         while self._intervals and self._intervals[0].epoch <= epoch:
@@ -59,7 +72,7 @@ class UndoLog:
         """Return the table to its last checkpoint at or before epoch, and empty the log."""
         self.discard_committed(epoch)
         changes = [change for interval in self._intervals for change in interval.changes] + self._changes
-        for rows, records in reversed(changes):
+        for rows, _, records in reversed(changes):
             if records is None:
                 self._table.free_rows(rows)
             else:
