@@ -31,6 +31,7 @@ class LevellingOptions(msgspec.Struct, frozen=True):
     limit: float = 1.0  # the load up to which a worker is left as it is
     lost_slots: Collection[Slot] = ()  # their subtasks are placed again, although their nodes are listed
     absorbing_groups: Collection[str] = ()  # their other subtasks take over the missing ones, even if slots are idle
+    move_limit: float = 0.0  # up to this load, workers above limit only get smaller shares, and no subtask moves
 
 
 class LevellingResult(NamedTuple):
@@ -120,7 +121,10 @@ class _Leveller:
     def _needs_moves(self, solution: _Solution) -> bool:
         """A job that fits one worker is not split only because its node is full."""
         single_worker_load = self._group_loads.sum() / self._table.speeds[solution.subtasks.workers].min()
-        return bool(min(single_worker_load, solution.loads.max()) > self._options.limit + LOAD_TOLERANCE)
+        return bool(
+            min(single_worker_load, solution.loads.max())
+            > max(self._options.limit, self._options.move_limit) + LOAD_TOLERANCE
+        )
 
     def _solve_shares(self, subtasks: Subtasks) -> _Solution:
         limit, worker_loads = self._options.limit, np.zeros(len(self._slots))

@@ -12,7 +12,7 @@ Indexes = NDArray[np.int64]
 MIN_RELATIVE_SHARE = 0.15
 _MAX_ITERATION_COUNT = 60
 _STEP_EXPONENT = 1.5  # 2 and above oscillate
-_LOAD_RESOLUTION = 3e-4
+_LOAD_RESOLUTION = 1e-3
 
 
 class WorkerTable(NamedTuple):

@@ -40,6 +40,8 @@ def place_weighted_job(
     if best and not is_uniform:
         best = candidates.level_on_nodes(ledger.nodes[node_id] for node_id in sorted(node_ids))
     is_sufficient = best is not None and best.peak_load <= options.keep_limit + LOAD_TOLERANCE
+    if not is_sufficient and options.fill_limit < 1:  # the caller tries again without the margin
+        return None
     max_count = (1 - MIN_NODE_SAVING) * candidates.count_dedicated(ledger.nodes[node_id] for node_id in node_ids)
     for nodes in itertools.islice(candidates.iterate_node_sets(node_ids), MAX_NODE_COUNT_TRIALS):
         if is_sufficient and (not may_pack or candidates.count_dedicated(nodes) >= max_count):
@@ -126,7 +128,8 @@ class _NodeCandidates:
         capacity = sum(max(0.0, node.free_slots) * node.speed for node in headrooms.values())
         mean_load = get_total_slots(self._demand) / max(capacity, 1.0)
         limit = min(self.limit, max(MIN_LEVELLING_LIMIT, self._options.keep_limit * mean_load))
-        return level_job(self._current, self._demand, headrooms, LevellingOptions(limit))
+        move_limit = self.limit if headrooms.keys() <= self._resident.keys() else limit  # an added node gets its part
+        return level_job(self._current, self._demand, headrooms, LevellingOptions(limit, move_limit=move_limit))
 
     def _get_order(self, node: LedgerNode) -> tuple[bool, bool, int]:
         return not node.is_ready, not self._is_shared(node), node.sequence_number
