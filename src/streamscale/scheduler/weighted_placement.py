@@ -32,7 +32,7 @@ def place_weighted_job(
     subtask_count = sum(group.parallelism for group in demand.values())
     may_pack = options.packs_by_shares and 1 < get_total_slots(demand) < (1 - MIN_NODE_SAVING) * subtask_count
     node_ids = get_node_ids(placement or {})
-    is_uniform = node_ids.isdisjoint(ledger.speeds)
+    is_uniform = ledger.unmeasured_speed == 1 and node_ids.isdisjoint(ledger.speeds)
     if is_uniform and not may_pack:
         return WeightedPlacement(placement) if placement else None
     candidates = _NodeCandidates(ledger, job, demand, current, options)
@@ -116,7 +116,7 @@ class _NodeCandidates:
             if node in nodes or not self.is_usable(node) or not (options.use_empty_nodes or node.is_in_use):
                 continue
             nodes[node] = None
-            node_capacity = max(0.0, self._get_free_slots(node)) * node.speed
+            node_capacity = max(0.0, self._get_free_slots(node)) * self._get_speed(node)
             capacity, largest = capacity + node_capacity, max(largest, node_capacity)
             fits = total_slots <= capacity * self.limit and total_slots / options.degraded_limit <= capacity - largest
             if fits and len(nodes) >= min_count:
@@ -133,6 +133,10 @@ class _NodeCandidates:
 
     def _get_order(self, node: LedgerNode) -> tuple[bool, bool, int]:
         return not node.is_ready, not self._is_shared(node), node.sequence_number
+
+    def _get_speed(self, node: LedgerNode) -> float:
+        is_measured = node.node_id in self._resident or node.node_id in self._ledger.speeds or self._is_shared(node)
+        return node.speed if is_measured else self._ledger.unmeasured_speed
 
     def _get_footprint(self, node: LedgerNode) -> Footprint:
         return node.footprints.get(self._job) or Footprint()
@@ -151,5 +155,5 @@ class _NodeCandidates:
             self._get_free_slots(node),
             (node.free_worker_count + footprint.worker_count - resident.worker_count) * WORKER_MEMORY_BYTES,
             node.free_bytes + footprint.state_bytes - resident.state_bytes,
-            node.speed,
+            self._get_speed(node),
         )
