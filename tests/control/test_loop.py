@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Decision, GroupDecision
+from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.autoscaler.work import GroupWork
 from streamscale.control.loop import ControlLoop
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.graph.spec import JobGraph, OperatorSpec
@@ -366,3 +368,35 @@ def test_new_overloaded_job_is_not_migrated_before_its_first_scale_up():
     cluster.run_cycles(2)
     assert cluster.rescales
     assert cluster.views["new"].generation == 1
+
+
+def test_slow_node_withdraws_a_long_scale_down_and_sheds_its_load_first():
+    cluster = start_cluster({"job": (12, 11.4)})
+    cluster.set_decision("job", 10, 9.5)
+    view, nodes = cluster.views["job"], list(cluster.nodes.values())
+    slots = cluster.get_slots("job")
+
+    def plan_with_slow_node(now_s):
+        factors = {slot: 2 if slot.node_id == "n0" else 1 for slot in slots}
+        work = [
+            GroupWork(slot, "events", now_s, 100 * now_s, 0.4 * now_s * factor, 0.4 * now_s, 0)
+            for slot, factor in factors.items()
+        ]
+        cluster.loop.evaluate_job("job", JobMetrics(now_s, 1, view.generation, {}, work=work), now_s)
+        return cluster.loop.plan_cycle(nodes, now_s)
+
+    assert [action.cause for action in plan_with_slow_node(100).rescales] == ["policy"]
+    withdrawal_times_s = [now_s for now_s in range(101, 106) if plan_with_slow_node(now_s).withdrawn_jobs == ["job"]]
+    assert withdrawal_times_s == [103, 104, 105]
+    cluster.loop.update_job(view, 105)
+    [action] = plan_with_slow_node(106).rescales
+    assert (action.cause, action.reason) == ("overload", "Node n0 runs at 50% of normal speed.")
+
+
+def test_terminating_node_is_emptied_before_its_replacement_is_ready():
+    cluster = start_cluster({"job": (10, 9.5)})
+    cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_terminating=True)
+    cluster.run_cycles(1)
+    assert sorted(cluster.nodes) == ["n1", "n2", "n3", "n4", "n5"]
+    cluster.run_cycles(STARTUP_S + 1)
+    assert len(set(cluster.get_slots("job"))) == 10

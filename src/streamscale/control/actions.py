@@ -52,6 +52,7 @@ class Plan(msgspec.Struct):
 
     starts: list[PlacementAction] = []
     rescales: list[PlacementAction] = []
+    withdrawn_jobs: list[str] = []  # their rescales in flight should be aborted, if they still can be
     node_request_count: int = 0
     released_node_ids: list[str] = []
     # (job, outcome) for the history: each applied decision, and each deferral, refusal and recommendation once.

@@ -72,6 +72,7 @@ class Cycle:
         self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
         self.accepted: dict[str, tuple[Move, WeightedPlacement]] = {}
         self.pending_jobs: set[str] = set()
+        self.interim_jobs: set[str] = set()  # their accepted moves last only until the requested nodes are ready
         self.underprovisioned_jobs: set[str] = set()  # they lack what they need to stay fresh, even with new nodes
         self.remaining_start_count = max_start_count
         self.deferred_starts: list[ManagedJob] = []  # beyond max_start_count
@@ -148,6 +149,7 @@ class Cycle:
             return False
         if name in self.pending_jobs and result.peak_load > job.overload_limit:
             self._requested_node_ids.update(self.ledger.get_footprints(name))
+            self.interim_jobs.add(name)
         self.pending_jobs.discard(name)
         self.accept_move(job, move, result.weighted)
         return True

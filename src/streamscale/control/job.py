@@ -50,6 +50,7 @@ class ManagedJob:
         self.first_measured_at_s = -math.inf
         self._measured_slots: dict[str, float] = {}  # of the forward groups whose held reservation is higher
         self.moved_at_s = -math.inf
+        self.is_move_optional = False  # the last move only saves nodes
         self._held_until_s = self._retry_at_s = -math.inf
         self._failure_count = 0
 
@@ -85,6 +86,13 @@ class ManagedJob:
         return get_total_slots(self.demand) <= 1
 
     @property
+    def is_scaling_down(self) -> bool:
+        """Whether the decision only removes subtasks from a job that is within its bounds."""
+        current, bounds = self.parallelism, get_group_bounds(self.view.graph, self.view.settings)
+        decided = self.decision.get_parallelism() if self.decision else current
+        return decided != current and all(decided[name] <= count <= bounds[name][1] for name, count in current.items())
+
+    @property
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 
@@ -117,6 +125,9 @@ class ManagedJob:
         if current:
             self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)
             self.moved_at_s = now_s
+            self.is_move_optional = action.cause == "consolidation" or (
+                action.cause == "policy" and self.is_scaling_down
+            )
         else:
             self.view = msgspec.structs.replace(self.view, placement=target, shares=action.shares, is_running=False)
         self.demand, self._measured_slots = resize_demand(action.demand, current or target), {}

@@ -19,7 +19,7 @@ from streamscale.control.resizing import Resizer, has_catch_up_subtasks, needs_r
 from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint
-from streamscale.scheduler.ledger import Ledger
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED, Ledger
 
 # For this long after a shortage of capacity, no job gets subtasks for its backlog.
 SHORTAGE_HOLD_S = (1800.0, 15.0)  # see ClusterSettings.compress_duration
@@ -137,6 +137,8 @@ class ControlLoop:
         billed_node_ids = {node.node_id for node in nodes if now_s >= node.requested_at_s + self.settings.min_billing_s}
         releasable_node_ids = set() if cycle.deferred_starts else billed_node_ids
         self._consolidator.consolidate_nodes(cycle, releasable_node_ids)
+        self._migrator.record_moves(cycle)
+        plan.withdrawn_jobs = self._migrator.list_withdrawals(cycle)
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
         if plan.node_request_count:
@@ -147,8 +149,10 @@ class ControlLoop:
     def _normalize_metrics(self, job: ManagedJob, metrics: JobMetrics, now_s: float) -> JobMetrics:
         """Update the node speeds from metrics, and return them as they would be at normal speed and equal shares."""
         job.work.add_sample(metrics, self._get_workers_per_slot)
-        if metrics.work and not job.view.pending_placement:  # a prefetch slows the nodes that receive state
-            self._node_speeds.add_observations(job.view.name, job.work.observe_speeds(self._node_speeds.speeds), now_s)
+        observations = job.work.observe_speeds(self._node_speeds.speeds) if metrics.work else {}
+        if job.view.pending_placement:  # a prefetch slows the nodes that receive state, though not by this much
+            observations = {key: values for key, values in observations.items() if max(values) < SLOW_NODE_SPEED}
+        self._node_speeds.add_observations(job.view.name, observations, now_s)
         speeds = self._node_speeds.get_provisional_speeds({work.slot.node_id for work in metrics.work})
         return job.work.normalize_metrics(metrics, job.current, speeds)
 
@@ -219,6 +223,7 @@ class ControlLoop:
         if shortages:
             names.update(name for name, job in self.jobs.items() if has_catch_up_subtasks(job))
         jobs = sorted((self.jobs[name] for name in names), key=self._resizer.get_queue_position)
+        jobs = [job for job in jobs if not (self._migrator.must_shed_load(job) and job.is_scaling_down)]
         refusals: dict[str, RefusalReason] = {}
 
         def resize_jobs(is_catching_up: bool) -> None:

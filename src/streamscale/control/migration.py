@@ -18,6 +18,8 @@ MIGRATION_DELAY_S = (10.0, 4.0)  # see ClusterSettings.compress_duration
 URGENT_BUSY_FRACTION = 0.9
 # A migration that leaves workers overloaded must lower the load of the busiest one by this fraction.
 MIN_LOAD_GAIN = 0.05
+# An optional rescale that has taken this long is aborted if a slow node needs a migration. Most end sooner.
+WITHDRAWAL_DELAY_S = 3.0
 LEVELLING_BACK_OFF_S = 10.0  # unless the busiest worker's load rises by MIN_LOAD_GAIN
 
 
@@ -37,6 +39,7 @@ class OverloadMigrator:
         self._ledger = ledger
         self._overloads: dict[str, tuple[float, float]] = {}  # by job name: (start time, load of the busiest worker)
         self._node_counts_before_loss: dict[str, int] = {}  # by job name, until its lost nodes are replaced
+        self._interim_jobs: set[str] = set()  # levelled while their nodes start
         self._failed_levellings = WeakKeyDictionary[ManagedJob, tuple[float, float]]()  # (time, load of the busiest)
 
     def update_load(self, job: ManagedJob, now_s: float) -> None:
@@ -54,12 +57,30 @@ class OverloadMigrator:
             if len(get_node_ids(view.placement or {})) < node_count:
                 self._node_counts_before_loss.setdefault(view.name, node_count)
 
+    def record_moves(self, cycle: Cycle) -> None:
+        self._interim_jobs = self._interim_jobs - cycle.accepted.keys() | cycle.interim_jobs
+
     def remove_job(self, name: str) -> None:
+        self._interim_jobs.discard(name)
         self._overloads.pop(name, None)
         self._node_counts_before_loss.pop(name, None)
 
     def end_back_off(self, job: ManagedJob) -> None:
         self._failed_levellings.pop(job, None)
+
+    def must_shed_load(self, job: ManagedJob) -> bool:
+        """Return whether a slow node saturates one of the job's workers."""
+        return self._is_urgent(job) and bool(self._list_slow_nodes(job))
+
+    def list_withdrawals(self, cycle: Cycle) -> list[str]:
+        """Return the jobs whose optional rescale in flight delays a migration off a slow node."""
+        jobs = (cycle.jobs[name] for name in self._overloads)
+        return [
+            job.view.name
+            for job in jobs
+            if job.view.pending_placement and job.is_move_optional
+            if cycle.now_s - job.moved_at_s >= WITHDRAWAL_DELAY_S and self.must_shed_load(job)
+        ]
 
     def plan_migrations(self, cycle: Cycle) -> None:
         for name in sorted(self._overloads.keys() | self._node_counts_before_loss.keys()):
@@ -69,15 +90,20 @@ class OverloadMigrator:
                 with isolate_errors(name, cycle.errors):
                     self._plan_migration(cycle, cycle.jobs[name])
 
+    def _is_urgent(self, job: ManagedJob) -> bool:
+        _, peak_load = self._overloads.get(job.view.name, (0.0, 0.0))
+        return peak_load * job.target_utilization > URGENT_BUSY_FRACTION
+
+    def _list_slow_nodes(self, job: ManagedJob) -> list[str]:
+        node_ids = self._ledger.speeds.keys() & self._ledger.get_footprints(job.view.name)
+        return sorted(node_id for node_id in node_ids if self._ledger.nodes[node_id].is_slow)
+
     def _plan_migration(self, cycle: Cycle, job: ManagedJob) -> None:
         name, now_s, ledger = job.view.name, cycle.now_s, self._ledger
         since_s, peak_load = self._overloads.get(name, (now_s, 0.0))
         node_count = self._node_counts_before_loss.get(name, 0)
-        slow_ids = sorted(
-            key for key in ledger.speeds.keys() & ledger.get_footprints(name) if ledger.nodes[key].is_slow
-        )
         reason = "A lost node is replaced." if node_count else "A worker's subtasks need more than its slot."
-        if slow_ids:
+        if slow_ids := self._list_slow_nodes(job):
             reason = f"Node {slow_ids[0]} runs at {ledger.speeds[slow_ids[0]]:.0%} of normal speed."
         max_load = math.inf if node_count or job.is_overcommitted else job.overload_limit
         move = Move("overload", reason, job.demand, min_node_count=node_count, max_peak_load=max_load)
@@ -85,8 +111,9 @@ class OverloadMigrator:
             if node_count:
                 cycle.request_nodes(job, move)
             return
-        is_urgent = peak_load * job.target_utilization > URGENT_BUSY_FRACTION
-        if not (is_urgent or node_count or now_s - since_s >= cycle.settings.compress_duration(*MIGRATION_DELAY_S)):
+        is_urgent = self._is_urgent(job)
+        is_due = now_s - since_s >= cycle.settings.compress_duration(*MIGRATION_DELAY_S)
+        if not (is_due or is_urgent or node_count or name in self._interim_jobs):
             return
         if name not in cycle.pending_jobs:
             if not (try_migration(cycle, job, move) or cycle.reserve_move(job, move)) and peak_load:

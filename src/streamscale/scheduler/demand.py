@@ -7,7 +7,6 @@ from collections.abc import Mapping
 import msgspec
 
 from streamscale.graph.assignment import Placement, Shares, Slot, get_slot_shares
-from streamscale.graph.fitting import DISK_FILL_LIMIT as DISK_FILL_LIMIT
 
 WORKER_MEMORY_BYTES = 64 * 2**20
 

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from streamscale.graph.assignment import Placement, Shares, Slot
 from streamscale.scheduler.demand import (
     JobDemand,
+    NodeHeadroom,
     WeightedPlacement,
     get_footprints,
     get_total_slots,
     get_transit_bytes,
 )
-from streamscale.scheduler.demand import NodeHeadroom as NodeHeadroom
 from streamscale.scheduler.levelling import MAX_ABSORBED_GROWTH, LevellingOptions, level_job
 
 # A worker at most this busy catches up quickly, so no load is moved off it.

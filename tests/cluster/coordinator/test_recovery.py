@@ -26,7 +26,7 @@ def recover_job(slots, node_ids, node_speeds=None, disk_bytes=1000):
     for node_id in node_ids:
         nodes.add_node(node_id, NodeStatus(NodeCapacity(1, 2**30, disk_bytes), {}), 0.0)
     context = JobContext(
-        JobRecord("job", GRAPH, ProgramRef("program"), "shard"), 1, ShardState(), nodes, Instructions()
+        JobRecord("job", GRAPH, ProgramRef("program"), "shard"), 1, ShardState(), nodes, Instructions(), 0.0
     )
     assignment = build_assignment(1, parse_placement("a0", slots), GRAPH.key_group_count)
     context.deployment = build_deployment(GRAPH, replace(assignment, node_speeds=node_speeds or {}), {})

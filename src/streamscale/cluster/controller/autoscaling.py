@@ -43,6 +43,7 @@ class AutoscalingDriver:
         self._archive = archive
         self._tasks = tasks
         self._pending_write_count = 0
+        self._logged_speeds: dict[str, float] = {}
         self._errors: dict[str, str] = {}
         self._job_node_ids: dict[str, set[str]] = {}
 
@@ -108,6 +109,9 @@ class AutoscalingDriver:
         async for action in iterate_in_time_slices((*plan.rescales, *plan.starts)):
             with isolate_errors(action.job, self._errors):
                 self._request_placement(self._table.jobs[action.job], action)
+        for name in plan.withdrawn_jobs:
+            self._withdraw_request(self._table.jobs[name])
+        self._log_speed_changes()
         slow_node_ids = [key for key in plan.released_node_ids if self.loop.get_node_speed(key) < SLOW_NODE_SPEED]
         self._nodes.record_unhealthy_nodes(slow_node_ids, now_s)
         self._nodes.release_nodes(set(plan.released_node_ids) - used_node_ids)
@@ -206,8 +210,25 @@ class AutoscalingDriver:
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
         record = replace(record, rescale=request, manual_parallelism=manual_parallelism)
         job.set_request(request)
-        job.is_writing_request = True
         self._archive.add_entry(job.name, entry)
+        self._start_write(job, record)
+
+    def _withdraw_request(self, job: TrackedJob) -> None:
+        request = job.record.rescale
+        if request and not request.is_withdrawn and not job.is_writing_request:
+            self._start_write(job, replace(job.record, rescale=replace(request, is_withdrawn=True)))
+
+    def _log_speed_changes(self) -> None:
+        previous, self._logged_speeds = (
+            self._logged_speeds,
+            {key: self.get_node_speed(key) for key in self._nodes.nodes},
+        )
+        for node_id, speed in self._logged_speeds.items():
+            if speed != previous.get(node_id, 1.0):
+                logger.info("node speed changed", node_id=node_id, speed=speed)
+
+    def _start_write(self, job: TrackedJob, record: JobRecord) -> None:
+        job.is_writing_request = True
         self._pending_write_count += 1
         self._tasks.create_task(self._write_request(job, job.revision, record))
 
