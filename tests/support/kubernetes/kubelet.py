@@ -31,7 +31,7 @@ class PodProcess:
         self._kill_time_s = None
         environment = self._build_environment(pod)
         if pod.spec.automountServiceAccountToken:
-            request = ServiceAccount.Token.from_dict({"spec": {"audiences": []}})
+            request = ServiceAccount.Token.from_dict({"metadata": {}, "spec": {"audiences": []}})
             token = self._client.create(request, name=pod.spec.serviceAccountName).status.token
             control_plane.write_kubeconfig(directory / "kubeconfig", token)
             environment["KUBECONFIG"] = str(directory / "kubeconfig")
