@@ -24,7 +24,7 @@ MAX_PREFETCH_ROUNDS = 4.0
 RESTART_S = 0.2  # stopping and starting the workers, without loading state
 
 CRASH_DETECTION_S = 0.1
-SILENCE_DETECTION_S = 3.0
+SILENCE_DETECTION_S = 1.0
 RECOVERY_S = 0.3
 FAILOVER_S = 3.0  # of a coordinator or controller: lease expiry and takeover
 METADATA_ELECTION_S = 1.4
