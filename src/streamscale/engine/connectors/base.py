@@ -22,6 +22,11 @@ class OffsetRange(NamedTuple):
     end: int
 
 
+class Position(NamedTuple):
+    offset: int | None  # None before the first read, or DELETED_OFFSET
+    proof: bytes  # the latest result of Source.take_proofs, or empty
+
+
 class DeadLetter(msgspec.Struct, omit_defaults=True):
     """A record that could not be processed. It is committed to the job's dead-letter output."""
 
@@ -41,6 +46,11 @@ class SourceBatch:
     record_counts: Sequence[int] | Array  # of each range
     next_offsets: Sequence[int]  # of each range: where its partition's next read starts
     dead_letters: Sequence[DeadLetter] = ()
+    dead_letter_counts: Sequence[int] = ()  # of each range; required if the source merges by event time
+    # Of each record: a time at which it was already stored. An event time far beyond it is implausible.
+    append_times_ms: Array | None = None
+    # Of each range: the offsets without records that the read passed in addition to the range's length.
+    gap_counts: Sequence[int] = ()
 
 
 class Source(ABC):
@@ -52,6 +62,8 @@ class Source(ABC):
     idle_timeout_s: float = 30.0
     # False stops the job when a partition is deleted before it is known to be read to its end.
     skips_deleted_input: bool = False
+    # True orders the records of different partitions by event time, instead of by partition index in each epoch.
+    merges_by_event_time: bool = False
 
     @abstractmethod
     def list_partitions(self) -> Sequence[str]:
@@ -60,6 +72,37 @@ class Source(ABC):
     def select_new_partitions(self, listed: Sequence[str], known: Collection[str]) -> list[str]:
         """Return the listed partitions that the job does not have yet. Override it if a partition's name can vary."""
         return [name for name in listed if name not in known]
+
+    def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
+        """Return the partitions to add to the job. Every worker calls it, and is_primary is true for one of them."""
+        return self.select_new_partitions(self.list_partitions(), known) if is_primary else []
+
+    def start_attempt(self) -> None:
+        """Forget the partitions of the previous attempt, which a rollback may have removed."""
+        return None
+
+    def register_partitions(self, partitions: Sequence[str]) -> Sequence[str]:
+        """Return the series of each partition. One worker reads the partitions of a series, the earliest first.
+
+        Every worker calls it for all partitions, in index order.
+        """
+        return partitions
+
+    def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
+        """Prepare the partitions that this worker owns from now on."""
+        offsets = {name: offset for name, (offset, _) in positions.items() if offset is not None}
+        self.resume_partitions({name: offset for name, offset in offsets.items() if offset != DELETED_OFFSET})
+
+    def take_proofs(self, offsets: Mapping[str, int]) -> Mapping[str, bytes]:
+        """Return the changed proofs, given the partitions that have advanced to offsets. Checkpoints store them.
+
+        A proof identifies what was read, so that an offset is never applied to other content.
+        """
+        return {}
+
+    def get_blocked_partitions(self) -> Mapping[str, str]:
+        """Return the partitions that may have records after their end offsets, with the reasons. They are not idle."""
+        return {}
 
     def get_start_offset(self, partition: str) -> int:
         """Return where a job first reads the partition."""
@@ -94,10 +137,11 @@ class Source(ABC):
 
 @dataclass
 class OutputPart:
-    """Committed records of one sink, in source order. A retry has the same identity and content.
+    """Committed records of one sink, in source order.
 
-    (cluster_id, job_name, sink, epoch, part_index) is the identity. Parts of one epoch have disjoint key groups,
-    and all of them are published before any part of a later epoch.
+    (cluster_id, job_name, sink, term_id, epoch, part_index) is the identity. A retry has the same identity and the
+    same records, except those that went to dead letters. Parts of one epoch have disjoint key groups, and all of them
+    are published before any part of a later epoch.
     """
 
     job_name: str
@@ -106,7 +150,18 @@ class OutputPart:
     part_index: int
     batch: Batch
     key_groups: Array  # of each record
-    cluster_id: str  # of the checkpoint store; a job in another store has epoch numbers of its own
+    cluster_id: str  # differs for a job of the same name in another store, or that was deleted and submitted again
+    term_id: str = ""  # of the commit; a store that was restored from a backup repeats epochs, but in a new term
+    max_rejection_count: int = 1  # a sink need not search for more rejected records than this
+
+
+class RejectedRecordsError(ValueError):
+    """The destination cannot store some records of a part. Nothing of the part was written."""
+
+    def __init__(self, reasons: Mapping[int, str]) -> None:
+        """reasons has at least one entry, by the record's index in the part."""
+        super().__init__(next(iter(reasons.values())))
+        self.reasons = reasons
 
 
 class Sink(ABC):
@@ -115,4 +170,13 @@ class Sink(ABC):
         """Write part to the external system atomically, unless it is already there.
 
         Any worker may repeat a part at any later time. After an exception the call is retried with back-off.
+        Raise RejectedRecordsError to let the user send records to dead letters.
         """
+
+    def list_cursors(self, part: OutputPart) -> Mapping[str, int]:
+        """Return the highest published epoch of each term ID, for the cluster_id, job_name and sink of part."""
+        return {}
+
+    def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        """Lower the cursor of each term ID in last_epochs, and withdraw the output after it if that is possible."""
+        raise NotImplementedError(f"{type(self).__name__} implements list_cursors but not rewind_cursors")

@@ -1,20 +1,22 @@
 """Sinks that write each committed output part as one file in a directory."""
 
 import os
+import re
 import secrets
 from abc import abstractmethod
-from collections.abc import Mapping
-from datetime import datetime
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from streamscale.buffers import Buffer
-from streamscale.engine.connectors.base import OutputPart, Sink
+from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, Sink
 from streamscale.engine.connectors.extras import require_extra
-from streamscale.errors import InvalidInputError
+from streamscale.engine.connectors.rejections import find_rejections
+from streamscale.engine.encoding import encode_json_lines
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
+
+_ENCODING_ERRORS = (TypeError, ValueError)
 
 
 class FileSink(Sink):
@@ -25,7 +27,7 @@ class FileSink(Sink):
         self._suffix = suffix
 
     def publish(self, part: OutputPart) -> None:
-        stem = f"{part.job_name}+{part.sink}+{part.cluster_id}+{part.epoch:012d}+{part.part_index:06d}"
+        stem = f"{_format_prefix(part)}{part.epoch:012d}+{part.part_index:06d}+{part.term_id}".removesuffix("+")
         path = self._directory / f"{stem}{self._suffix}"
         if not self._directory.is_dir():
             create_directory(self._directory)
@@ -33,11 +35,40 @@ class FileSink(Sink):
             # pandas skips hidden files, and a glob on the suffix does not match this name.
             temporary_path = self._directory / f".{stem}.{secrets.token_hex(4)}.tmp"
             try:
-                write_new_file(temporary_path, [self._encode_records(part.batch.to_records())])
+                write_new_file(temporary_path, [self._encode_part(part)])
                 os.replace(temporary_path, path)
             finally:
                 temporary_path.unlink(missing_ok=True)
         sync_directory(self._directory)
+
+    def list_cursors(self, part: OutputPart) -> dict[str, int]:
+        cursors: dict[str, int] = {}
+        for _, term_id, epoch in self._list_files(part):
+            cursors[term_id] = max(epoch, cursors.get(term_id, 0))
+        return cursors
+
+    def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        for name, term_id, epoch in self._list_files(part):
+            if epoch > last_epochs.get(term_id, epoch):
+                with suppress(FileNotFoundError):  # Every worker of the sink does this.
+                    os.replace(self._directory / name, self._directory / f".{name}.abandoned")
+        sync_directory(self._directory)
+
+    def _list_files(self, part: OutputPart) -> Iterator[tuple[str, str, int]]:
+        """Yield the name, the term ID and the epoch of each file of the job and sink of part."""
+        pattern = re.compile(rf"{re.escape(_format_prefix(part))}(\d+)\+\d+\+?(\w*){re.escape(self._suffix)}")
+        for name in os.listdir(self._directory) if self._directory.is_dir() else ():
+            if match := pattern.fullmatch(name):
+                yield name, match[2], int(match[1])
+
+    def _encode_part(self, part: OutputPart) -> Buffer:
+        records = part.batch.to_records()
+        try:
+            return self._encode_records(records)
+        except _ENCODING_ERRORS:
+            if reasons := find_rejections(part, lambda rows: self._encode_records(records[rows]), _ENCODING_ERRORS):
+                raise RejectedRecordsError(reasons) from None
+            raise
 
     @abstractmethod
     def _encode_records(self, records: list[Any]) -> Buffer: ...
@@ -48,7 +79,7 @@ class JsonLinesSink(FileSink):
         super().__init__(directory, ".jsonl")
 
     def _encode_records(self, records: list[Any]) -> Buffer:
-        return msgspec.json.Encoder().encode_lines(records)
+        return encode_json_lines(records)
 
 
 class ParquetSink(FileSink):
@@ -59,36 +90,26 @@ class ParquetSink(FileSink):
 
     def __init__(self, directory: str | Path, columns: Mapping[str, Any]) -> None:
         require_extra("parquet", "pyarrow")
-        import pyarrow
+        from streamscale.engine.connectors.parquet_encoder import ParquetEncoder
 
         super().__init__(directory, ".parquet")
-        arrow_types = {
-            str: pyarrow.string(),
-            int: pyarrow.int64(),
-            float: pyarrow.float64(),
-            bool: pyarrow.bool_(),
-            bytes: pyarrow.binary(),
-            datetime: pyarrow.timestamp("us", "UTC"),
-        }
-        self._columns = {name: arrow_types.get(column_type, column_type) for name, column_type in columns.items()}
-        if not columns or not all(isinstance(column_type, pyarrow.DataType) for column_type in self._columns.values()):
-            raise InvalidInputError(
-                f"columns is {columns!r}; expected str, int, float, bool, bytes, datetime or a PyArrow type for each"
-            )
+        self._encoder = ParquetEncoder(columns)
+        self._is_schema_verified = False
+
+    def _encode_part(self, part: OutputPart) -> Buffer:
+        if not self._is_schema_verified:
+            # Readers also see the files of a deleted job of the same name.
+            prefix = f"{part.job_name}+{part.sink}+"
+            names = [name for name in os.listdir(self._directory) if name.startswith(prefix)]
+            if names := [name for name in names if name.endswith(self._suffix)]:
+                latest_name = max(names, key=lambda name: (name.startswith(_format_prefix(part)), name))
+                self._encoder.verify_schema(self._directory / latest_name)
+            self._is_schema_verified = True
+        return super()._encode_part(part)
 
     def _encode_records(self, records: list[Any]) -> Buffer:
-        import pyarrow.parquet
+        return self._encoder.encode_records(records)
 
-        arrays = {}
-        for name, column_type in self._columns.items():
-            try:
-                # Unlike a typed conversion, a cast refuses to truncate 1.5 to an integer.
-                inferred = pyarrow.array([record.get(name) for record in records])
-                if pyarrow.types.is_timestamp(column_type) and pyarrow.types.is_integer(inferred.type):
-                    raise ValueError("an integer has no time unit; expected a datetime or ISO 8601 text")
-                arrays[name] = inferred.cast(column_type)
-            except (pyarrow.ArrowException, ValueError, OverflowError) as error:
-                raise ValueError(f"field {name!r} does not fit column type {column_type}: {error}") from error
-        stream = pyarrow.BufferOutputStream()
-        pyarrow.parquet.write_table(pyarrow.table(arrays), stream, compression="zstd")
-        return memoryview(stream.getvalue())
+
+def _format_prefix(part: OutputPart) -> str:
+    return f"{part.job_name}+{part.sink}+{part.cluster_id}+"

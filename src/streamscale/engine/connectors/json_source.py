@@ -1,31 +1,23 @@
-"""What the sources of JSON records share: parsing, keys, event times and dead letters."""
+"""What the sources of JSON records share: their options, and the collection of records and dead letters."""
 
-import time
-from collections.abc import Callable
-from datetime import UTC, datetime, timedelta
-from itertools import pairwise
-from typing import Any, Literal, TypedDict
+from typing import Any, TypedDict
 
 import msgspec
 import numpy as np
 
-from streamscale.engine.batch import Batch, Key
+from streamscale.engine.batch import Batch
 from streamscale.engine.connectors.base import DeadLetter, Source, SourceBatch
-from streamscale.engine.encoding import encode_value
+from streamscale.engine.connectors.event_clock import EventClock
+from streamscale.engine.connectors.record_parsing import (
+    TIME_FORMATS,
+    FieldSelector,
+    RecordBlock,
+    TimeFormat,
+    decode_json,
+    extract_keys,
+    extract_times,
+)
 from streamscale.errors import InvalidInputError
-
-MAX_RECORD_BYTES = 4 << 20
-MAX_NESTING_DEPTH = 100
-# One record from the far future would move the watermark there, and make every later record late.
-MAX_FUTURE_MS = 24 * 3600 * 1000
-_MAX_DEAD_LETTER_BYTES = 64 << 10
-_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-_UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
-
-TimeFormat = Literal["iso", "s", "ms", "us", "ns"]
-FieldSelector = str | Callable[[dict[str, Any]], Any]
-
-_decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
 
 class InputDeletedError(Exception):
@@ -58,7 +50,7 @@ class JsonSource(Source):
         idle_timeout_s: float = Source.idle_timeout_s,
         skip_deleted: bool = False,
     ) -> None:
-        if time is not None and time_format not in ("iso", *_UNITS_PER_SECOND):
+        if time is not None and time_format not in TIME_FORMATS:
             raise InvalidInputError(
                 f"time_format is {time_format!r}; expected 'iso' (ISO 8601) or the unit of Unix times: "
                 "'s', 'ms', 'us' or 'ns'"
@@ -70,104 +62,67 @@ class JsonSource(Source):
         self.max_delay_s = max_delay_s
         self.idle_timeout_s = idle_timeout_s
         self.skips_deleted_input = skip_deleted
+        self.merges_by_event_time = time is not None
+        self._clock = EventClock()
         self._key = key
         self._time = time
         self._time_format = time_format or "iso"
-        self._validate_schema = None if schema is None else msgspec.json.Decoder(schema).decode
+        self._schema = schema
+        self._validate_json = None if schema is None else msgspec.json.Decoder(schema).decode
 
     def get_append_watermark_ms(self) -> int | None:
-        return round((time.time() - self.max_delay_s) * 1000) if self._time is None else None
+        return None if self.merges_by_event_time else self._clock.get_time_ms() - round(self.max_delay_s * 1000)
 
-    def parse_record(self, content: bytes, default_key: Key, now_ms: int) -> tuple[Key, int, dict[str, Any]]:
-        """Return (key, event time in ms, record). Raise ValueError with the reason if the record is malformed."""
-        if len(content) > MAX_RECORD_BYTES:
-            raise ValueError(f"the record exceeds the limit of {MAX_RECORD_BYTES} bytes")
-        try:
-            record = _decode_object(content)
-            encode_value(record)
-            is_too_deep = (
-                len(content) > 2 * MAX_NESTING_DEPTH
-                and content.count(b"[") + content.count(b"{") > MAX_NESTING_DEPTH
-                and _is_too_deep(record)
-            )
-        except OverflowError:
-            raise ValueError("the record has an integer of more than 64 bits") from None
-        except RecursionError:
-            is_too_deep = True
-        if is_too_deep:
-            raise ValueError(f"the record is nested more than {MAX_NESTING_DEPTH} levels deep")
-        if self._validate_schema:
-            self._validate_schema(content)
-        key = default_key if self._key is None else _select_field(record, self._key, "key")
-        if type(key) is not str and not (type(key) is int and -(2**63) <= key < 2**63):
-            raise ValueError(f"the key is {key!r}; expected a string or a signed 64-bit integer")
-        if self._time is None:
-            return key, now_ms, record
-        return key, _parse_time_ms(_select_field(record, self._time, "time"), self._time_format, now_ms), record
+    def _parse_block(self, block: RecordBlock) -> None:
+        """Add the records to block, and replace its default keys and times."""
+        now_ms = self._clock.get_time_ms()
+        self._decode_block(block)
+        if self._key is not None:
+            extract_keys(block, self._key)
+        if self._time is not None:
+            extract_times(block, self._time, self._time_format, now_ms)
+        elif not block.times_ms:
+            block.times_ms = [now_ms] * len(block.records)
+
+    def _decode_block(self, block: RecordBlock) -> None:
+        decode_json(block)
+        if self._validate_json:
+            block.map_values(self._validate_json, block.contents)
 
 
 class SourceBatchBuilder:
     """Collects the records of one read, range after range."""
 
-    def __init__(self, source: JsonSource) -> None:
-        self._parse_record = source.parse_record
-        self._now_ms = round(time.time() * 1000)
-        self._rows: list[tuple[Key, int, dict[str, Any]]] = []
-        self._offsets: list[int] = []
-        self._range_boundaries = [0]
-        self._next_offsets: list[int] = []
+    def __init__(self) -> None:
+        self._total = RecordBlock("", [], [], [], [])
         self._dead_letters: list[DeadLetter] = []
+        self._boundaries = [(0, 0)]  # the numbers of records and dead letters after each range
+        self._next_offsets: list[int] = []
+        self._gap_counts: list[int] = []
 
-    def add_record(self, partition: str, offset: int, content: bytes, default_key: Key) -> None:
-        try:
-            self._rows.append(self._parse_record(content, default_key, self._now_ms))
-            self._offsets.append(offset)
-        except (ValueError, msgspec.DecodeError) as error:
-            text = content[:_MAX_DEAD_LETTER_BYTES].decode(errors="backslashreplace")
-            reason = "the record has NUL bytes, as UTF-16 does; expected JSON in UTF-8" if b"\0" in content else error
-            self._dead_letters.append(DeadLetter(str(reason), text, partition, offset))
+    def add_block(self, block: RecordBlock) -> None:
+        total = self._total
+        total.offsets += block.offsets
+        total.keys += block.keys
+        total.append_times_ms += block.append_times_ms
+        total.records += block.records
+        total.times_ms += block.times_ms
+        self._dead_letters += sorted(block.dead_letters, key=lambda letter: letter.offset or 0)
 
-    def finish_range(self, next_offset: int) -> None:
-        self._range_boundaries.append(len(self._rows))
+    def finish_range(self, next_offset: int, gap_count: int = 0) -> None:
+        self._boundaries.append((len(self._total.records), len(self._dead_letters)))
         self._next_offsets.append(next_offset)
+        self._gap_counts.append(gap_count)
 
     def build_batch(self) -> SourceBatch:
-        keys, times_ms, records = zip(*self._rows, strict=True) if self._rows else ((), (), ())
+        total, (record_counts, letter_counts) = self._total, np.diff(self._boundaries, axis=0).T.tolist()
         return SourceBatch(
-            Batch.from_records(keys, times_ms, records),
-            np.array(self._offsets, np.int64),
-            [end - start for start, end in pairwise(self._range_boundaries)],
+            Batch.from_records(total.keys, total.times_ms, total.records),
+            np.array(total.offsets, np.int64),
+            record_counts,
             self._next_offsets,
             self._dead_letters,
+            letter_counts,
+            np.array(total.append_times_ms, np.int64),
+            self._gap_counts,
         )
-
-
-def _select_field(record: dict[str, Any], selector: FieldSelector, purpose: str) -> Any:
-    try:
-        return record[selector] if isinstance(selector, str) else selector(record)
-    except KeyError as error:
-        raise ValueError(f"the {purpose} field {error} is missing") from None
-    except (TypeError, IndexError) as error:
-        raise ValueError(f"the {purpose} function raised {error!r}") from None
-
-
-def _parse_time_ms(value: Any, time_format: str, now_ms: int) -> int:
-    if time_format == "iso" and isinstance(value, str):
-        parsed = datetime.fromisoformat(value.upper())
-        time_ms = (parsed.replace(tzinfo=parsed.tzinfo or UTC) - _UNIX_EPOCH) // timedelta(milliseconds=1)
-    elif time_format != "iso" and type(value) in (int, float, str):
-        number = msgspec.convert(value, int | float, strict=False) if isinstance(value, str) else value
-        # Rounding first keeps 1.001 s, which a float stores as 1.000999..., at 1001 ms.
-        time_ms = round(number * 1000, 3) // _UNITS_PER_SECOND[time_format]
-    else:
-        raise ValueError(f"the time {value!r} does not match time_format {time_format!r}")
-    if not 0 <= time_ms <= now_ms + MAX_FUTURE_MS:
-        raise ValueError(f"the time {value!r} (time_format {time_format!r}) is before 1970 or over a day in the future")
-    return int(time_ms)
-
-
-def _is_too_deep(value: Any, depth: int = 1) -> bool:
-    if not isinstance(value, dict | list):
-        return False
-    children = value.values() if isinstance(value, dict) else value
-    return depth > MAX_NESTING_DEPTH or any(_is_too_deep(child, depth + 1) for child in children)

@@ -1,47 +1,89 @@
-"""A source that reads JSON records from a Kafka topic."""
+"""A source that reads records from a Kafka topic."""
 
-from collections.abc import Collection, Mapping, Sequence
-from functools import cached_property
-from typing import TYPE_CHECKING, Any, Unpack
+import re
+from collections.abc import Callable, Collection, Mapping, Sequence
+from datetime import UTC, datetime
+from functools import cached_property, partial
+from typing import TYPE_CHECKING, Any, Literal, Unpack
 
-from streamscale.engine.connectors.base import DELETED_OFFSET, OffsetRange, SourceBatch
+import msgspec
+
+from streamscale.engine.batch import Key
+from streamscale.engine.connectors.base import DELETED_OFFSET, OffsetRange, Position, SourceBatch
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.json_source import InputDeletedError, JsonOptions, JsonSource, SourceBatchBuilder
+from streamscale.engine.connectors.record_parsing import RecordBlock
+from streamscale.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from streamscale.engine.connectors.kafka_fetcher import TopicFetcher
-    from streamscale.engine.connectors.kafka_topic_id import TopicIdMonitor
+    from streamscale.engine.connectors.kafka_monitor import TopicMonitor
+
+# Each with its required value, and what to do instead of changing it.
+_REQUIRED_CONFIG = {
+    "enable.auto.commit": ("false", "offsets are stored in checkpoints"),
+    "enable.partition.eof": ("true", "the source needs it to pass transaction markers"),
+    "auto.offset.reset": ("error", "use the options start and skip_deleted"),
+}
+# A backslash that would be mistaken for the escape of a byte.
+_AMBIGUOUS_BACKSLASH = re.compile(rb"\\(?=x(?:[89a-f][0-9a-f]|5c))")
 
 
 class KafkaSource(JsonSource):
     """config adds librdkafka properties. Without key, a record's key is its message key, or else its partition.
 
-    A partition is named TOPIC-NUMBER@ID, so a stored offset never applies to a new topic of the same name.
+    start is where a new job begins. decode turns a message's value into a record, instead of JSON. metadata_field
+    names a field to add with the message's key, timestamp and headers. use_message_time makes the timestamp the event
+    time. A partition is named TOPIC-NUMBER@ID, so a stored offset never applies to a new topic of the same name.
     """
 
     def __init__(
-        self, servers: str, topic: str, *, config: Mapping[str, Any] | None = None, **options: Unpack[JsonOptions]
+        self,
+        servers: str,
+        topic: str,
+        *,
+        config: Mapping[str, Any] | None = None,
+        start: Literal["earliest", "latest"] | datetime = "earliest",
+        decode: Callable[[bytes], Any] | None = None,
+        metadata_field: str | None = None,
+        use_message_time: bool = False,
+        **options: Unpack[JsonOptions],
     ) -> None:
         require_extra("kafka", "confluent_kafka")
         super().__init__(**options)
-        self._topic = topic
-        self._fetched_topic_id = ""
+        if not isinstance(start, datetime) and start not in ("earliest", "latest"):
+            raise InvalidInputError(f"start is {start!r}; expected 'earliest', 'latest' or a datetime")
+        if use_message_time and self.merges_by_event_time:
+            raise InvalidInputError("time and use_message_time are both set; expected one of them")
+        self.merges_by_event_time |= use_message_time
         self._config = {"bootstrap.servers": servers, **(config or {})}
+        for name, (value, advice) in _REQUIRED_CONFIG.items():
+            if str(self._config.setdefault(name, value)).lower() != value:
+                raise InvalidInputError(f"config sets {name} to {self._config[name]!r}; remove it: {advice}")
+        self._topic = topic
+        self._start = start
+        self._decode = decode
+        self._metadata_field = metadata_field
+        self._uses_message_time = use_message_time
+        self._initial_partitions: set[str] = set()
+        self._owned: dict[int, str] = {}  # by number, without those of a deleted topic
+
+    @cached_property
+    def _monitor(self) -> "TopicMonitor":
+        from streamscale.engine.connectors.kafka_monitor import TopicMonitor
+
+        # An admin client logs a warning for each consumer property.
+        config = {name: value for name, value in self._config.items() if name not in _REQUIRED_CONFIG}
+        return TopicMonitor(self._topic, config)
 
     @cached_property
     def _fetcher(self) -> "TopicFetcher":
         from streamscale.engine.connectors.kafka_fetcher import TopicFetcher
 
-        return TopicFetcher(self._topic, self._config, self.skips_deleted_input)
-
-    @cached_property
-    def _id_monitor(self) -> "TopicIdMonitor":
-        from streamscale.engine.connectors.kafka_topic_id import TopicIdMonitor
-
-        return TopicIdMonitor(self._topic, self._config)
+        return TopicFetcher(self._topic, self._config, self._monitor, self.skips_deleted_input)
 
     def list_partitions(self) -> list[str]:
-        numbers, topic_id = self._fetcher.list_partition_numbers(), self._id_monitor.poll_topic_id()
+        numbers, topic_id = self._monitor.poll_metadata()
         return [f"{self._topic}-{number}@{topic_id}".removesuffix("@") for number in numbers]
 
     def select_new_partitions(self, listed: Sequence[str], known: Collection[str]) -> list[str]:
@@ -53,34 +95,106 @@ class KafkaSource(JsonSource):
             if name not in known and name not in known_without_ids and _remove_topic_id(name) not in known
         ]
 
-    def get_start_offset(self, partition: str) -> int:
-        return self._fetcher.query_start_offset(self._parse_partition(partition))
+    def start_attempt(self) -> None:
+        self.release_partitions(list(self._owned.values()))
+        self._initial_partitions.clear()
+
+    def register_partitions(self, partitions: Sequence[str]) -> Sequence[str]:
+        self._initial_partitions = self._initial_partitions or set(partitions)
+        return partitions
+
+    def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
+        for partition, (offset, proof) in positions.items():
+            number = self._parse_partition(partition)
+            if offset is not None and self._check_topic_id(partition, self._monitor.poll_metadata().topic_id):
+                self._owned[number] = partition
+                self._monitor.release_partitions([number])
+                self._monitor.end_offsets[number] = offset  # until its leader replies
+                self._fetcher.seek_partition(number, offset, tuple(msgspec.msgpack.decode(proof)) if proof else None)
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
-        if "_fetcher" in vars(self):  # A worker without partitions must not connect.
-            self._fetcher.release_partitions(map(self._parse_partition, partitions))
+        # A worker without partitions must not connect.
+        if numbers := [number for number, partition in self._owned.items() if partition in partitions]:
+            self._fetcher.release_partitions(numbers)
+            self._monitor.release_partitions(numbers)
+            self._owned = {number: name for number, name in self._owned.items() if number not in numbers}
+
+    def get_start_offset(self, partition: str) -> int:
+        """Every record of a partition that is added to the topic later is read, whatever start is."""
+        start = self._start if partition in self._initial_partitions else "earliest"
+        position = (
+            start if isinstance(start, str) else round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000)
+        )
+        offset = self._monitor.query_offset(self._parse_partition(partition), position)
+        self.acquire_partitions({partition: Position(offset, b"")})
+        return offset
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
-        numbers = {partition: self._parse_partition(partition) for partition in partitions}
-        topic_id = self._id_monitor.poll_topic_id()
-        existing = {name: number for name, number in numbers.items() if self._check_topic_id(name, topic_id)}
-        if topic_id != self._fetched_topic_id:
-            self._fetcher.release_partitions(numbers.values())
-            self._fetched_topic_id = topic_id
-        end_offsets = iter(self._fetcher.query_end_offsets(list(existing.values())) if existing else ())
-        return [next(end_offsets) if partition in existing else DELETED_OFFSET for partition in partitions]
+        topic_id = self._monitor.poll_metadata().topic_id
+        numbers = {name: self._parse_partition(name) for name in partitions if self._check_topic_id(name, topic_id)}
+        self.release_partitions([name for name in partitions if name not in numbers])
+        if numbers:
+            self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2)
+        end_offsets = self._monitor.end_offsets
+        return [end_offsets.get(numbers[name], 0) if name in numbers else DELETED_OFFSET for name in partitions]
+
+    def get_blocked_partitions(self) -> dict[str, str]:
+        reasons = {}
+        for number, partition in self._owned.items():
+            if number in self._monitor.unavailable:
+                reasons[partition] = f"its leader is unavailable: {self._monitor.unavailable[number][1]}"
+            elif self._monitor.has_open_transaction(number):
+                reasons[partition] = f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
+        return reasons
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
-        builder = SourceBatchBuilder(self)
+        builder = SourceBatchBuilder()
         bounds = {self._parse_partition(partition): (start, end) for partition, start, end in ranges}
-        for (partition, _, _), (messages, next_offset) in zip(ranges, self._fetcher.fetch_ranges(bounds), strict=True):
-            name = _remove_topic_id(partition)
-            for offset, key, value in messages:
-                default_key = name if key is None else key.decode(errors="backslashreplace")
-                if value is not None:  # A tombstone has no record.
-                    builder.add_record(name, offset, value, default_key)
-            builder.finish_range(next_offset)
+        for (partition, _, _), fetched in zip(ranges, self._fetcher.fetch_ranges(bounds), strict=True):
+            # A tombstone has no record.
+            if messages := [message for message in fetched.messages if message.value() is not None]:
+                self._parse_block(block := self._build_block(_remove_topic_id(partition), messages))
+                builder.add_block(block)
+            builder.finish_range(fetched.next_offset, fetched.gap_count)
         return builder.build_batch()
+
+    def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
+        proofs = {name: self._fetcher.take_proof(self._parse_partition(name), offsets[name]) for name in offsets}
+        return {name: msgspec.msgpack.encode(proof) if proof else b"" for name, proof in proofs.items()}
+
+    def _build_block(self, name: str, messages: list[Any]) -> RecordBlock:
+        now_ms = self._clock.get_time_ms()
+        keys: list[Key] = []
+        if self._key is None:
+            keys = [name if (key := message.key()) is None else _decode_key(key) for message in messages]
+        times_ms = [time_ms if (time_ms := message.timestamp()[1]) >= 0 else now_ms for message in messages]
+        offsets, values = [message.offset() for message in messages], [message.value() for message in messages]
+        block = RecordBlock(name, offsets, values, keys, times_ms, list(times_ms) if self._uses_message_time else [])
+        if self._metadata_field is not None:
+            block.metadata = messages
+        return block
+
+    def _decode_block(self, block: RecordBlock) -> None:
+        if self._decode is None:
+            super()._decode_block(block)
+        else:
+            block.records = block.map_values(self._decode, block.contents, lambda error: f"decode raised {error!r}")
+            if self._schema is not None:
+                block.map_values(partial(msgspec.convert, type=self._schema), block.records)
+        if self._metadata_field is not None:
+            block.map_values(self._add_metadata, zip(block.records, block.metadata, strict=True))
+
+    def _add_metadata(self, pair: tuple[Any, Any]) -> None:
+        record, message = pair
+        if self._metadata_field in record:
+            raise ValueError(f"the record already has the field {self._metadata_field!r}, which is metadata_field")
+        record[self._metadata_field] = {
+            "partition": message.partition(),
+            "offset": message.offset(),
+            "timestamp_ms": message.timestamp()[1],
+            "key": message.key(),
+            "headers": message.headers() or [],
+        }
 
     def _check_topic_id(self, partition: str, topic_id: str) -> bool:
         """Return whether partition belongs to the topic with topic_id. Raise instead of False, unless skip_deleted."""
@@ -105,3 +219,8 @@ class KafkaSource(JsonSource):
 
 def _remove_topic_id(partition: str) -> str:
     return partition.partition("@")[0]
+
+
+def _decode_key(key: bytes) -> str:
+    """Return UTF-8 text unchanged, and other bytes as escapes. Distinct keys give distinct results."""
+    return (_AMBIGUOUS_BACKSLASH.sub(rb"\\x5c", key) if b"\\" in key else key).decode(errors="backslashreplace")

@@ -1,176 +1,221 @@
 """Reads offset ranges of a Kafka topic. Offsets live in checkpoints, so no consumer group is joined."""
 
 import time
+import zlib
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
-from confluent_kafka import OFFSET_BEGINNING, OFFSET_END, Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
 from streamscale.engine.connectors.json_source import InputDeletedError
-
-# (offset, key, value)
-FetchedMessage = tuple[int, bytes | None, bytes | None]
+from streamscale.engine.connectors.kafka_monitor import REQUEST_TIMEOUT_S, TopicMonitor
 
 MAX_READ_AHEAD_BYTES = 32 << 20
-_MESSAGE_OVERHEAD_BYTES = 150
-_REQUEST_TIMEOUT_S = 10.0
-_FETCH_TIMEOUT_S = 0.5
+_MESSAGE_OVERHEAD_BYTES = 300
+_FETCH_TIMEOUT_S = 0.75
 _POLL_TIMEOUT_S = 0.005
-_RETRY_DELAY_S = 0.1
-# A partition's leader is changing. librdkafka refreshes its metadata, but leaves the retry to the caller.
-_LEADER_CHANGE_CODES = (
-    KafkaError.NOT_LEADER_FOR_PARTITION,
-    KafkaError.LEADER_NOT_AVAILABLE,
-    KafkaError.REPLICA_NOT_AVAILABLE,
-    KafkaError.OFFSET_NOT_AVAILABLE,
-    KafkaError.KAFKA_STORAGE_ERROR,
-    KafkaError._TRANSPORT,
-)
 _DEFAULT_CONFIG = {
     "group.id": "streamscale",  # The client library requires one.
     "isolation.level": "read_committed",
-    "fetch.wait.max.ms": 100,
     "fetch.queue.backoff.ms": 10,
     "queued.max.messages.kbytes": 16384,
 }
+_POSITION_ERROR_CODES = (KafkaError._AUTO_OFFSET_RESET, KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._LOG_TRUNCATION)
+
+# The offset, leader epoch and checksum of a message. Logs that have the same one are equal up to it.
+MessageProof = tuple[int, int | None, int]
 
 
-@dataclass
+class FetchedRange(NamedTuple):
+    messages: list[Any]
+    next_offset: int
+    gap_count: int  # see SourceBatch.gap_counts
+
+
+@dataclass(slots=True)
 class _PartitionBuffer:
     """The messages at offsets from read_offset up to fetched_offset."""
 
     read_offset: int
     fetched_offset: int
-    messages: deque[FetchedMessage] = field(default_factory=deque)
+    proof: MessageProof | None  # of the last message that the job consumed
+    returned: list[Any] = field(default_factory=list)  # the messages between that one and read_offset
+    messages: deque[Any] = field(default_factory=deque)
     size_bytes: int = 0
     is_assigned: bool = False
+    # An assignment starts one message early, and expects that message to be unchanged.
+    expected: MessageProof | None = None
+    rewound_offset: int | None = None  # where a truncated log diverged; the next read returns only this offset
 
 
 class TopicFetcher:
     """The consumer interleaves partitions in one queue, so messages beyond a requested range are buffered."""
 
-    def __init__(self, topic: str, config: Mapping[str, Any], skips_deleted_input: bool) -> None:
+    def __init__(self, topic: str, config: Mapping[str, Any], monitor: TopicMonitor, skips_deleted: bool) -> None:
         self._topic = topic
+        self._monitor = monitor
+        self._skips_deleted = skips_deleted
         self._buffers: dict[int, _PartitionBuffer] = {}
-        required_config = {
-            "enable.auto.commit": False,
-            "enable.partition.eof": True,
-            "auto.offset.reset": "earliest" if skips_deleted_input else "error",
-        }
-        self._consumer: Any = Consumer({**_DEFAULT_CONFIG, **config, **required_config})
-        # A broker answers each connection in order, so a query must not share one with a waiting fetch.
-        self._query_client: Any = Consumer({**_DEFAULT_CONFIG, **config, **required_config})
+        self._config = {**_DEFAULT_CONFIG, **config}
+        self._consumer: Any = Consumer(self._config)
 
-    def list_partition_numbers(self) -> list[int]:
-        topic = self._query_client.list_topics(self._topic, timeout=_REQUEST_TIMEOUT_S).topics[self._topic]
-        if topic.error:
-            raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {topic.error.str()}")
-        return sorted(topic.partitions)
-
-    def query_start_offset(self, number: int) -> int:
-        return self._query_offsets([number], OFFSET_BEGINNING)[0]
-
-    def query_end_offsets(self, numbers: list[int]) -> list[int]:
-        return self._query_offsets(numbers, OFFSET_END)
+    def seek_partition(self, number: int, offset: int, proof: MessageProof | None) -> None:
+        self.release_partitions([number])
+        self._buffers[number] = _PartitionBuffer(offset, offset, proof)
 
     def release_partitions(self, numbers: Iterable[int]) -> None:
         """Stop fetching the partitions, and drop their buffers."""
         for number in self._buffers.keys() & numbers:
-            self._set_assigned(number, False)
+            self._set_assigned({number: False})
             del self._buffers[number]
 
-    def fetch_ranges(self, bounds: dict[int, tuple[int, int]]) -> list[tuple[list[FetchedMessage], int]]:
-        """Return, for each partition's (start, end), a prefix of its messages and the offset after that prefix."""
+    def fetch_ranges(self, bounds: dict[int, tuple[int, int]]) -> list[FetchedRange]:
+        """Return a prefix of each partition's range (start, end). Gaps in the offsets extend the range."""
+        limits = {number: max(end, self._monitor.end_offsets.get(number, end)) for number, (_, end) in bounds.items()}
         for number, (start, end) in bounds.items():
-            self._prepare_buffer(number, start, end)
+            if number not in self._buffers or self._buffers[number].read_offset != start:
+                self.seek_partition(number, start, None)
+            if end < start:
+                self._handle_lost_position(number)
+
+        def is_incomplete(number: int) -> bool:
+            buffer, (start, end) = self._buffers[number], bounds[number]
+            return start <= buffer.fetched_offset < limits[number] and len(buffer.messages) < end - start
+
         deadline_s = time.monotonic() + _FETCH_TIMEOUT_S
         while time.monotonic() < deadline_s:
-            incomplete = {number for number, (_, end) in bounds.items() if self._buffers[number].fetched_offset < end}
-            for number, buffer in self._buffers.items():
-                # Fetching resumes at half of the limit, because each suspension discards what was in transit.
-                limit_bytes = MAX_READ_AHEAD_BYTES / len(self._buffers) / (1 if buffer.is_assigned else 2)
-                self._set_assigned(number, number in incomplete or buffer.size_bytes < limit_bytes)
+            incomplete = set(filter(is_incomplete, bounds.keys() - self._monitor.unavailable.keys()))
+            # Fetching resumes at half of the limit, because each suspension discards what was in transit.
+            limit_bytes = MAX_READ_AHEAD_BYTES / max(1, len(self._buffers))
+            self._set_assigned(
+                {
+                    number: number in incomplete or buffer.size_bytes < limit_bytes / (1 if buffer.is_assigned else 2)
+                    for number, buffer in self._buffers.items()
+                }
+            )
             if not incomplete:
                 break
             self._poll_messages()
-        return [self._take_messages(self._buffers[number], end) for number, (_, end) in bounds.items()]
+        return [_take_messages(self._buffers[number], end, limits[number]) for number, (_, end) in bounds.items()]
 
-    def _query_offsets(self, numbers: list[int], position: int) -> list[int]:
-        # In a ListOffsets request the timestamps -2 and -1 mean the start and the end, like these constants.
-        requests = [TopicPartition(self._topic, number, position) for number in numbers]
-        self._query_client.poll(0)  # librdkafka queues errors and callbacks until the client is polled.
-        offsets = {}
-        for result in self._send_offset_requests(requests):
-            if result.error or result.offset < 0:
-                raise ConnectionError(f"cannot query the offsets of {self._topic}-{result.partition}: {result.error}")
-            offsets[result.partition] = result.offset
-        return [offsets[number] for number in numbers]
-
-    def _send_offset_requests(self, requests: list[TopicPartition]) -> Any:
-        deadline_s = time.monotonic() + _REQUEST_TIMEOUT_S
-        while True:
-            try:
-                return self._query_client.offsets_for_times(requests, timeout=_REQUEST_TIMEOUT_S)
-            except KafkaException as error:
-                if error.args[0].code() not in _LEADER_CHANGE_CODES or time.monotonic() > deadline_s:
-                    raise
-            time.sleep(_RETRY_DELAY_S)
-
-    def _prepare_buffer(self, number: int, start: int, end: int) -> None:
-        if end < start:
-            raise InputDeletedError(f"{self._topic}-{number} was truncated: it ends before the next offset, {start}")
-        if number in self._buffers:
-            if self._buffers[number].read_offset == start:
-                return
-            self._set_assigned(number, False)
-        self._buffers[number] = _PartitionBuffer(start, start)
-
-    def _set_assigned(self, number: int, is_assigned: bool) -> None:
+    def take_proof(self, number: int, offset: int) -> MessageProof | None:
+        """Return the proof of the last message before offset."""
         buffer = self._buffers[number]
-        if buffer.is_assigned != is_assigned:
-            change = self._consumer.incremental_assign if is_assigned else self._consumer.incremental_unassign
-            change([TopicPartition(self._topic, number, buffer.fetched_offset)])
+        if count := bisect_left(buffer.returned, offset, key=lambda message: message.offset()):
+            buffer.proof = _compute_proof(buffer.returned[count - 1])
+            del buffer.returned[:count]
+        return buffer.proof
+
+    def _set_assigned(self, states: Mapping[int, bool]) -> None:
+        assigned, unassigned = [], []
+        for number, is_assigned in states.items():
+            buffer = self._buffers[number]
+            if is_assigned and not buffer.is_assigned:
+                fetched = buffer.messages or buffer.returned
+                buffer.expected = _compute_proof(fetched[-1]) if fetched else buffer.proof
+                offset = buffer.expected[0] if buffer.expected else buffer.fetched_offset
+                assigned.append(TopicPartition(self._topic, number, offset))
+            elif buffer.is_assigned and not is_assigned:
+                unassigned.append(TopicPartition(self._topic, number))
             buffer.is_assigned = is_assigned
+        if unassigned:
+            self._consumer.incremental_unassign(unassigned)
+        if assigned:
+            self._consumer.incremental_assign(assigned)
 
     def _poll_messages(self) -> None:
-        try:
-            for message in self._consumer.consume(1000, _POLL_TIMEOUT_S):
-                self._buffer_message(message)
-        except BaseException:
-            # The rest of the consumed messages is lost, so a retry must fetch every partition again.
-            self.release_partitions(self._buffers)
-            raise
+        """After an exception the partitions must be released: the rest of the consumed messages is lost."""
+        lost_numbers = set()
+        for message in self._consumer.consume(1000, _POLL_TIMEOUT_S):
+            error, offset, number = message.error(), message.offset(), message.partition()
+            if error is not None and error.code() not in (KafkaError._PARTITION_EOF, *_POSITION_ERROR_CODES):
+                raise KafkaException(error)
+            if (buffer := self._buffers.get(number)) is None or number in lost_numbers:
+                continue
+            if error is not None:
+                if error.code() != KafkaError._PARTITION_EOF:
+                    lost_numbers.add(number)
+                else:  # Transaction markers, aborted records and compaction leave offsets without a message.
+                    buffer.fetched_offset = max(buffer.fetched_offset, offset)
+            elif offset >= buffer.fetched_offset:
+                buffer.messages.append(message)
+                buffer.size_bytes += len(message) + _MESSAGE_OVERHEAD_BYTES
+                buffer.fetched_offset, buffer.expected = offset + 1, None  # Compaction may have removed it.
+            elif _compute_proof(message) == buffer.expected:
+                buffer.expected = None
+            else:
+                lost_numbers.add(number)
+        for number in lost_numbers:
+            self._handle_lost_position(number)
 
-    def _buffer_message(self, message: Any) -> None:
-        error, offset, buffer = message.error(), message.offset(), self._buffers.get(message.partition())
-        if error is None:
-            if buffer and offset >= buffer.fetched_offset:
-                buffer.messages.append((offset, message.key(), message.value()))
-                buffer.size_bytes += _estimate_size(buffer.messages[-1])
-                buffer.fetched_offset = offset + 1
-        elif error.code() == KafkaError._PARTITION_EOF:
-            # Transaction markers, aborted records and compaction leave offsets without a message.
-            if buffer:
-                buffer.fetched_offset = max(buffer.fetched_offset, offset)
-        elif buffer and error.code() in (KafkaError._AUTO_OFFSET_RESET, KafkaError.OFFSET_OUT_OF_RANGE):
-            raise InputDeletedError(
-                f"offset {buffer.fetched_offset} of {self._topic}-{message.partition()} was deleted before it was read "
-                f"({error.str()}); set skip_deleted=True to continue from the oldest remaining record"
-            )
+    def _handle_lost_position(self, number: int) -> None:
+        """Continue if retention deleted only what was read, or if the source skips deleted input. Raise otherwise."""
+        buffer, name = self._buffers[number], f"{self._topic}-{number}"
+        self._set_assigned({number: False})
+        start_offset = self._monitor.query_offset(number, "earliest")
+        if start_offset > (buffer.expected[0] if buffer.expected else buffer.fetched_offset):
+            if start_offset > buffer.fetched_offset and not self._skips_deleted:
+                raise InputDeletedError(
+                    f"offset {buffer.fetched_offset} of {name} was deleted before it was read; set skip_deleted=True "
+                    f"to continue from the oldest remaining offset, {start_offset}"
+                )
+            buffer.fetched_offset = max(start_offset, buffer.fetched_offset)
+            buffer.is_assigned, buffer.expected = True, None
+            self._consumer.incremental_assign([TopicPartition(self._topic, number, buffer.fetched_offset)])
+        elif self._skips_deleted:
+            offset = self._find_divergence(number, start_offset)
+            self._buffers[number] = _PartitionBuffer(buffer.read_offset, offset, None, rewound_offset=offset)
         else:
-            raise KafkaException(error)
+            raise InputDeletedError(
+                f"{name} was truncated, as an unclean leader election does: it no longer has the records that the job "
+                f"read before offset {buffer.fetched_offset}; set skip_deleted=True to read those that replaced them"
+            )
 
-    def _take_messages(self, buffer: _PartitionBuffer, end: int) -> tuple[list[FetchedMessage], int]:
-        messages = []
-        while buffer.messages and buffer.messages[0][0] < end:
-            messages.append(buffer.messages.popleft())
-        buffer.size_bytes -= sum(map(_estimate_size, messages))
-        buffer.read_offset = min(end, buffer.fetched_offset)
-        return messages, buffer.read_offset
+    def _find_divergence(self, number: int, start_offset: int) -> int:
+        """Return the first offset, up to read_offset, that a later leader wrote than the last message that was read."""
+        buffer = self._buffers[number]
+        end_offset = min(buffer.read_offset, self._monitor.query_offset(number, "latest"))
+        proof = self.take_proof(number, buffer.read_offset)
+        if proof is None or (leader_epoch := proof[1]) is None:
+            return end_offset
+        consumer: Any = Consumer(self._config | {"fetch.wait.max.ms": 10})
+
+        def is_replaced(offset: int) -> bool:
+            consumer.assign([TopicPartition(self._topic, number, offset)])
+            message = consumer.poll(REQUEST_TIMEOUT_S)
+            if message is None or ((error := message.error()) and error.code() != KafkaError._PARTITION_EOF):
+                raise ConnectionError(f"cannot read offset {offset} of {self._topic}-{number}")
+            return bool(error or (message.leader_epoch() or 0) > leader_epoch)
+
+        try:
+            return bisect_left(range(end_offset), True, min(start_offset, end_offset), key=is_replaced)
+        finally:
+            consumer.close()
 
 
-def _estimate_size(message: FetchedMessage) -> int:
-    _, key, value = message
-    return _MESSAGE_OVERHEAD_BYTES + len(key or b"") + len(value or b"")
+def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRange:
+    """Take the messages before end. Each gap extends end, except for one offset: a transaction marker recurs."""
+    if buffer.rewound_offset is not None:
+        buffer.read_offset, buffer.rewound_offset = buffer.rewound_offset, None
+        return FetchedRange([], buffer.read_offset, 0)
+    messages, offset, gap_count = [], buffer.read_offset, 0
+    while offset < end + gap_count:
+        next_offset = min(limit, buffer.messages[0].offset() if buffer.messages else buffer.fetched_offset)
+        if next_offset > offset + 1:
+            gap_count += next_offset - offset - 1
+        if next_offset == limit or not buffer.messages:
+            offset = next_offset
+            break
+        messages.append(buffer.messages.popleft())
+        offset = next_offset + 1
+    buffer.read_offset = offset
+    buffer.size_bytes -= sum(map(len, messages)) + _MESSAGE_OVERHEAD_BYTES * len(messages)
+    buffer.returned += messages
+    return FetchedRange(messages, buffer.read_offset, gap_count)
+
+
+def _compute_proof(message: Any) -> MessageProof:
+    return message.offset(), message.leader_epoch(), zlib.crc32(message.value() or b"")

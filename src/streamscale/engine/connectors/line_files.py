@@ -1,17 +1,19 @@
 """Finds and reads the complete lines of a JSON Lines file that is being appended to."""
 
 import codecs
+import io
 import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
-from streamscale.engine.connectors.json_source import MAX_RECORD_BYTES
+from streamscale.engine.connectors.record_parsing import MAX_RECORD_BYTES
 
 _LINE_ENDS = (b"\n", b"\r")
 _LINE_END_PATTERN = re.compile(rb"[\n\r]")
@@ -19,36 +21,33 @@ _VALUE_ENDS = (b"}", b"]")
 _SCAN_BYTES = 16 << 10
 _BLOCK_BYTES = 256 << 10
 _FINGERPRINT_BYTES = 4096
+_CHECKSUM_BYTES = 4096
 # A record of the maximum size, with a byte order mark and CRLF, fits; a longer one is cut but still too large.
 _MAX_LINE_BYTES = MAX_RECORD_BYTES + 8
 
 
 class FileStatus(NamedTuple):
-    inode: int = 0
     modified_ns: int = 0
     size_bytes: int = 0
-    fingerprint: str = ""  # empty until the first line is complete
     terminated_bytes: int = 0  # up to the last newline
-    unterminated_bytes: int = 0  # of a whole JSON object or array that follows it
-
-    @property
-    def end_offset(self) -> int:
-        return self.terminated_bytes + self.unterminated_bytes
+    end_offset: int = 0  # includes a whole JSON object or array, or the start of an oversized line, that follows it
 
 
-def inspect_file(path: str, previous: FileStatus) -> FileStatus:
-    """Return the status of the file at path. Only the bytes that were appended since previous are scanned."""
-    attributes = os.stat(path)
-    inode, modified_ns, size_bytes = attributes.st_ino, attributes.st_mtime_ns, attributes.st_size
-    if (inode, modified_ns, size_bytes) == (previous.inode, previous.modified_ns, previous.size_bytes):
-        return previous
-    with open_descriptor(path) as descriptor:
-        fingerprint = read_fingerprint(descriptor)
-        if fingerprint != previous.fingerprint or size_bytes <= previous.size_bytes:
-            previous = FileStatus()
-        terminated_bytes = _find_line_end(descriptor, previous.size_bytes, size_bytes) or previous.terminated_bytes
-        last_line = os.pread(descriptor, min(size_bytes - terminated_bytes, _MAX_LINE_BYTES), terminated_bytes)
-    return FileStatus(inode, modified_ns, size_bytes, fingerprint, terminated_bytes, _measure_whole_value(last_line))
+def inspect_file(descriptor: int, attributes: os.stat_result, previous: FileStatus) -> FileStatus:
+    """Return the status of the file. Only the bytes that were appended since previous are scanned."""
+    size_bytes = attributes.st_size
+    if size_bytes <= previous.size_bytes:
+        previous = FileStatus()
+    terminated_bytes = _find_line_end(descriptor, previous.size_bytes, size_bytes) or previous.terminated_bytes
+    end_offset = terminated_bytes + _measure_last_line(descriptor, terminated_bytes, size_bytes)
+    return FileStatus(attributes.st_mtime_ns, size_bytes, terminated_bytes, end_offset)
+
+
+def compute_checksum(descriptor: int, offset: int) -> int | None:
+    """Return a hash of the first and the last bytes before offset, or None if the file is shorter."""
+    length = min(offset, _CHECKSUM_BYTES)
+    content = os.pread(descriptor, length, 0) + os.pread(descriptor, length, offset - length)
+    return xxhash.xxh3_64_intdigest(content) if len(content) == 2 * length else None
 
 
 @contextmanager
@@ -91,31 +90,56 @@ def _measure_whole_value(line: bytes) -> int:
     return len(line.rstrip())
 
 
-def read_lines(descriptor: int, start: int, end: int) -> Iterator[tuple[bytes, int]]:
-    """Yield up to _MAX_LINE_BYTES and the full length of each complete line that starts between start and end."""
+def _measure_last_line(descriptor: int, start: int, end: int) -> int:
+    """Return how much of a line without a newline can be read. No further bytes make an oversized line valid."""
+    length = end - start
+    return length if length > _MAX_LINE_BYTES else _measure_whole_value(os.pread(descriptor, length, start))
+
+
+def read_lines(descriptor: int, start: int, end: int, is_final: bool) -> Iterator[tuple[list[bytes], list[int], int]]:
+    """Yield (lines, their offsets, the next offset) for blocks of the complete lines that start between start and end.
+
+    Blank lines are left out, and long ones are cut at _MAX_LINE_BYTES. is_final completes a half-written last line.
+    """
+    is_oversized = _continues_oversized_line(descriptor, start)
     while start < end:
-        block = os.pread(descriptor, min(end - start, _BLOCK_BYTES), start)
-        lines = block.splitlines(keepends=True)
+        block = b"" if is_oversized else os.pread(descriptor, min(end - start, _BLOCK_BYTES), start)
+        # readlines finds LF with memchr, which is several times faster than splitlines.
+        lines = block.splitlines(keepends=True) if b"\r" in block else io.BytesIO(block).readlines()
         # Without LF the last line continues after the block, or its CR may be the start of CRLF.
-        complete_lines = lines if block.endswith(b"\n") else lines[:-1]
-        for line, length in [(line, len(line)) for line in complete_lines] or [_read_line(descriptor, start)]:
-            if not length:
+        if not block.endswith(b"\n"):
+            del lines[-1:]
+        offsets = list(accumulate(map(len, lines), initial=start))
+        if not lines:
+            if not (length := _measure_line(descriptor, start, is_final or is_oversized)):
                 return
-            yield line, length
-            start += length
+            # The start of an oversized line is already a dead letter, so its rest counts as blank.
+            block = b" " if is_oversized else os.pread(descriptor, min(length, _MAX_LINE_BYTES), start)
+            lines, offsets, is_oversized = [block], [start, start + length], False
+        start = offsets.pop()
+        if not block.isascii() and codecs.BOM_UTF8 in block:
+            lines = [line.removeprefix(codecs.BOM_UTF8) for line in lines]
+        if MAX_RECORD_BYTES < len(block) < _MAX_LINE_BYTES:
+            lines = [line.strip() for line in lines]
+        if len(block) < _MAX_LINE_BYTES and any(map(bytes.isspace, lines)):
+            offsets = [offset for offset, line in zip(offsets, lines, strict=True) if not line.isspace()]
+            lines = [line for line in lines if not line.isspace()]
+        yield lines, offsets, start
 
 
-def _read_line(descriptor: int, start: int) -> tuple[bytes, int]:
-    """Return up to _MAX_LINE_BYTES of the line at start and its full length, which is 0 if it may be half-written."""
+def _continues_oversized_line(descriptor: int, offset: int) -> bool:
+    return offset > _MAX_LINE_BYTES and not _find_line_end(descriptor, offset - _MAX_LINE_BYTES, offset)
+
+
+def _measure_line(descriptor: int, start: int, is_final: bool) -> int:
+    """Return the length of the line at start, which is 0 if it may be half-written."""
     end = start
     while chunk := os.pread(descriptor, _SCAN_BYTES, end):
         if line_end := _LINE_END_PATTERN.search(chunk):
             end += line_end.start()
-            end += 2 if os.pread(descriptor, 2, end) == b"\r\n" else 1
-            return os.pread(descriptor, min(end - start, _MAX_LINE_BYTES), start), end - start
+            return end - start + (2 if os.pread(descriptor, 2, end) == b"\r\n" else 1)
         end += len(chunk)
-    line = os.pread(descriptor, min(end - start, _MAX_LINE_BYTES), start)
-    return line.rstrip(), _measure_whole_value(line)
+    return end - start if is_final else _measure_last_line(descriptor, start, end)
 
 
 def is_line_start(descriptor: int, offset: int) -> bool:

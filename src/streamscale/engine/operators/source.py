@@ -2,6 +2,8 @@
 
 import math
 import time
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -9,32 +11,27 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.batch import Array
-from streamscale.engine.connectors.base import DELETED_OFFSET, DeadLetter, OffsetRange, Source, SourceBatch
-from streamscale.engine.ordering import MAX_OFFSET, MAX_PARTITION_COUNT, OrderedBatch, order_source_records
+from streamscale.engine.connectors.base import DELETED_OFFSET, DeadLetter, OffsetRange, Position, Source, SourceBatch
+from streamscale.engine.connectors.event_clock import EventClock
+from streamscale.engine.operators.source_merge import EventTimeMerger
+from streamscale.engine.operators.source_partition import TOLERANCE_MS, Partition, mask_implausible_times, plan_ranges
+from streamscale.engine.ordering import (
+    MAX_OFFSET,
+    MAX_PARTITION_COUNT,
+    OrderedBatch,
+    order_merged_records,
+    order_source_records,
+)
 from streamscale.engine.protocol import NO_WATERMARK_MS
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
-_DISCOVERY_INTERVAL_S = 1.5
+DISCOVERY_INTERVAL_S = 1.5
+BLOCKED_WARNING_DELAY_S = 10.0
 # A new owner may see an older end offset than the previous one did. For this long that is not a truncation.
 _HANDOVER_LAG_S = 2.0
 _RECORD_SIZE_DECAY = 0.9  # per read
-
-
-class Partition(msgspec.Struct, array_like=True):
-    """A partition's read position. It moves to the new owner in a rescale."""
-
-    index: int
-    name: str
-    first_epoch: int  # earlier epochs do not read it: their checkpoints do not have its name
-    offset: int | None = None
-    end_offset: int | None = None
-    watermark_ms: int = NO_WATERMARK_MS
-    idle_s: float = 0.0
-    arrived_offsets: int = 0  # growth of end_offset since take_arrivals
-    is_deleted: bool = False  # end_offset is then the last one seen
-    is_end_stale: bool = False  # end_offset is the previous owner's, and records may have followed it
-    rounded_down_count: int = 0  # consecutive epochs in which its share of the record limit was rounded down
+_VERIFICATION_TIMEOUT_S = 10.0
 
 
 class Cut(NamedTuple):
@@ -45,121 +42,200 @@ class Cut(NamedTuple):
 
 
 class SourceReader:
-    """One attempt's reader. Watermarks start again in each attempt, since its records are read again."""
+    """One attempt's reader. offsets and states are those of the restored checkpoint, by partition index."""
 
     def __init__(
-        self, source: Source, source_index: int, names: list[str], offsets: dict[int, int], owned: KeyGroupMask
-    ):
+        self,
+        source: Source,
+        source_index: int,
+        names: list[str],
+        offsets: Mapping[int, int],
+        owned: KeyGroupMask,
+        states: Mapping[int, bytes] = {},
+    ) -> None:
+        self.partitions: list[Partition] = []  # in index order, without the tombstones
+        self._tombstones: list[Partition] = []  # at DELETED_OFFSET, and polled only after a discovery
+        self._tombstone_watermark_ms: int | None = None
         self._source = source
         self._source_index = source_index
-        self._names: list[str] = []
-        self._discovered_names: list[str] = []
-        self._discovery_due_s = 0.0
-        self._may_lag_until_s = 0.0
+        self._delay_ms = round(source.max_delay_s * 1000)
+        self._clock = EventClock()
+        self._merger = EventTimeMerger(self._read_ranges)
+        self._names: set[str] = set()
+        self._series: dict[str, int] = {}
+        self._series_times_ms: dict[int, int] = {}
+        self._first_merged_epoch = math.inf  # from which records are ordered by order_merged_records
+        self._changed: dict[int, Partition] = {}
+        self._blocked: Mapping[str, str] = {}
+        self._discovered: dict[str, float] = {}  # each with the Unix time of the last discovery without it, or 0
+        self._discovered_at_s = self._discovery_due_s = self._may_lag_until_s = 0.0
         self._cut_at_s = time.monotonic()
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
-        self.partitions: list[Partition] = []
         source.release_partitions(names)
-        self.add_partitions(names, owned, first_epoch=0)
-        for partition in self.partitions:
+        source.start_attempt()
+        restored = self._register_partitions(names, owned, first_epoch=0)
+        for partition in restored:
             partition.offset = offsets.get(partition.index)
-        self._resume_partitions(self.partitions)
+            if state := states.get(partition.index):
+                partition.restore_state(state)
+                self._raise_watermark(partition, partition.max_time_ms)
+        self._acquire_partitions(restored)
 
-    def discover_partitions(self) -> list[str]:
-        """Return the names of the source's partitions that have no index yet."""
+    def discover_partitions(self, is_primary: bool = True) -> list[str]:
+        """Return the names of the partitions that have no index yet. is_primary is true in one worker."""
         if time.monotonic() >= self._discovery_due_s:
-            self._discovery_due_s = time.monotonic() + _DISCOVERY_INTERVAL_S
-            self._discovered_names = list(self._source.list_partitions())
-        if self._discovered_names:
-            self._discovered_names = self._source.select_new_partitions(self._discovered_names, set(self._names))
-        if (partition_count := len(self._names) + len(self._discovered_names)) > MAX_PARTITION_COUNT:
-            raise ValueError(f"the source has had {partition_count} partitions; the limit is {MAX_PARTITION_COUNT}")
-        return self._discovered_names
+            previous_s, self._discovered_at_s = self._discovered_at_s, time.time()
+            names = self._source.discover_partitions(self._names, is_primary)
+            self._discovered = {name: self._discovered.get(name, previous_s) for name in names}
+            self._poll_partitions(self._tombstones)
+            if not all(partition.is_deleted for partition in self._tombstones):
+                self._set_partitions(self.partitions + self._tombstones)
+            self._discovery_due_s = time.monotonic() + DISCOVERY_INTERVAL_S
+        return list(self._discovered)
 
     def add_partitions(self, names: list[str], owned: KeyGroupMask, first_epoch: int) -> None:
-        added = [Partition(index, name, first_epoch) for index, name in enumerate(names, len(self._names))]
-        self.partitions += _select_partitions(added, owned)
-        self._names += names
+        self._acquire_partitions(self._register_partitions(names, owned, first_epoch))
+        remaining = self._source.select_new_partitions(list(self._discovered), self._names)
+        self._discovered = {name: self._discovered[name] for name in remaining}
 
     def export_handover(self, moved: KeyGroupMask) -> list[bytes]:
-        moved_partitions = _select_partitions(self.partitions, moved)
-        self.partitions = _select_partitions(self.partitions, ~moved)
+        moved_partitions = _select_partitions(self.partitions + self._tombstones, moved)
         self._poll_partitions(moved_partitions)
+        self._update_proofs({})
+        self._set_partitions(_select_partitions(self.partitions + self._tombstones, ~moved))
         for partition in moved_partitions:
             partition.is_end_stale |= not partition.is_deleted
+        changed_indexes = [each.index for each in moved_partitions if self._changed.pop(each.index, None)]
+        self._merger.release_partitions(moved_partitions)
         self._source.release_partitions([partition.name for partition in moved_partitions])
-        return [msgspec.msgpack.encode(moved_partitions)]
+        return [msgspec.msgpack.encode((moved_partitions, changed_indexes))]
 
     def accept_handover(self, chunks: list[bytes]) -> None:
-        added = [partition for chunk in chunks for partition in msgspec.msgpack.decode(chunk, type=list[Partition])]
-        self._resume_partitions(added)
-        self.partitions += added
-        self.partitions.sort(key=lambda partition: partition.index)
+        for chunk in chunks:
+            added, changed_indexes = msgspec.msgpack.decode(chunk, type=tuple[list[Partition], set[int]])
+            self._changed |= {partition.index: partition for partition in added if partition.index in changed_indexes}
+            self._acquire_partitions(added)
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
 
     def cut_epoch(self, record_limit: int, epoch: int) -> Cut:
-        """Read about record_limit records at most, taking the same fraction of each partition's backlog."""
+        """Read about record_limit records at most: the earliest, or else the same fraction of each series' backlog."""
         append_watermark_ms = self._source.get_append_watermark_ms()
         offsets, unread = self._refresh_partitions(epoch)
-        records, dead_letters = None, []
-        fraction = min(1.0, record_limit / max(sum(map(self.get_backlog, unread)), 1e-9)) if unread else 1.0
-        if fraction < 1:
-            for partition in unread:
-                partition.idle_s = 0.0
-            _select_rounded_up(unread, fraction)
-            unread = [partition for partition in unread if _get_read_length(partition, fraction)]
-        if unread:
-            ranges = [_get_range(partition, fraction) for partition in unread]
-            result = self._source.read(ranges)
-            offsets |= self._advance_partitions(unread, ranges, result)
-            dead_letters = list(result.dead_letters)
-            if len(result.batch):
-                indexes = [partition.index for partition in unread]
-                records = order_source_records(
-                    result.batch, self._source_index, indexes, result.record_counts, result.offsets
-                )
+        records, dead_letters, advanced = None, [], {}
+        unread_count = self._estimate_records(sum(max(0, partition.get_unread_offsets()) for partition in unread))
+        fraction = min(1.0, record_limit / max(unread_count, 1e-9)) if unread else 1.0
+        if read := self._read_records(unread, record_limit, fraction):
+            partitions, result = read
+            for partition, next_offset in zip(partitions, map(int, result.next_offsets), strict=True):
+                if next_offset != partition.offset:
+                    partition.advance_offset(next_offset)
+                    offsets[partition.index] = advanced[partition.name] = next_offset
+                    if append_watermark_ms is None:
+                        self._changed[partition.index] = partition
+            records, dead_letters = self._order_records(partitions, result, epoch), list(result.dead_letters)
+        self._update_proofs(advanced)
+        unread = [partition for partition in unread if partition.get_unread_offsets() > 0]
+        for partition in unread:
+            partition.idle_s = 0.0
         if append_watermark_ms is not None:
             for partition in self.partitions:
                 if partition.offset == partition.end_offset:
                     partition.watermark_ms, partition.idle_s = append_watermark_ms, 0.0
-        return Cut(records, offsets, fraction < 1, dead_letters)
+        self._probe_successors(unread, has_read_times=append_watermark_ms is not None)
+        return Cut(records, offsets, fraction < 1 and bool(unread), dead_letters)
+
+    def take_states(self) -> dict[int, bytes]:
+        """Return the states that changed since the previous call. Call it after the cut of a checkpoint epoch."""
+        changed, self._changed = self._changed, {}
+        return {index: partition.encode_state() for index, partition in changed.items()}
 
     def get_watermarks_ms(self, *, idle: bool) -> list[int]:
-        """Return the watermarks of the idle partitions, or of the active ones."""
-        timeout_s = self._source.idle_timeout_s
-        return [partition.watermark_ms for partition in self.partitions if (partition.idle_s > timeout_s) == idle]
+        """Return the watermarks of the idle partitions, or of the active ones.
+
+        A watermark does not pass the arrival time of the next unread record, less max_delay_s. A producer whose clock
+        is slightly ahead therefore makes no record late.
+        """
+        timeout_s, now_ms = self._source.idle_timeout_s, self._clock.get_time_ms()
+        watermarks_ms = [
+            min(each.watermark_ms, min(now_ms, math.ceil(each.covered_at_s * 1000) or now_ms) - self._delay_ms)
+            for each in self.partitions
+            if (each.idle_s > timeout_s) == idle
+        ]
+        if idle and self._tombstone_watermark_ms is not None:
+            watermarks_ms.append(min(self._tombstone_watermark_ms, now_ms - self._delay_ms))
+        return watermarks_ms
+
+    def get_unread_since_s(self) -> float | None:
+        """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
+        unread = (each for each in self.partitions if each.get_unread_offsets() > 0 or each.name in self._blocked)
+        return min([*(partition.covered_at_s for partition in unread), *self._discovered.values()], default=None)
+
+    def describe_warning(self) -> str:
+        """Return why a partition is unhealthy, or an empty string."""
+        for partition in self.partitions:
+            if partition.is_mostly_rejected():
+                share = partition.recent_rejected_count / partition.recent_count
+                problem = f"{share:.0%} of its recent records are malformed or dated in the future"
+            elif partition.name in self._blocked and time.time() - partition.covered_at_s > BLOCKED_WARNING_DELAY_S:
+                problem = self._blocked[partition.name]
+            else:
+                continue
+            return f"partition {partition.name!r}: {problem}"
+        return ""
 
     def poll_end_offsets(self) -> None:
         self._poll_partitions(self.partitions)
 
     def get_backlog(self, partition: Partition) -> float:
         """Return the estimated number of unread records."""
-        return max(0, _get_unread_offsets(partition)) * self._recent_records / self._recent_offsets
+        gap_count = max(0, partition.first_end_offset - (partition.offset or 0)) * (1 - partition.density)
+        return self._estimate_records(max(0, partition.get_unread_offsets() - gap_count))
 
     def take_arrivals(self, partition: Partition) -> float:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
-        return arrived_offsets * self._recent_records / self._recent_offsets
+        return self._estimate_records(arrived_offsets)
 
-    def _resume_partitions(self, partitions: list[Partition]) -> None:
-        self._source.resume_partitions(
-            {each.name: each.offset for each in partitions if each.offset is not None and each.offset != DELETED_OFFSET}
-        )
+    def _estimate_records(self, offset_count: float) -> float:
+        return offset_count * self._recent_records / self._recent_offsets
+
+    def _register_partitions(self, names: list[str], owned: KeyGroupMask, first_epoch: int) -> list[Partition]:
+        added = []
+        for name, series_name in zip(names, self._source.register_partitions(names), strict=True):
+            series = self._series.setdefault(series_name, len(self._series))
+            added.append(Partition(len(self._names), name, series, first_epoch))
+            added[-1].covered_at_s = self._discovered.get(name, 0.0)
+            self._names.add(name)
+        if len(self._names) > MAX_PARTITION_COUNT or (self._source.merges_by_event_time and len(self._series) > 1):
+            self._first_merged_epoch = min(self._first_merged_epoch, first_epoch)
+        return _select_partitions(added, owned)
+
+    def _acquire_partitions(self, added: list[Partition]) -> None:
+        self._source.acquire_partitions({each.name: Position(each.offset, each.proof) for each in added})
+        for each in added:
+            time_ms = self._series_times_ms.get(each.series, NO_WATERMARK_MS)
+            self._series_times_ms[each.series] = max(time_ms, each.max_time_ms)
+        self.partitions = sorted(self.partitions + added, key=lambda partition: partition.index)
+
+    def _set_partitions(self, partitions: list[Partition]) -> None:
+        self.partitions, self._tombstones = [], []
+        for each in sorted(partitions, key=lambda partition: partition.index):
+            (self._tombstones if each.is_deleted and each.offset == DELETED_OFFSET else self.partitions).append(each)
+        self._tombstone_watermark_ms = max((each.watermark_ms for each in self._tombstones), default=None)
 
     def _poll_partitions(self, partitions: list[Partition]) -> None:
         if not partitions:
             return
+        time_s = time.time()
         end_offsets = self._source.get_end_offsets([partition.name for partition in partitions])
+        self._blocked = self._source.get_blocked_partitions()
         for partition, end_offset in zip(partitions, map(int, end_offsets), strict=True):
             partition.is_deleted = end_offset == DELETED_OFFSET
-            if partition.is_deleted:
-                continue
             if end_offset > MAX_OFFSET:
                 raise ValueError(f"partition {partition.name!r} ends at offset {end_offset}; the limit is {MAX_OFFSET}")
-            if partition.end_offset is not None:
-                partition.arrived_offsets += max(0, end_offset - partition.end_offset)
-            partition.end_offset, partition.is_end_stale = end_offset, False
+            if not partition.is_deleted:
+                partition.record_poll(end_offset, None if partition.name in self._blocked else time_s)
 
     def _refresh_partitions(self, epoch: int) -> tuple[dict[int, int], list[Partition]]:
         """Return the offsets of the partitions that are new, deleted or re-created, and those with unread input."""
@@ -170,15 +246,17 @@ class SourceReader:
         self.poll_end_offsets()
         now_s = time.monotonic()
         elapsed_s, self._cut_at_s = now_s - self._cut_at_s, now_s
-        unread = []
+        unread, has_tombstones = [], False
         for partition in self.partitions:
-            partition.idle_s += elapsed_s
+            partition.idle_s = 0.0 if partition.name in self._blocked else partition.idle_s + elapsed_s
             if partition.offset is not None and partition.is_deleted != (partition.offset == DELETED_OFFSET):
                 offsets[partition.index] = self._reset_offset(partition)
             if partition.is_deleted:
-                partition.idle_s = math.inf
-            elif (count := _get_unread_offsets(partition)) > 0 or (count and now_s >= self._may_lag_until_s):
+                has_tombstones = True
+            elif (count := partition.get_unread_offsets()) > 0 or (count and now_s >= self._may_lag_until_s):
                 unread.append(partition)
+        if has_tombstones:
+            self._set_partitions(self.partitions + self._tombstones)
         return offsets, unread
 
     def _reset_offset(self, partition: Partition) -> int:
@@ -189,67 +267,143 @@ class SourceReader:
             partition.offset == partition.end_offset and not partition.is_end_stale
         ) or self._source.skips_deleted_input:
             partition.offset, partition.end_offset = DELETED_OFFSET, None
+            partition.unread_polls.clear()
         else:
             raise ValueError(
-                f"partition {partition.name!r} was deleted, and may have had unread records after offset "
-                f"{partition.offset}; restore it, or set skip_deleted=True on the source"
+                f"partition {partition.name!r} was deleted, truncated or replaced, and may have had unread records "
+                f"after offset {partition.offset}; restore it, or set skip_deleted=True on the source"
             )
+        self._merger.release_partitions([partition])
         return partition.offset
 
-    def _advance_partitions(
-        self, partitions: list[Partition], ranges: list[OffsetRange], result: SourceBatch
-    ) -> dict[int, int]:
-        counts = list(map(int, result.record_counts))
-        if not sum(counts) == len(result.offsets) == len(result.batch):
+    def _read_records(
+        self, unread: list[Partition], record_limit: int, fraction: float
+    ) -> tuple[list[Partition], SourceBatch] | None:
+        """Return the epoch's records, and the partition of each of their ranges."""
+        needs_merge = self._source.merges_by_event_time and fraction < 1 and len({each.series for each in unread}) > 1
+        if needs_merge or self._merger.has_records():
+            offsets_per_record, now_ms = 1 / self._estimate_records(1), self._clock.get_time_ms()
+            return self._merger.take_records(unread, self._series_times_ms, record_limit, offsets_per_record, now_ms)
+        ranges = plan_ranges(unread, fraction)
+        return ([partition for partition, _ in ranges], self._read_ranges(ranges)) if ranges else None
+
+    def _read_ranges(self, ranges: Sequence[tuple[Partition, OffsetRange]]) -> SourceBatch:
+        """Read and validate records, and learn how many offsets each one takes."""
+        result = self._source.read([offset_range for _, offset_range in ranges])
+        if not sum(map(int, result.record_counts)) == len(result.offsets) == len(result.batch):
             raise ValueError(
                 f"the source returned {len(result.batch)} records, {len(result.offsets)} offsets "
-                f"and record_counts that sum to {sum(counts)}"
+                f"and record_counts that sum to {sum(result.record_counts)}"
             )
-        watermarks_ms = _compute_watermarks(result.batch.times_ms, counts, self._source.max_delay_s)
-        offsets, offset_count = {}, 0
-        for partition, offset_range, next_offset, watermark_ms in zip(
-            partitions, ranges, map(int, result.next_offsets), watermarks_ms, strict=True
+        offset_count = 0
+        for (partition, (_, start, end)), next_offset, gap_count in zip(
+            ranges, map(int, result.next_offsets), result.gap_counts or [0] * len(ranges), strict=True
         ):
-            if min(next_offset, offset_range.end) < offset_range.start:
-                raise ValueError(f"partition {partition.name!r} now ends before offset {offset_range.start}")
-            if next_offset > offset_range.start:
-                offset_count += next_offset - offset_range.start
-                partition.offset = offsets[partition.index] = next_offset
-                partition.watermark_ms, partition.idle_s = max(partition.watermark_ms, watermark_ms), 0.0
+            # A source that skips deleted input may return to where a truncated partition diverged.
+            if min(next_offset, end) < start and not (next_offset < start and self._source.skips_deleted_input):
+                raise ValueError(f"partition {partition.name!r} now ends before offset {start}")
+            if next_offset > start:
+                offset_count += next_offset - start - gap_count
+                partition.density = 1 - gap_count / (next_offset - start)
         if record_count := len(result.batch) + len(result.dead_letters):
             self._recent_offsets = _RECORD_SIZE_DECAY * self._recent_offsets + offset_count
             self._recent_records = _RECORD_SIZE_DECAY * self._recent_records + record_count
-        return offsets
+        return result
+
+    def _order_records(self, partitions: list[Partition], result: SourceBatch, epoch: int) -> OrderedBatch | None:
+        """Advance the partitions' event times, and return the records with their order."""
+        counts, indexes = list(map(int, result.record_counts)), [partition.index for partition in partitions]
+        times_ms, latest_times_ms, implausible_counts = self._measure_times(partitions, result)
+        letter_counts = result.dead_letter_counts or _count_dead_letters(partitions, result.dead_letters)
+        is_merged = epoch >= self._first_merged_epoch
+        merge_times_ms = np.zeros(len(times_ms) if is_merged else 0, np.int64)
+        for partition, count, end, latest_ms, implausible_count, letter_count in zip(
+            partitions, counts, accumulate(counts), latest_times_ms, implausible_counts, letter_counts, strict=True
+        ):
+            partition.count_records(count + letter_count, implausible_count + letter_count)
+            series_time_ms = self._series_times_ms[partition.series]
+            if is_merged and self._source.merges_by_event_time:
+                rows = slice(end - count, end)
+                np.maximum.accumulate(np.maximum(times_ms[rows], max(0, series_time_ms)), out=merge_times_ms[rows])
+            if latest_ms != NO_WATERMARK_MS:
+                partition.max_time_ms, partition.idle_s = max(partition.max_time_ms, latest_ms), 0.0
+                self._series_times_ms[partition.series] = max(series_time_ms, latest_ms)
+                self._raise_watermark(partition, latest_ms)
+        if not len(times_ms):
+            return None
+        if is_merged:
+            return order_merged_records(
+                result.batch, self._source_index, indexes, counts, result.offsets, merge_times_ms
+            )
+        return order_source_records(result.batch, self._source_index, indexes, counts, result.offsets)
+
+    def _measure_times(self, partitions: list[Partition], result: SourceBatch) -> tuple[Array, list[int], list[int]]:
+        """Return the masked times of the records, and each range's latest time and number of implausible times."""
+        times_ms, append_times_ms, now_ms = result.batch.times_ms, result.append_times_ms, self._clock.get_time_ms()
+        counts = list(map(int, result.record_counts))
+        latest_times_ms, implausible_counts = _find_latest_times(times_ms, counts), [0] * len(counts)
+        if max(latest_times_ms) > now_ms + TOLERANCE_MS or (
+            append_times_ms is not None and np.any(times_ms > append_times_ms + TOLERANCE_MS)
+        ):
+            times_ms = times_ms.copy()
+            for index, end in enumerate(accumulate(counts)):
+                rows = slice(end - counts[index], end)
+                clock_ms = None if append_times_ms is None else append_times_ms[rows]
+                times_ms[rows] = mask_implausible_times(times_ms[rows], clock_ms, partitions[index].max_time_ms, now_ms)
+                implausible_counts[index] = int(np.count_nonzero(times_ms[rows] == NO_WATERMARK_MS))
+            latest_times_ms = _find_latest_times(times_ms, counts)
+        return times_ms, latest_times_ms, implausible_counts
+
+    def _probe_successors(self, unread: list[Partition], has_read_times: bool) -> None:
+        """Give the partitions that wait for an earlier one of their series the watermark of their next record.
+
+        With has_read_times, that record's time will follow the series' latest one, so it need not be read.
+        """
+        heads = {partition.series: partition for partition in reversed(unread)}
+        for partition in unread:
+            if partition is heads[partition.series] or partition.offset is None:
+                continue
+            if has_read_times:
+                self._raise_watermark(partition, self._series_times_ms[partition.series])
+            elif partition.watermark_ms == NO_WATERMARK_MS:
+                result = self._source.read([OffsetRange(partition.name, partition.offset, partition.offset + 1)])
+                self._raise_watermark(partition, self._measure_times([partition], result)[1][0])
+
+    def _raise_watermark(self, partition: Partition, time_ms: int) -> None:
+        partition.watermark_ms = max(partition.watermark_ms, time_ms - self._delay_ms)
+
+    def _update_proofs(self, offsets: Mapping[str, int]) -> None:
+        if proofs := self._source.take_proofs(offsets):
+            for partition in self.partitions + ([] if proofs.keys() <= offsets.keys() else self._tombstones):
+                if partition.name in proofs:
+                    partition.proof, self._changed[partition.index] = proofs[partition.name], partition
 
 
-def _compute_watermarks(times_ms: Array, counts: list[int], max_delay_s: float) -> list[int]:
-    """Return the watermark of each range, which has counts[i] consecutive elements of times_ms."""
+def verify_positions(source: Source, names: list[str], offsets: Mapping[int, int], states: Mapping[int, bytes]) -> None:
+    """Raise as a job would that resumed at these positions, if input after them is no longer available."""
+    reader = SourceReader(source, 0, names, offsets, np.ones(1, bool), states)
+    deadline_s = time.monotonic() + _VERIFICATION_TIMEOUT_S
+    try:
+        reader.cut_epoch(0, 0)
+        ranges = [each._replace(end=min(each.end, each.start + 1)) for _, each in plan_ranges(reader.partitions, 1.0)]
+        while ranges and time.monotonic() < deadline_s:
+            next_offsets = source.read(ranges).next_offsets
+            ranges = [each for each, offset in zip(ranges, next_offsets, strict=True) if offset == each.start]
+    finally:
+        source.release_partitions(names)
+
+
+def _find_latest_times(times_ms: Array, counts: list[int]) -> list[int]:
+    """Return the maximum of each range, which has counts[i] consecutive elements of times_ms."""
     starts = [end - count for end, count in zip(accumulate(counts), counts, strict=True) if count]
     latest_times_ms = iter(np.maximum.reduceat(times_ms, starts).tolist() if starts else ())
-    return [next(latest_times_ms) - round(max_delay_s * 1000) if count else NO_WATERMARK_MS for count in counts]
+    return [next(latest_times_ms) if count else NO_WATERMARK_MS for count in counts]
+
+
+def _count_dead_letters(partitions: list[Partition], letters: Sequence[DeadLetter]) -> list[int]:
+    counts = Counter(letter.partition for letter in letters)
+    return [counts[partition.name] for partition in partitions]
 
 
 def _select_partitions(partitions: list[Partition], mask: KeyGroupMask) -> list[Partition]:
-    return [partition for partition in partitions if mask[get_partition_key_group(partition.index, len(mask))]]
-
-
-def _get_unread_offsets(partition: Partition) -> int:
-    """Negative if the partition shrank."""
-    return 0 if partition.offset is None or partition.end_offset is None else partition.end_offset - partition.offset
-
-
-def _select_rounded_up(partitions: list[Partition], fraction: float) -> None:
-    """Update rounded_down_count, so that the rounded shares add up to fraction of the unread offsets."""
-    remainder = sum(_get_unread_offsets(partition) * fraction % 1 for partition in partitions)
-    for rank, partition in enumerate(sorted(partitions, key=lambda partition: -partition.rounded_down_count)):
-        partition.rounded_down_count = 0 if rank < remainder else partition.rounded_down_count + 1
-
-
-def _get_read_length(partition: Partition, fraction: float) -> int:
-    unread_offsets = _get_unread_offsets(partition)
-    return min(unread_offsets, math.floor(unread_offsets * fraction) + (partition.rounded_down_count == 0))
-
-
-def _get_range(partition: Partition, fraction: float) -> OffsetRange:
-    assert partition.offset is not None
-    return OffsetRange(partition.name, partition.offset, partition.offset + _get_read_length(partition, fraction))
+    return [partition for partition in partitions if mask[get_partition_key_group(partition.series, len(mask))]]

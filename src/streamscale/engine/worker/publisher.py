@@ -1,45 +1,83 @@
-"""Publishes committed output to external systems."""
+"""Publishes committed output to external systems. See journal/sink-cursors.md."""
 
+import dataclasses
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import cached_property
 
+import numpy as np
+
 from streamscale.checkpoint.identity import load_cluster_id
+from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.reader import read_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.engine.connectors.base import OutputPart, Sink
+from streamscale.engine.batch import Array
+from streamscale.engine.connectors.base import DeadLetter, OutputPart, RejectedRecordsError, Sink
+from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
+from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.error_messages import get_error_message
 from streamscale.graph.key_groups import get_key_groups, hash_keys
+from streamscale.redaction import mark_private, reveal_text
 from streamscale.storage.base import ObjectStore
 
 _FIRST_RETRY_DELAY_S = 0.25
 _MAX_RETRY_DELAY_S = 4.0
+# Bounds the time of one search for rejected records. A part with more takes several checkpoints.
+_MAX_REJECTION_COUNT = 2000
+_LEGACY_TERM_NAME = "initial"
+
+
+class _RepairRequiredError(Exception):
+    """Publishing cannot continue until the user runs the command in the message."""
 
 
 class Publisher:
     """One attempt's queue of output parts, in epoch order."""
 
-    def __init__(self, job_name: str, key_group_count: int, sinks: Mapping[str, Sink], store: ObjectStore) -> None:
-        self.publish_epoch = 0
+    def __init__(
+        self,
+        job_name: str,
+        key_group_count: int,
+        sinks: Mapping[str, Sink],
+        store: ObjectStore,
+        lineage: Lineage = Lineage(),  # noqa: B008
+        request_checkpoint: Callable[[], None] = lambda: None,
+    ) -> None:
         self.stall_reason = ""
         self._job_name = job_name
         self._key_group_count = key_group_count
         self._sinks = sinks
         self._store = store
+        self._lineage = lineage
+        self._request_checkpoint = request_checkpoint
+        self.committed_epoch = self.publish_epoch = 0
+        self._verified_sinks: set[str] = set()
         self._parts: list[OutputRef] = []
+        # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
+        self._rejected_indexes: list[int] = []
+        self._dead_letters: list[DeadLetter] = []
+        self._dead_letter_epoch = 0
         self._retry_at_s = 0.0
         self._retry_delay_s = _FIRST_RETRY_DELAY_S
 
     @cached_property
     def _cluster_id(self) -> str:
-        return load_cluster_id(self._store)
+        return self._lineage.job_id or load_cluster_id(self._store)
 
     def add_part(self, part: OutputRef) -> None:
         if part.info.sink in self._sinks:
             self._parts.append(part)
             self._parts.sort(key=lambda queued: queued.info.epoch)
+
+    def take_dead_letters(self, checkpoint_epoch: int) -> list[DeadLetter]:
+        """Return the dead letters that the caller must add to the checkpoint."""
+        letters, self._dead_letters = self._dead_letters, []
+        if letters:
+            self._dead_letter_epoch = checkpoint_epoch
+        return letters
 
     def get_due_time_s(self) -> float:
         """Return the monotonic time from which publish_next may be called."""
@@ -52,17 +90,90 @@ class Publisher:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
         info = self._parts[0].info
         try:
-            batch = decode_batch(read_output(self._store, self._parts[0]))
-            key_groups = get_key_groups(hash_keys(batch.keys)[0], self._key_group_count)
-            part = OutputPart(
-                self._job_name, info.sink, info.epoch, info.part_index, batch, key_groups, self._cluster_id
-            )
-            self._sinks[info.sink].publish(part)
+            is_published = self._publish_part(self._parts[0])
         except Exception as error:
-            self.stall_reason = f"sink {info.sink!r} cannot publish: {error}\n{format_job_traceback(error)}"
+            if isinstance(error, _RepairRequiredError):
+                self.stall_reason = f"sink {info.sink!r} {error}"
+            else:
+                details = f"{get_error_message(error)}\n{format_job_traceback(error)}"
+                self.stall_reason = f"sink {info.sink!r} cannot publish: {details}"
             self._retry_at_s = time.monotonic() + self._retry_delay_s
             self._retry_delay_s = min(2 * self._retry_delay_s, _MAX_RETRY_DELAY_S)
             return None
-        self.stall_reason, self._retry_delay_s = "", _FIRST_RETRY_DELAY_S
+        self._retry_delay_s = _FIRST_RETRY_DELAY_S
+        if not is_published:
+            self.stall_reason = f"sink {info.sink!r} is committing its rejected records as dead letters"
+            self._retry_at_s = time.monotonic() + self._retry_delay_s
+            self._request_checkpoint()
+            return None
+        self.stall_reason, self._rejected_indexes = "", []
         del self._parts[0]
         return None if self._parts and self._parts[0].info.epoch == info.epoch else info.epoch
+
+    def _publish_part(self, reference: OutputRef) -> bool:
+        """Return False if dead letters must be committed first: a published part does not report them again."""
+        if self._dead_letters or self._dead_letter_epoch > self.committed_epoch:
+            return False
+        part = self._load_part(reference)
+        if part.sink not in self._verified_sinks:
+            self._verify_cursors(part)
+            self._verified_sinks.add(part.sink)
+        indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
+        if self._rejected_indexes:
+            part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
+        try:
+            if len(indexes):
+                self._sinks[part.sink].publish(part)
+        except RejectedRecordsError as error:
+            self._reject_records(part, indexes, error.reasons)
+            return False
+        return True
+
+    def _load_part(self, reference: OutputRef) -> OutputPart:
+        info, batch = reference.info, decode_batch(read_output(self._store, reference))
+        return OutputPart(
+            self._job_name,
+            info.sink,
+            info.epoch,
+            info.part_index,
+            batch,
+            get_key_groups(hash_keys(batch.keys)[0], self._key_group_count),
+            self._cluster_id,
+            self._lineage.get_term_id(info.epoch),
+            _MAX_REJECTION_COUNT if _allows_dead_letters(info.sink, info.epoch) else 1,
+        )
+
+    def _verify_cursors(self, part: OutputPart) -> None:
+        """Raise if the sink has output that the job's log does not have, unless the user asked to rewind it."""
+        sink, lineage = self._sinks[part.sink], self._lineage
+        term_ends = [*(term.first_epoch - 1 for term in lineage.terms), self.committed_epoch]
+        last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
+        ahead = {term: epoch for term, epoch in sink.list_cursors(part).items() if epoch > last_epochs.get(term, 0)}
+        if not ahead:
+            return
+        names = {term or _LEGACY_TERM_NAME for term in ahead}
+        if not names.issubset(get_context().variables.get(get_rewind_variable(part.sink), "").split(",")):
+            raise _RepairRequiredError(
+                f"is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
+                f"epoch {max(ahead.values())} from commits that the store lacks. To publish that input again, run "
+                f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(names))}`"
+            )
+        sink.rewind_cursors(part, {term: last_epochs.get(term, 0) for term in ahead})
+
+    def _reject_records(self, part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> None:
+        """indexes has the index in the committed part of each record of part."""
+        if not _allows_dead_letters(part.sink, part.epoch):
+            index, reason = min(reasons.items())
+            raise _RepairRequiredError(
+                f"rejects the record with key {part.batch.keys.item(index)!r:.200} in epoch {part.epoch}. Fix the "
+                f"destination, or run `streamscale repair-sink {part.job_name} {part.sink} --dead-letter "
+                f"{self.committed_epoch}`. The cause: {mark_private(reason)}"
+            )
+        records, part_name = part.batch.to_records(), f"epoch {part.epoch} part {part.part_index}"
+        for index, reason in sorted(reasons.items()):
+            self._rejected_indexes.append(offset := int(indexes[index]))
+            self._dead_letters.append(DeadLetter(reveal_text(reason), records[index], part_name, offset, part.sink))
+
+
+def _allows_dead_letters(sink: str, epoch: int) -> bool:
+    return epoch <= int(get_context().variables.get(get_dead_letter_variable(sink), 0))

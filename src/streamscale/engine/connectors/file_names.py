@@ -1,0 +1,54 @@
+"""The names of input files and of their partitions."""
+
+import re
+from fnmatch import fnmatch
+from typing import NamedTuple
+
+_DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
+# What logrotate and Python's logging handlers append: ".1", "-20240131", ".2024-01-31_23-59".
+_ROTATION_SUFFIX = re.compile(r"[._-]\d[\d_T-]*$")
+_DATE = re.compile(
+    r"[._-]?(?<!\d)((?:19|20)\d\d([._-]?)(?:0[1-9]|1[0-2])\2(?:0[1-9]|[12]\d|3[01])"
+    r"(?:[T._-]?(?:[01]\d|2[0-3])(?:[:._-]?[0-5]\d){0,2})?)(?!\d)"
+)
+
+
+class PartitionName(NamedTuple):
+    """FILE@FINGERPRINT#INODE.GENERATION. A partition that release 0.1 added has only FILE@FINGERPRINT."""
+
+    file_name: str  # when it was discovered, without a rotation suffix
+    fingerprint: str  # of the first line
+    inode: int
+    generation: int  # the number of earlier partitions with this fingerprint and inode
+
+    def __str__(self) -> str:
+        return f"{self.file_name}@{self.fingerprint}#{self.inode}.{self.generation}"
+
+
+def parse_partition_name(partition: str) -> PartitionName:
+    file_name, _, identity = partition.rpartition("@")
+    fingerprint, _, numbers = identity.partition("#")
+    inode, _, generation = (numbers or "0.0").partition(".")
+    return PartitionName(file_name, fingerprint, int(inode), int(generation))
+
+
+def find_input_name(file_name: str, pattern: str | None) -> str | None:
+    """Return the name that matches pattern: file_name, or file_name without its rotation suffix."""
+    for name in (file_name, _ROTATION_SUFFIX.sub("", file_name)):
+        is_selected = fnmatch(name, pattern) if pattern else name.lower().endswith(_DEFAULT_SUFFIXES)
+        if is_selected and not name.startswith("."):
+            return name
+    return None
+
+
+def get_series(file_name: str) -> str:
+    """Return the name without its date and rotation suffix. The files of a series succeed each other."""
+    stem = _ROTATION_SUFFIX.sub("", file_name)
+    return _DATE.sub("", stem if "." in stem else file_name, count=1)
+
+
+def get_read_order(file_name: str, modified_ns: int) -> tuple[str, str, bool, int, int]:
+    """Return a sort key that puts the files of a series in the order in which they were written."""
+    date, suffix = _DATE.search(file_name), _ROTATION_SUFFIX.search(file_name)
+    rotation_count = int(suffix[0][1:]) if suffix and suffix[0][1:].isdigit() else 0
+    return get_series(file_name), date[1] if date else "~", suffix is None, modified_ns, -rotation_count

@@ -1,0 +1,180 @@
+"""The read position in one input file, with the proof of what was read. See journal/source-identity.md."""
+
+import errno
+import os
+import time
+from io import FileIO
+
+import msgspec
+
+from streamscale.engine.connectors.base import DELETED_OFFSET, Position
+from streamscale.engine.connectors.file_names import PartitionName
+from streamscale.engine.connectors.line_files import (
+    FileStatus,
+    compute_checksum,
+    inspect_file,
+    is_line_start,
+    open_descriptor,
+    read_fingerprint,
+)
+
+# A writer appends to a rotated file until it reopens its log, so the file stays open for this long after a change.
+ROTATION_TIMEOUT_S = 5.0
+
+
+class FileProof(msgspec.Struct, array_like=True):
+    """Checkpoints store it, also after the file is finished."""
+
+    name: str  # the last one that the file had in the directory
+    inode: int
+    offset: int
+    checksum: int | None = None  # of compute_checksum at offset; None until the file is first opened
+    first_modified_ns: int | None = None  # when it was first opened
+    copies: list[tuple[int, int]] = []  # the inode and modification time of copies that have rotated names
+
+
+class FollowedFile:
+    """It is closed before it is found and once it is finished. A finished file is opened again if it returns."""
+
+    def __init__(self, partition: PartitionName, position: Position) -> None:
+        self.partition = partition
+        self.proof = FileProof(partition.file_name, partition.inode, position.offset or 0)
+        if position.proof:
+            self.proof = msgspec.msgpack.decode(position.proof, type=FileProof)
+        self.is_finished = position.offset == DELETED_OFFSET
+        self.is_selected = False  # it is in the directory under a name that matches the pattern
+        self.is_truncated = False
+        self.is_final = False  # it will not grow, so a half-written last line is read
+        self.status = FileStatus()
+        self._file: FileIO | None = None
+        self._changed_at_s = time.monotonic()
+        self._reported_end_offset: int | None = None
+
+    def __del__(self) -> None:
+        self.close()
+
+    @property
+    def is_open(self) -> bool:
+        return self._file is not None
+
+    @property
+    def descriptor(self) -> int:
+        assert self._file is not None
+        return self._file.fileno()
+
+    def close(self) -> None:
+        if self._file is not None:
+            self._file.close()
+            self._file = None
+
+    def attach_file(self, entry: os.DirEntry[str], is_selected: bool) -> bool:
+        """Continue in the file of entry if it has the bytes that were read, and return whether it has."""
+        attributes, proof = entry.stat(), self.proof
+        is_verified = attributes.st_ino == proof.inode and (self.is_open or self._is_unchanged(attributes))
+        needs_open = not self.is_finished or is_selected or attributes.st_size > proof.offset
+        if not is_verified or (needs_open and not self.is_open):
+            if not self._open_file(entry):
+                return False
+            self.is_finished = not needs_open
+            if self.is_finished:
+                self.close()
+        if self.is_selected:
+            self._changed_at_s = time.monotonic()
+        proof.name, self.is_selected, self.is_truncated = entry.name, is_selected, False
+        return True
+
+    def detach_file(self) -> None:
+        """Record that the file is not in the directory. It stays readable while it is open."""
+        if self.is_selected:
+            self.is_selected, self._changed_at_s = False, time.monotonic()
+
+    def is_unchanged_at(self, directory: str) -> bool:
+        """Refresh the status, and return whether the file still has its name and the bytes that were read."""
+        try:
+            attributes = os.stat(f"{directory}/{self.proof.name}")
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+        return attributes.st_ino == self.proof.inode and (self._is_unchanged(attributes) or self.refresh_status())
+
+    def refresh_status(self) -> bool:
+        """Return whether the open file still has the bytes that were read. Close it otherwise."""
+        try:
+            if not self._is_unchanged(attributes := os.fstat(self.descriptor)):
+                self.is_truncated = not self.verify_proof(self.descriptor)
+                self.status = inspect_file(self.descriptor, attributes, self.status)
+                self._changed_at_s = time.monotonic()
+            if not self.is_truncated:
+                return True
+        except OSError as error:
+            if error.errno != errno.ESTALE:  # NFS does not keep an open file that another host deleted.
+                raise
+        self.status = FileStatus()
+        self.close()
+        return False
+
+    def report_end_offset(self) -> int:
+        """Return the end offset of the open file, or DELETED_OFFSET once it is final and read to its end."""
+        self.is_final = not self.is_selected and (
+            time.monotonic() - self._changed_at_s >= ROTATION_TIMEOUT_S or os.fstat(self.descriptor).st_nlink == 0
+        )
+        # Bytes that follow a last line without a newline can make it incomplete again.
+        end_offset = max(self.proof.offset, self.status.size_bytes if self.is_final else self.status.end_offset)
+        # The reader accepts the deletion only after it has seen the end offset.
+        if self.is_final and self.proof.offset == end_offset == self._reported_end_offset:
+            self.is_finished, self._reported_end_offset = True, None
+            self.close()
+            return DELETED_OFFSET
+        self._reported_end_offset = end_offset
+        return end_offset
+
+    def advance_proof(self, offset: int) -> bool:
+        """Return False if the file no longer has the bytes that were read."""
+        checksum = compute_checksum(self.descriptor, offset) if self.is_open else None
+        if checksum is None or not self.verify_proof(self.descriptor):
+            return False
+        self.proof.offset, self.proof.checksum = offset, checksum
+        return True
+
+    def verify_proof(self, descriptor: int) -> bool:
+        proof = self.proof
+        if read_fingerprint(descriptor) != self.partition.fingerprint:
+            return False
+        if proof.checksum is None:
+            return is_line_start(descriptor, proof.offset)
+        return compute_checksum(descriptor, proof.offset) == proof.checksum
+
+    def recognize_copy(self, entry: os.DirEntry[str]) -> bool:
+        """Return whether entry is a copy of this file, as copytruncate makes before it truncates."""
+        attributes = entry.stat()
+        if (version := (attributes.st_ino, attributes.st_mtime_ns)) in self.proof.copies:
+            return True
+        if not self.is_open:
+            return False
+        length = min(attributes.st_size, self.status.size_bytes)
+        with open_descriptor(entry.path) as descriptor:
+            if compute_checksum(descriptor, length) != compute_checksum(self.descriptor, length):
+                # If the file was truncated just now, the next scan decides.
+                return not self.verify_proof(self.descriptor)
+        self.proof.copies = [*(copy for copy in self.proof.copies if copy[0] != attributes.st_ino), version]
+        return True
+
+    def _is_unchanged(self, attributes: os.stat_result) -> bool:
+        return (attributes.st_mtime_ns, attributes.st_size) == self.status[:2]
+
+    def _open_file(self, entry: os.DirEntry[str]) -> bool:
+        try:
+            file = FileIO(entry.path)
+        except (FileNotFoundError, PermissionError):  # Another file may have the inode now.
+            return False
+        attributes, proof = os.fstat(file.fileno()), self.proof
+        if attributes.st_ino != entry.stat().st_ino or not self.verify_proof(file.fileno()):
+            file.close()
+            return False
+        self.close()
+        self._file, self._changed_at_s = file, time.monotonic()
+        self.status = inspect_file(file.fileno(), attributes, FileStatus())
+        proof.inode = attributes.st_ino
+        if proof.checksum is None:
+            proof.checksum = compute_checksum(file.fileno(), proof.offset)
+            proof.first_modified_ns = attributes.st_mtime_ns
+        return True

@@ -1,0 +1,131 @@
+"""Follows the partitions, the ID and the end offsets of a Kafka topic, without waiting for an unavailable broker."""
+
+import time
+from collections.abc import Collection, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from typing import Any, NamedTuple
+
+from confluent_kafka import IsolationLevel, TopicCollection, TopicPartition
+from confluent_kafka.admin import AdminClient, OffsetSpec  # type: ignore[attr-defined]
+
+from streamscale.error_messages import get_error_message
+
+REFRESH_INTERVAL_S = 3.0
+UNAVAILABLE_TIMEOUT_S = 120.0
+REQUEST_TIMEOUT_S = 10.0
+_REPLY_TIMEOUT_S = 1.0
+_RETRY_DELAY_S = 0.1
+
+
+class TopicMetadata(NamedTuple):
+    partition_numbers: list[int]
+    topic_id: str  # changes when the topic is deleted and created again; empty if the brokers report none
+
+
+class TopicMonitor:
+    """It has its own client: a broker answers each connection in order, so a query would wait behind a fetch."""
+
+    def __init__(self, topic: str, config: Mapping[str, Any]) -> None:
+        self.end_offsets: dict[int, int] = {}  # the latest known
+        self.unavailable: dict[int, tuple[float, str]] = {}  # the monotonic time of the first failure, and the cause
+        self._topic = topic
+        # Unlike a consumer, an admin client by default lets list_topics create a missing topic.
+        self._client: Any = AdminClient({"allow.auto.create.topics": False, **config})
+        self._isolation_level = IsolationLevel[config.get("isolation.level", "read_committed").upper()]
+        self._retries: dict[int, Future[Any]] = {}
+        self._high_watermarks: dict[int, int] = {}
+        self._high_watermark_requests: dict[int, Future[Any]] = {}
+        self._executor = ThreadPoolExecutor(1, "kafka-metadata")
+        self._refresh: Future[TopicMetadata] | None = None
+        self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S
+        self._high_watermarks_due_s = 0.0
+        self._client.poll(0)  # Runs the callback for an OAuth token.
+        self._metadata = self._query_metadata()
+
+    def poll_metadata(self) -> TopicMetadata:
+        """Return the latest successful reply."""
+        self._client.poll(0)
+        if self._refresh is None and time.monotonic() >= self._refresh_at_s:
+            self._refresh = self._executor.submit(self._query_metadata)
+        if self._refresh is not None and self._refresh.done():
+            if self._refresh.exception() is None:
+                numbers, topic_id = self._refresh.result()
+                self._metadata = TopicMetadata(numbers, topic_id or self._metadata.topic_id)
+            self._refresh, self._refresh_at_s = None, time.monotonic() + REFRESH_INTERVAL_S
+        return self._metadata
+
+    def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
+        """Update end_offsets and unavailable. has_open_transaction is then about max_age_s old at most."""
+        available = [number for number in numbers if number not in self.unavailable]
+        if time.monotonic() >= self._high_watermarks_due_s:
+            self._high_watermarks_due_s = time.monotonic() + min(max_age_s, REFRESH_INTERVAL_S)
+            self._high_watermark_requests = self._request_offsets(available, "latest", IsolationLevel.READ_UNCOMMITTED)
+        requests = self._request_offsets(available, "latest", self._isolation_level)
+        wait([*requests.values(), *self._high_watermark_requests.values()], _REPLY_TIMEOUT_S)
+        while self._high_watermark_requests:
+            number, request = self._high_watermark_requests.popitem()
+            if request.done() and request.exception() is None:
+                self._high_watermarks[number] = request.result().offset
+        for number in numbers:
+            self._handle_end_offset(number, requests.get(number) or self._retries[number])
+
+    def has_open_transaction(self, number: int) -> bool:
+        return self._high_watermarks.get(number, 0) > self.end_offsets.get(number, 0)
+
+    def release_partitions(self, numbers: Collection[int]) -> None:
+        for number in numbers:
+            for values in (self.end_offsets, self.unavailable, self._retries, self._high_watermarks):
+                values.pop(number, None)
+
+    def query_offset(self, number: int, position: str | int) -> int:
+        """Return the "earliest" or "latest" offset, or the first whose timestamp is at least position."""
+        deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
+        while error := (
+            request := self._request_offsets([number], position, self._isolation_level)[number]
+        ).exception():
+            if time.monotonic() > deadline_s:
+                raise ConnectionError(f"cannot query the offsets of {self._topic}-{number}: {error}") from error
+            time.sleep(_RETRY_DELAY_S)
+        offset: int = request.result().offset
+        return self.query_offset(number, "latest") if offset < 0 and isinstance(position, int) else offset
+
+    def _handle_end_offset(self, number: int, request: Future[Any]) -> None:
+        error = request.exception() if request.done() else None
+        if request.done() and error is None:
+            self.end_offsets[number] = request.result().offset
+            self.unavailable.pop(number, None)
+            self._retries.pop(number, None)
+            return
+        since_s, cause = self.unavailable.get(number, (time.monotonic(), "no reply"))
+        self.unavailable[number] = since_s, (cause := get_error_message(error) if error else cause)
+        if error or number not in self._retries:
+            # One request for each partition, because a request fails as a whole while any of its leaders is unknown.
+            self._retries |= self._request_offsets([number], "latest", self._isolation_level)
+        if time.monotonic() - since_s > UNAVAILABLE_TIMEOUT_S:
+            raise ConnectionError(f"{self._topic}-{number} has been unavailable for {UNAVAILABLE_TIMEOUT_S} s: {cause}")
+
+    def _request_offsets(
+        self, numbers: Collection[int], position: str | int, isolation_level: IsolationLevel
+    ) -> dict[int, Future[Any]]:
+        if not numbers:
+            return {}
+        factory: Any = OffsetSpec
+        spec = factory.for_timestamp(position) if isinstance(position, int) else getattr(factory, position)()
+        requests = self._client.list_offsets(
+            {TopicPartition(self._topic, number): spec for number in numbers},
+            isolation_level=isolation_level,
+            request_timeout=REQUEST_TIMEOUT_S,
+        )
+        return {partition.partition: request for partition, request in requests.items()}
+
+    def _query_metadata(self) -> TopicMetadata:
+        cluster = self._client.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S)
+        if (topic := cluster.topics[self._topic]).error:
+            raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {topic.error.str()}")
+        # librdkafka sends describe_topics only to the controller, so without one the request times out.
+        if cluster.controller_id not in cluster.brokers:
+            return TopicMetadata(sorted(topic.partitions), "")
+        requests = self._client.describe_topics(TopicCollection([self._topic]), request_timeout=REQUEST_TIMEOUT_S)
+        topic_id = requests[self._topic].result().topic_id
+        is_set = topic_id.get_most_significant_bits() or topic_id.get_least_significant_bits()
+        return TopicMetadata(sorted(topic.partitions), str(topic_id) if is_set else "")

@@ -1,0 +1,126 @@
+"""Converts records to a Parquet file. Each value is converted by itself, to its column's declared type."""
+
+from collections.abc import Callable, Mapping
+from datetime import UTC, date, datetime, time
+from decimal import Decimal
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pyarrow
+import pyarrow.parquet
+from pyarrow import types
+
+from streamscale.errors import InvalidInputError
+
+Converter = Callable[[Any], Any]
+
+_ARROW_TYPES = {
+    str: pyarrow.string(),
+    int: pyarrow.int64(),
+    float: pyarrow.float64(),
+    bool: pyarrow.bool_(),
+    bytes: pyarrow.binary(),
+    datetime: pyarrow.timestamp("us", "UTC"),
+}
+
+
+class ParquetEncoder:
+    def __init__(self, columns: Mapping[str, Any]) -> None:
+        self._types = {name: _ARROW_TYPES.get(column_type, column_type) for name, column_type in columns.items()}
+        if not columns or not all(isinstance(column_type, pyarrow.DataType) for column_type in self._types.values()):
+            raise InvalidInputError(
+                f"columns is {columns!r}; expected str, int, float, bool, bytes, datetime or a PyArrow type for each"
+            )
+        self._converters = {name: _build_converter(column_type) for name, column_type in self._types.items()}
+
+    def encode_records(self, records: list[Any]) -> memoryview:
+        if not all(isinstance(record, dict) for record in records):
+            raise TypeError("a record is not a dictionary")
+        arrays = {}
+        for name, convert in self._converters.items():
+            try:
+                arrays[name] = pyarrow.array([convert(record.get(name)) for record in records], self._types[name])
+            except (pyarrow.ArrowNotImplementedError, ArithmeticError, TypeError, ValueError) as error:
+                raise ValueError(f"field {name!r} does not fit column type {self._types[name]}: {error}") from error
+        stream = pyarrow.BufferOutputStream()
+        pyarrow.parquet.write_table(pyarrow.table(arrays), stream, compression="zstd")
+        return memoryview(stream.getvalue())
+
+    def verify_schema(self, path: Path) -> None:
+        """Raise if the file has other columns. Readers apply one file's schema to all, and drop or round the rest."""
+        stored, declared = (
+            {field.name: field.type for field in pyarrow.parquet.read_schema(file)}
+            for file in (path, pyarrow.BufferReader(self.encode_records([])))
+        )
+        for name in stored | declared:
+            if stored.get(name) != declared.get(name):
+                raise ValueError(
+                    f"the schema changed: column {name!r} is {stored.get(name, 'absent')} in {path}, but "
+                    f"{declared.get(name, 'absent')} in the sink's columns; restore them, or write to a new directory"
+                )
+
+
+def _build_converter(column_type: pyarrow.DataType) -> Converter:
+    """Return a function whose results pyarrow.array stores as column_type without coercing them."""
+    native_type, convert = _select_conversion(column_type)
+    return lambda value: value if value is None or type(value) is native_type else convert(value)
+
+
+def _select_conversion(column_type: pyarrow.DataType) -> tuple[type | None, Converter]:
+    """Return the Python type that needs no conversion, and the conversion of other values."""
+    if types.is_dictionary(column_type):
+        return _select_conversion(column_type.value_type)
+    if types.is_struct(column_type):
+        return None, partial(_convert_struct, {field.name: _build_converter(field.type) for field in column_type})
+    if types.is_map(column_type):
+        convert_key, convert_item = _build_converter(column_type.key_type), _build_converter(column_type.item_type)
+        return None, lambda value: [(convert_key(key), convert_item(item)) for key, item in dict(value).items()]
+    if types.is_nested(column_type):
+        return None, partial(_convert_list, _build_converter(column_type.field(0).type))
+    cast = partial(_cast_scalar, column_type)
+    conversions: list[tuple[Callable[[Any], bool], type | None, Converter]] = [
+        (types.is_string, str, cast),
+        (types.is_large_string, str, cast),
+        (types.is_binary, bytes, cast),
+        (types.is_integer, int, cast),
+        (types.is_floating, float, float),
+        (types.is_boolean, bool, _convert_boolean),
+        (types.is_decimal, Decimal, lambda value: Decimal(str(value))),
+        (types.is_timestamp, None, partial(_convert_timestamp, column_type)),
+        (types.is_date, date, cast),
+        (types.is_time, time, time.fromisoformat),
+    ]
+    return next(((native, convert) for matches, native, convert in conversions if matches(column_type)), (None, cast))
+
+
+def _cast_scalar(column_type: pyarrow.DataType, value: Any) -> Any:
+    """Unlike a typed conversion, a cast refuses to truncate 1.5 to an integer."""
+    return pyarrow.scalar(value).cast(column_type).as_py()
+
+
+def _convert_struct(converters: dict[str, Converter], value: Any) -> dict[str, Any]:
+    if not isinstance(value, dict):
+        raise TypeError(f"{value!r} is not a dictionary")
+    return {name: convert(value.get(name)) for name, convert in converters.items()}
+
+
+def _convert_list(convert_item: Converter, value: Any) -> list[Any]:
+    if not isinstance(value, list | tuple | set | frozenset):
+        raise TypeError(f"{value!r} is not a list")
+    return list(map(convert_item, value))
+
+
+def _convert_boolean(value: Any) -> Any:
+    if not isinstance(value, str) and value not in (0, 1):
+        raise ValueError(f"{value!r} is neither 0 nor 1")
+    return _cast_scalar(pyarrow.bool_(), value)
+
+
+def _convert_timestamp(column_type: pyarrow.TimestampType, value: Any) -> Any:
+    if not isinstance(value, str | date):
+        raise TypeError(f"{value!r} has no time unit; expected a datetime or ISO 8601 text")
+    parsed = value if isinstance(value, datetime) else datetime.fromisoformat(str(value).upper())
+    if isinstance(value, str) and column_type.unit == "ns":  # A datetime has only microseconds.
+        return pyarrow.scalar(value).cast(pyarrow.timestamp("ns", parsed.tzinfo and "UTC")).value
+    return parsed.replace(tzinfo=parsed.tzinfo or UTC)

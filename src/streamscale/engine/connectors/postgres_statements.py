@@ -1,0 +1,136 @@
+"""Builds the INSERT statements of a PostgreSQL sink. They have the effect of one statement for each record."""
+
+import math
+from collections.abc import Sequence
+from itertools import groupby
+from typing import Any
+
+import msgspec
+import psycopg
+from psycopg.sql import SQL, Composable, Identifier, Literal
+
+# A transaction-local setting: the key groups whose cursors the transaction advanced, as an array.
+KEY_GROUPS_SETTING = "streamscale.key_groups"
+
+# Parsing text as `timestamp` would ignore its offset, so it is parsed as `timestamptz` and converted on assignment.
+_SELECT_COLUMNS = """
+SELECT attname,
+    CASE coalesce(nullif(typbasetype, 0), atttypid)
+        WHEN 'timestamp'::regtype THEN 'timestamptz' WHEN 'timestamp[]'::regtype THEN 'timestamptz[]'
+        ELSE format_type(atttypid, atttypmod)
+    END,
+    atthasdef OR attidentity <> '' OR typtype = 'd' OR relkind NOT IN ('r', 'p')
+        OR NOT has_column_privilege(attrelid, attnum, 'INSERT')
+FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid JOIN pg_class ON pg_class.oid = attrelid
+WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped
+"""
+# DISTINCT ON treats nulls as equal; a unique index does so only with NULLS NOT DISTINCT. This expression keeps rows
+# apart otherwise. to_jsonb reads the flag without failing on servers before version 15, which lack it.
+_NULL_DISCRIMINATOR = """
+CASE WHEN num_nulls({values}) > 0 AND NOT EXISTS (
+    SELECT FROM pg_index
+    WHERE indrelid = {table}::regclass AND to_jsonb(pg_index) ->> 'indnullsnotdistinct' = 'true'
+    AND {columns}::name[] @> ARRAY(
+        SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])
+    )
+) THEN part.index END
+"""
+_INSERT_HEAD = "INSERT INTO {table} {columns} SELECT {distinct} {values} FROM ROWS FROM "
+_INSERT_TAIL = """
+WITH ORDINALITY AS part (key_group, record, index), json_to_record(part.record) AS typed ({definitions})
+WHERE part.key_group IN (SELECT unnest(current_setting({setting})::integer[]))
+ORDER BY {order} {conflict};
+"""
+
+
+class InsertBuilder:
+    """Create one for each part, because a cached column type would round values after an ALTER TABLE."""
+
+    def __init__(self, connection: psycopg.Connection, table: str, conflict_columns: list[str]) -> None:
+        self._connection = connection
+        self._table_name = table
+        self._table = Identifier(*table.split("."))
+        self._conflict_columns = conflict_columns
+        rows = connection.execute(SQL(_SELECT_COLUMNS).format(self._table.as_string())).fetchall()
+        self._types: dict[str, str] = {name: type_name for name, type_name, _ in rows}
+        # Listed for every record. For an insert, omitting a column without a default equals setting it to null.
+        self._constant_columns = frozenset(
+            conflict_columns or (name for name, _, has_default in rows if not has_default)
+        )
+        self._verify_columns(self._constant_columns)
+        self._templates: dict[frozenset[str], tuple[bytes, bytes]] = {}
+
+    def build_statements(self, records: Sequence[Any], key_groups: Sequence[int]) -> bytes:
+        """Return a statement for each run of records with the same columns. Raise ValueError for an invalid record."""
+        if not all(isinstance(record, dict) for record in records):
+            raise ValueError(f"a record for table {self._table_name} is not a dictionary")
+        statements, start = [], 0
+        for columns, group in groupby(records, self._constant_columns.union):
+            if columns not in self._templates:
+                self._templates[columns] = self._build_template(columns)
+            (head, tail), run = self._templates[columns], list(group)
+            numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
+            content = Literal(msgspec.json.encode(_convert_value(run)).decode()).as_bytes(self._connection)
+            statements += [head, b"(unnest('{%b}'::integer[]), json_array_elements(%b))" % (numbers, content), tail]
+            start += len(run)
+        return b"".join(statements)
+
+    def _verify_columns(self, columns: frozenset[str]) -> None:
+        if unknown_columns := columns - self._types.keys():
+            raise ValueError(
+                f"table {self._table_name} has no column {min(unknown_columns, key=str)!r}; "
+                f"names are case-sensitive and have at most 63 bytes: {', '.join(self._types)}"
+            )
+
+    def _build_template(self, column_set: frozenset[str]) -> tuple[bytes, bytes]:
+        """Return the text before and after the records."""
+        self._verify_columns(column_set)
+        columns = sorted(column_set)
+        distinct: Composable = SQL("")
+        order: Composable = SQL("part.index")
+        conflict: Composable = SQL("")
+        if self._conflict_columns:
+            # A statement may update a row only once, so only the last record for each row is kept.
+            unique_values = SQL("{values}, " + _NULL_DISCRIMINATOR).format(
+                values=_join_names(self._conflict_columns, "typed"),
+                table=self._table.as_string(),
+                columns=self._conflict_columns,
+            )
+            distinct = SQL("DISTINCT ON ({})").format(unique_values)
+            order = SQL("{}, part.index DESC").format(unique_values)
+            conflict = SQL("ON CONFLICT ({}) DO UPDATE SET ({}) = ROW({})").format(
+                _join_names(self._conflict_columns), _join_names(columns), _join_names(columns, "excluded")
+            )
+        head = SQL(_INSERT_HEAD).format(
+            table=self._table,
+            columns=SQL("({})").format(_join_names(columns)) if columns else SQL(""),
+            distinct=distinct,
+            values=_join_names(columns, "typed"),
+        )
+        definitions: list[Composable] = [Identifier(name) + SQL(f" {self._types[name]}") for name in columns]
+        tail = SQL(_INSERT_TAIL).format(
+            definitions=SQL(", ").join(definitions or [SQL("unused json")]),
+            setting=KEY_GROUPS_SETTING,
+            order=order,
+            conflict=conflict,
+        )
+        return head.as_bytes(self._connection), tail.as_bytes(self._connection)
+
+
+def _join_names(names: list[str], *qualifier: str) -> Composable:
+    return SQL(", ").join(Identifier(*qualifier, name) for name in names)
+
+
+def _convert_value(value: Any) -> Any:
+    """Rewrite the values that JSON or PostgreSQL text cannot represent."""
+    if isinstance(value, str):
+        return value.replace("\0", "\ufffd")
+    if isinstance(value, int):
+        return value
+    if isinstance(value, float):
+        return value if math.isfinite(value) else str(value)
+    if isinstance(value, dict):
+        return {_convert_value(name): _convert_value(item) for name, item in value.items()}
+    if isinstance(value, list | tuple | set | frozenset):
+        return [_convert_value(item) for item in value]
+    return f"\\x{value.hex()}" if isinstance(value, bytes) else value

@@ -1,0 +1,11 @@
+"""The job variables through which `streamscale repair-sink` instructs the workers of a stalled sink."""
+
+
+def get_dead_letter_variable(sink: str) -> str:
+    """Return the name of the variable with the last epoch whose rejected records go to dead letters."""
+    return f"streamscale.dead-letter.{sink}"
+
+
+def get_rewind_variable(sink: str) -> str:
+    """Return the name of the variable with the comma-separated terms whose cursors may be rewound."""
+    return f"streamscale.rewind.{sink}"
