@@ -1,71 +1,157 @@
-"""JSON Lines files that are renamed or deleted while the source follows them."""
+"""JSON Lines files that are renamed, copied, truncated or deleted while a job reads them, or while it is stopped."""
 
+import itertools
+import json
+import os
+import random
+import shutil
+import time
 from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
 import pytest
 
-from streamscale import OffsetRange
 from streamscale.connectors import JsonLinesSource
-from streamscale.engine.connectors import json_lines
+from streamscale.engine.connectors import followed_file
 from streamscale.engine.connectors.base import DELETED_OFFSET
 from streamscale.engine.connectors.json_source import InputDeletedError
-from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.operators import source
+from tests.support.source_job import SourceJob
+
+HEADER_ID = -1
 
 
-class FollowedFile:
-    """A file whose first record the source has read."""
+class Log(SourceJob):
+    """The file events.jsonl, and a job that has read its header and the record 0."""
 
-    def __init__(self, directory):
-        self.path = directory / "events.jsonl"
-        self.path.write_text('{"id": 1}\n')
-        self._source = JsonLinesSource(directory, key="id")
-        (self._partition,) = self._source.list_partitions()
-        self._offset = 0
-        assert self.read_new_ids() == [1]
+    def __init__(self, directory, worker_count=2):
+        directory.mkdir()
+        self.directory, self.path = directory, directory / "events.jsonl"
+        self.append_ids(HEADER_ID, 0)
+        super().__init__(lambda: JsonLinesSource(directory), worker_count=worker_count)
+        assert self.read_ids() == [HEADER_ID, 0]
 
-    def get_end_offset(self):
-        return self._source.get_end_offsets([self._partition])[0]
+    def append_ids(self, *ids, name="events.jsonl"):
+        with open(self.directory / name, "a") as file:
+            file.writelines(json.dumps({"id": value}) + "\n" for value in ids)
+        os.utime(self.directory / name, ns=(0, time.time_ns()))  # The kernel's file times have a resolution of 4 ms.
 
-    def read_new_ids(self):
-        result = self._source.read([OffsetRange(self._partition, self._offset, self.get_end_offset())])
-        (self._offset,) = result.next_offsets
-        return result.batch.keys.tolist()
+    def rotate_file(self, copies=False):
+        for count in range(len(list(self.directory.glob("events.jsonl.*"))), 0, -1):
+            os.rename(f"{self.path}.{count}", f"{self.path}.{count + 1}")
+        (shutil.copy if copies else os.rename)(self.path, f"{self.path}.1")
+        self.path.write_text("")
+
+    def read_ids(self, record_limit=1000):
+        return [record["id"] for record in self.read_records(record_limit)]
 
 
 @pytest.fixture
-def file(tmp_path):
-    return FollowedFile(tmp_path)
+def log(tmp_path, monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    return Log(tmp_path / "input")
 
 
-def test_records_appended_and_deleted_between_two_polls_are_read(file):
-    with file.path.open("a") as writer:
-        writer.write('{"id": 2}\n')
-    file.path.unlink()
-    assert file.read_new_ids() == [2]
-    assert file.get_end_offset() == DELETED_OFFSET
+@pytest.mark.parametrize("copies", [False, True])
+@pytest.mark.parametrize("interrupt", [lambda log: None, Log.restart, Log.rescale])
+def test_two_rotations_with_equal_first_lines_keep_every_record_in_order(log, interrupt, copies):
+    log.append_ids(*range(1, 20))
+    for value in (20, 21):
+        log.rotate_file(copies)
+        log.append_ids(HEADER_ID, value)
+    interrupt(log)
+    assert log.read_ids(record_limit=3) == [*range(1, 20), HEADER_ID, 20, HEADER_ID, 21]
 
 
-def test_rotated_file_is_followed_until_its_writer_stops(file, monkeypatch):
-    monkeypatch.setattr(json_lines, "ROTATION_TIMEOUT_S", 3600)
-    with file.path.open("a", buffering=1) as writer:
-        writer.write('{"id": 2}\n')
-        file.path.rename(f"{file.path}.1")
-        file.path.write_text('{"id": 100}\n')
-        assert (file.read_new_ids(), file.read_new_ids()) == ([2], [])
-        writer.write('{"id": 3}\n')
-    monkeypatch.setattr(json_lines, "ROTATION_TIMEOUT_S", 0)
-    assert file.read_new_ids() == [3]
-    assert file.get_end_offset() == DELETED_OFFSET
+@pytest.mark.parametrize("seed", range(20))
+def test_random_file_operations_lose_and_repeat_nothing(log, seed):
+    generator, ids, written, received = random.Random(seed), itertools.count(1), [], []
+
+    def append_records(name="events.jsonl"):
+        path, values = log.directory / name, list(itertools.islice(ids, generator.randint(1, 9)))
+        log.append_ids(*([] if path.exists() and path.stat().st_size else [HEADER_ID]), *values, name=name)
+        written.extend((name, value) for value in values)
+
+    def replace_by_copy():
+        os.replace(shutil.copy2(log.path, log.directory / ".temporary"), log.path)
+
+    def move_to_new_volume():
+        received.extend(log.read_ids())
+        copy = shutil.copytree(log.directory, log.directory.with_name("copy"))
+        shutil.rmtree(log.directory)
+        copy.rename(log.directory)
+        log.restart()
+
+    def consume_spool_file():
+        append_records(name := f"spool-{len(written)}.jsonl")
+        received.extend(log.read_ids())
+        (log.directory / name).unlink()
+        received.extend(log.read_ids())
+
+    operations = [
+        *[append_records, lambda: received.extend(each["id"] for each in log.run_epoch(generator.randint(1, 20)))] * 3,
+        lambda: (log.rotate_file(copies=generator.random() < 0.5), append_records()),
+        *[replace_by_copy, move_to_new_volume, consume_spool_file, log.restart, log.rescale],
+    ]
+    for _ in range(60):
+        generator.choice(operations)()
+    received = [value for value in received + log.read_ids() if value != HEADER_ID]
+    assert sorted(received) == [value for _, value in written]
+    expected = [value for name, value in written if name == "events.jsonl"]
+    assert [value for value in received if value in expected] == expected
 
 
-def test_rename_that_would_repeat_the_records_is_an_error(file):
-    renamed_path = file.path.rename(file.path.with_name("events.1.jsonl"))
-    with pytest.raises(InputDeletedError, match=r"renamed to events\.1\.jsonl"):
-        file.get_end_offset()
-    renamed_path.rename(file.path)
-    assert file.read_new_ids() == []
+def test_rotated_files_from_before_the_job_and_backup_copies_are_not_read(log):
+    log.append_ids(HEADER_ID, 100, name="events.jsonl.7")
+    os.utime(f"{log.path}.7", (1, 1))
+    shutil.copy(log.path, f"{log.path}.20240131")
+    shutil.copy(log.path, f"{log.path}.bak")
+    log.append_ids(1)
+    assert log.read_ids() == [1]
+    log.path.unlink()
+    assert log.read_ids() == []
+    log.restart()
+    assert log.read_ids() == []
+
+
+@pytest.mark.parametrize("name", ["events.jsonl.bak", "renamed.jsonl", "../moved.jsonl"])
+def test_file_that_returns_is_not_read_again(log, name):
+    moved_path = log.path.rename(log.directory / name)
+    log.append_ids(1, name=name)
+    assert log.read_ids() == [1]
+    log.restart()
+    assert log.read_ids() == []
+    moved_path.rename(log.path)
+    log.append_ids(2)
+    assert log.read_ids() == [2]
+
+
+def test_file_renamed_between_discovery_and_admission_is_read_once(log):
+    log.append_ids(1, name="first.jsonl")
+    log.run_epoch()
+    (log.directory / "first.jsonl").rename(log.directory / "second.jsonl")
+    log.run_epoch(admits_partitions=False)
+    assert log.read_ids() == [1]
+
+
+def test_equal_file_with_another_name_is_new_but_a_link_is_not(log):
+    shutil.copy(log.path, log.directory / "other.jsonl")
+    (log.directory / "current.jsonl").symlink_to(log.path)
+    assert log.read_ids() == [HEADER_ID, 0]
+
+
+def test_deleted_file_is_read_to_its_end_and_closed(log):
+    with log.path.open("a") as file:
+        file.write('{"id": 1}\n{"id":')
+    assert is_open(log.path)
+    log.path.unlink()
+    assert (log.read_ids(), [letter.record for letter in log.dead_letters]) == ([1], ['{"id":'])
+    assert (log.offsets, is_open(log.path)) == ({0: DELETED_OFFSET}, False)
+
+
+def test_former_owner_closes_the_file(log):
+    log.rescale()
+    assert not is_open(log.path)
 
 
 def is_open(path):
@@ -76,93 +162,48 @@ def is_open(path):
     return False
 
 
-def test_deleted_file_is_closed(file):
-    assert is_open(file.path)
-    file.path.unlink()
-    assert file.get_end_offset() == DELETED_OFFSET
-    assert not is_open(file.path)
+@pytest.mark.parametrize("interrupt", [Log.restart, Log.rescale])
+def test_unfinished_file_that_a_new_reader_cannot_find_is_an_error(log, interrupt):
+    log.append_ids(1)
+    log.path.unlink()
+    interrupt(log)
+    with pytest.raises(ValueError, match=r"events\.jsonl.* may have had unread records"):
+        log.read_ids()
 
 
-@pytest.mark.parametrize("is_rescale", [True, False])
-def test_former_owner_does_not_keep_a_deleted_file(tmp_path, is_rescale):
-    path, source, owned = tmp_path / "events.jsonl", JsonLinesSource(tmp_path), np.ones(4, bool)
-    path.write_text("{}\n")
-    partitions = source.list_partitions()
-    reader = SourceReader(source, 0, partitions, {}, owned)
-    reader.poll_end_offsets()
-    if is_rescale:
-        reader.export_handover(owned)
-    path.write_text("{}\n{}\n")
-    path.unlink()
-    if not is_rescale:
-        SourceReader(source, 0, partitions, {0: DELETED_OFFSET}, owned)
-    assert source.get_end_offsets(partitions) == [DELETED_OFFSET]
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("ids", [[], [HEADER_ID], [HEADER_ID, 5], [7, 8, 9]])
+def test_truncation_without_a_copy_is_an_error_unless_skipped(log, ids, is_stopped):
+    log.path.write_text("")
+    log.append_ids(*ids)
+    if is_stopped:
+        log.restart()
+    with pytest.raises((InputDeletedError, ValueError), match=r"events\.jsonl.*truncated"):
+        log.read_ids()
+    log.restart(lambda: JsonLinesSource(log.directory, skip_deleted=True))
+    assert log.read_ids() == ids
 
 
-class ReadFile:
-    """A file whose first record a SourceReader has read and committed."""
-
-    OWNED = np.ones(4, bool)
-
-    def __init__(self, directory, writer):
-        self._directory, self._writer = directory, writer
-        self.append_record(1)
-        self._names, self.offsets = JsonLinesSource(directory).list_partitions(), {}
-        self.roll_back()
-        assert self.read_new_ids() == [1]
-
-    def append_record(self, record_id):
-        self._writer.write(f'{{"id": {record_id}}}\n')
-
-    def rename_file(self, name):
-        (self._directory / "events.jsonl").rename(self._directory / name)
-
-    def read_new_ids(self):
-        cut = self._reader.cut_epoch(1000, 1)
-        self.offsets |= cut.offsets
-        return cut.records.batch.keys.tolist() if cut.records else []
-
-    def roll_back(self):
-        self._reader = self._create_reader(self.OWNED)
-
-    def hand_over(self):
-        chunks, self._reader = self._reader.export_handover(self.OWNED), self._create_reader(~self.OWNED)
-        self._reader.accept_handover(chunks)
-
-    def _create_reader(self, owned):
-        return SourceReader(JsonLinesSource(self._directory, key="id"), 0, self._names, self.offsets, owned)
+def test_positions_without_proofs_resume_exactly(log):
+    log.append_ids(100, name="events.jsonl.1")
+    log.append_ids(1)
+    (finished,) = JsonLinesSource(log.directory, pattern="*.1").list_partitions()
+    names = [name.partition("#")[0] for name in (finished.replace(".1@", "@"), *log.names)]
+    log.append_ids(101, name="events.jsonl.1")
+    job = SourceJob(lambda: JsonLinesSource(log.directory), names, {0: DELETED_OFFSET, 1: log.offsets[0]}, 2)
+    assert (job.read_records(), job.names) == ([{"id": 1}], names)
 
 
-@pytest.fixture
-def read_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(json_lines, "ROTATION_TIMEOUT_S", 3600)
-    with (tmp_path / "events.jsonl").open("a", buffering=1) as writer:
-        yield ReadFile(tmp_path, writer)
+def test_partition_count_is_not_limited(log, monkeypatch):
+    monkeypatch.setattr(source, "MAX_PARTITION_COUNT", 2)
+    for value in range(1, 6):
+        log.append_ids(value, name=f"{value}.jsonl")
+    assert log.read_ids() == [1, 2, 3, 4, 5]
 
 
-@pytest.mark.parametrize("change_reader", [ReadFile.roll_back, ReadFile.hand_over])
-def test_new_reader_finishes_a_rotated_file_once(read_file, monkeypatch, change_reader):
-    read_file.rename_file("events.jsonl.1")
-    change_reader(read_file)
-    read_file.append_record(2)
-    assert read_file.read_new_ids() == [2]
-    monkeypatch.setattr(json_lines, "ROTATION_TIMEOUT_S", 0)
-    for _ in range(2):
-        change_reader(read_file)
-        assert read_file.read_new_ids() + read_file.read_new_ids() == []
-        assert read_file.offsets == {0: DELETED_OFFSET}
-
-
-@pytest.mark.parametrize("event", ["deletion", "rotation to an unrelated name", "ambiguous rotation"])
-def test_handover_of_an_unfinished_file_that_cannot_be_found_is_an_error(read_file, tmp_path, event):
-    if event == "deletion":
-        read_file.append_record(2)
-        (tmp_path / "events.jsonl").unlink()
-    elif event == "ambiguous rotation":
-        read_file.rename_file("events.jsonl.1")
-        (tmp_path / "events.jsonl.2").write_text('{"id": 1}\n{"id": 9}\n')
-    else:
-        read_file.rename_file("archive.log")
-    read_file.hand_over()
-    with pytest.raises(ValueError, match="may have had unread records"):
-        read_file.read_new_ids()
+def test_positions_of_a_savepoint_are_verified(log):
+    log.append_ids(1)
+    source.verify_positions(JsonLinesSource(log.directory), log.names, log.offsets, log.states)
+    log.path.unlink()
+    with pytest.raises(ValueError, match="was deleted"):
+        source.verify_positions(JsonLinesSource(log.directory), log.names, log.offsets, log.states)

@@ -7,15 +7,26 @@ import pytest
 
 from streamscale import OffsetRange
 from streamscale.connectors import JsonLinesSource
-from streamscale.engine.connectors.base import DELETED_OFFSET
-from streamscale.engine.connectors.json_source import MAX_RECORD_BYTES, InputDeletedError
+from streamscale.engine.connectors.base import Position
+from streamscale.engine.connectors.record_parsing import MAX_RECORD_BYTES
 from streamscale.errors import InvalidInputError
+from tests.support.source_job import SourceJob
 
 NAME = "events.jsonl"
 
 
-def read_to_end(source, start=0):
+def acquire_partition(source):
     (partition,) = source.list_partitions()
+    source.acquire_partitions({partition: Position(None, b"")})
+    return partition
+
+
+def list_file_names(source):
+    return [partition.rpartition("@")[0] for partition in source.list_partitions()]
+
+
+def read_to_end(source, start=0):
+    partition = acquire_partition(source)
     return source.read([OffsetRange(partition, start, *source.get_end_offsets([partition]))])
 
 
@@ -29,8 +40,8 @@ def test_partitions_are_the_visible_json_lines_files(tmp_path):
         (tmp_path / name).write_text("{}\n")
     (tmp_path / "half-written.jsonl").write_text("{")
     (tmp_path / "directory.jsonl").mkdir()
-    assert JsonLinesSource(tmp_path).list_partitions() == ["A.NDJSON@18473489", "b.jsonl@18473489"]
-    assert JsonLinesSource(tmp_path, pattern="*.log").list_partitions() == ["c.log@18473489"]
+    assert list_file_names(JsonLinesSource(tmp_path)) == ["A.NDJSON", "b.jsonl"]
+    assert list_file_names(JsonLinesSource(tmp_path, pattern="*.log")) == ["c.log"]
 
 
 @pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
@@ -42,7 +53,7 @@ def test_each_line_is_read_once_wherever_writes_and_ranges_end(tmp_path, seed, n
     source, records, offset = JsonLinesSource(tmp_path, key="id"), [], 0
     with open(tmp_path / NAME, "wb", buffering=0) as file:
         file.write(content[: content.index(newline.encode()) + 1])
-        (partition,) = source.list_partitions()
+        partition = acquire_partition(source)
         while offset < len(content):
             file.write(content[file.tell() : file.tell() + generator.randrange(200)])
             (end,) = source.get_end_offsets([partition])
@@ -92,7 +103,6 @@ MALFORMED_LINES = {
     "key field 'id' is missing": b'{"at": 1}',
     "the key is None": b'{"id": null, "at": 1}',
     "signed 64-bit": b'{"id": 9223372036854775808, "at": 1}',
-    "more than 64 bits": b'{"id": 1, "at": 1, "n": 99999999999999999999999}',
     "does not match time_format": b'{"id": 1, "at": true}',
     "in the future": b'{"id": 1, "at": 1700000000000}',
     "before 1970": b'{"id": 1, "at": -1e308}',
@@ -150,27 +160,24 @@ def test_time_unit_is_never_guessed(tmp_path):
         JsonLinesSource(tmp_path, time="at")
 
 
-@pytest.mark.parametrize("replacement", [b"", b'{"id": 2}\n{"id": 3}\n'])
-def test_file_with_another_first_line_is_another_partition(tmp_path, replacement):
-    (tmp_path / NAME).write_bytes(b'{"id": 1}\n')
-    source = JsonLinesSource(tmp_path)
-    partitions = source.list_partitions()
-    (tmp_path / NAME).write_bytes(replacement)
-    for reader in (source, JsonLinesSource(tmp_path)):
-        assert reader.get_end_offsets(partitions) == [DELETED_OFFSET]
-
-
-@pytest.mark.parametrize("replacement", [b"{}\n", b'{}\n{"id": 1000}\n'])
-def test_truncated_or_edited_file_is_an_error(tmp_path, replacement):
-    source = JsonLinesSource(tmp_path)
-    (tmp_path / NAME).write_bytes(b'{}\n{"id": 1}\n')
-    (offset,) = read_to_end(source).next_offsets
-    (tmp_path / NAME).write_bytes(replacement)
-    with pytest.raises(InputDeletedError, match="truncated or replaced"):
-        read_to_end(source, offset)
-
-
 def test_missing_directory_is_not_a_deleted_file(tmp_path):
-    assert JsonLinesSource(tmp_path).get_end_offsets([f"{NAME}@0"]) == [DELETED_OFFSET]
     with pytest.raises(NotADirectoryError, match="unmounted"):
-        JsonLinesSource(tmp_path / "unmounted").get_end_offsets([f"{NAME}@0"])
+        SourceJob(lambda: JsonLinesSource(tmp_path / "unmounted"), [f"{NAME}@0"], {0: 0}).run_epoch()
+
+
+def test_error_of_a_key_function_gives_a_dead_letter(tmp_path):
+    result = read_content(tmp_path, b'{"id": "A"}\n{"id": null}\n{"id": "B"}\n', key=lambda record: record["id"].lower())
+    assert (result.batch.keys.tolist(), [letter.offset for letter in result.dead_letters]) == (["a", "b"], [12])
+
+
+def test_integer_of_more_than_64_bits_is_kept(tmp_path):
+    assert read_content(tmp_path, b'{"n": %d}\n' % (10**30 + 1)).batch.to_records() == [{"n": 10**30 + 1}]
+
+
+def test_oversized_line_is_one_dead_letter_before_its_newline_arrives(tmp_path):
+    with open(tmp_path / NAME, "wb", buffering=0) as file:
+        file.write(b'{"id": 1}\n[' + b" " * 2 * MAX_RECORD_BYTES)
+        job = SourceJob(lambda: JsonLinesSource(tmp_path))
+        assert (job.read_records(), len(job.dead_letters)) == ([{"id": 1}], 1)
+        file.write(b'{"id": 2}\n{"id": 3}\n')
+    assert (job.read_records(), len(job.dead_letters)) == ([{"id": 3}], 1)

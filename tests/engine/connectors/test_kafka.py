@@ -5,17 +5,16 @@ import json
 import random
 from contextlib import closing
 
-import numpy as np
 import psutil
 import pytest
 from confluent_kafka import KafkaError, Producer
 
 from streamscale import OffsetRange
 from streamscale.connectors import KafkaSource
-from streamscale.engine.connectors import kafka_fetcher, kafka_topic_id
+from streamscale.engine.connectors import kafka_fetcher, kafka_monitor
 from streamscale.engine.connectors.json_source import InputDeletedError
-from streamscale.engine.operators.source import SourceReader
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
+from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until
 
 LIST_OFFSETS_API_KEY, METADATA_API_KEY = 2, 3
@@ -52,29 +51,8 @@ class MockBroker:
         self._library.rd_kafka_destroy(self._handle)
 
 
-class StoredJob:
-    """Keeps partition names and offsets from one attempt to the next, as checkpoints do."""
-
-    def __init__(self, broker, names=(), offsets=()):
-        self.names, self._offsets, self._broker = list(names), dict(offsets), broker
-
-    def run_attempt(self, **options):
-        """Read to the end with a new source, and return the (key, index) of each record."""
-        owned, records = np.ones(4, bool), []
-        source = KafkaSource(self._broker.servers, "events", **options)
-        reader = SourceReader(source, 0, self.names, self._offsets, owned)
-        reader.add_partitions(new_names := reader.discover_partitions(), owned, 0)
-        self.names += new_names
-
-        def read_epoch():
-            cut = reader.cut_epoch(1000, 1)
-            self._offsets |= cut.offsets
-            if cut.records:
-                records.extend(zip(cut.records.batch.keys, cut.records.batch["index"], strict=True))
-            return not any(map(reader.get_backlog, reader.partitions))
-
-        wait_until(read_epoch)
-        return records
+def start_job(broker, names=(), offsets=(), **options):
+    return SourceJob(lambda: KafkaSource(broker.servers, "events", **options), names, offsets)
 
 
 @pytest.fixture
@@ -85,7 +63,7 @@ def broker():
 
 def produce_indexes(broker, indexes):
     broker.produce_values(0, [json.dumps({"index": index}) for index in indexes])
-    return [("events-0", index) for index in indexes]
+    return [{"index": index} for index in indexes]
 
 
 def read_partition(source, start):
@@ -135,7 +113,7 @@ def test_rollback_reads_the_same_offsets_again(broker):
 def test_released_partition_is_no_longer_fetched(broker):
     produce_indexes(broker, range(3))
     source = KafkaSource(broker.servers, "events")
-    read_partition(source, 0)
+    SourceJob(lambda: source).read_records()
     source.release_partitions(source.list_partitions())
     assert source._fetcher._consumer.assignment() == []
 
@@ -176,22 +154,53 @@ def test_transaction_markers_are_passed_also_at_the_end_and_after_a_rollback(bro
 @pytest.mark.parametrize("code", [KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.OFFSET_NOT_AVAILABLE])
 def test_offset_query_is_retried_after_a_leader_election(broker, code):
     broker.call_mock("push_request_errors", LIST_OFFSETS_API_KEY, ctypes.c_size_t(2), code, code)
-    assert KafkaSource(broker.servers, "events").get_end_offsets(["events-0"]) == [0]
+    expected, job = produce_indexes(broker, range(3)), start_job(broker, ["events-0"], {0: 0})
+    assert wait_until(job.read_records) == expected
+
+
+def test_partition_without_a_leader_is_reported_and_delays_no_other(broker, monkeypatch):
+    monkeypatch.setattr("streamscale.engine.operators.source.BLOCKED_WARNING_DELAY_S", 0)
+    for number in range(4):
+        broker.call_mock("partition_set_leader", b"events", number, 2 if number == 3 else 1)
+    job = start_job(broker, config={"log_level": 0})
+    job.read_records()
+    broker.produce_values(3, [b'{"index": 3}'])
+    expected = produce_indexes(broker, range(3))
+    broker.call_mock("partition_set_leader", b"events", 3, -1)
+    assert wait_until(job.read_records) == expected
+    wait_until(lambda: not job.read_records() and "events-3" in job.readers[0].describe_warning())
+    assert job.readers[0].get_unread_since_s() is not None
+    broker.call_mock("partition_set_leader", b"events", 3, 2)
+    assert wait_until(job.read_records) == [{"index": 3}]
+
+
+def test_retention_of_the_last_read_message_is_no_loss(broker):
+    values = [json.dumps({"padding": "x" * 500_000})]
+    broker.produce_values(0, values)
+    job, source = start_job(broker), KafkaSource(broker.servers, "events")
+    job.read_records()
+    added_count = 0
+    while source.get_start_offset("events-0") == 0:
+        broker.produce_values(0, values)
+        added_count += 1
+    job.restart()
+    assert len(job.read_records()) == added_count
 
 
 def test_recreated_topic_is_an_error_or_is_read_from_its_start(broker):
-    job, expected = StoredJob(broker), produce_indexes(broker, range(3))
-    assert job.run_attempt() == expected
+    expected, job = produce_indexes(broker, range(3)), start_job(broker)
+    assert job.read_records() == expected
     broker.recreate_topic()
     expected = produce_indexes(broker, range(10, 20))
     with pytest.raises(InputDeletedError, match="deleted and created again"):
-        job.run_attempt()
-    assert job.run_attempt(skip_deleted=True) == expected
-    assert job.run_attempt(skip_deleted=True) == []
+        job.restart()
+    for expected_records in (expected, []):
+        job.restart(lambda: KafkaSource(broker.servers, "events", skip_deleted=True))
+        assert job.read_records() == expected_records
 
 
 def test_running_source_notices_a_recreated_topic(broker, monkeypatch):
-    monkeypatch.setattr(kafka_topic_id, "REFRESH_INTERVAL_S", 0)
+    monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 0)
     source = KafkaSource(broker.servers, "events")
     partitions = source.list_partitions()
     broker.recreate_topic()
@@ -201,8 +210,8 @@ def test_running_source_notices_a_recreated_topic(broker, monkeypatch):
 
 def test_stored_partitions_without_a_topic_id_are_not_read_again(broker):
     expected = produce_indexes(broker, range(5))
-    job = StoredJob(broker, [f"events-{number}" for number in range(4)], {0: 3})
-    assert job.run_attempt() == expected[3:]
+    job = start_job(broker, [f"events-{number}" for number in range(4)], {0: 3})
+    assert job.read_records() == expected[3:]
 
 
 @pytest.mark.parametrize("control", [("set_controller_id", -1), ("set_apiversion", METADATA_API_KEY, 0, 9)])

@@ -17,5 +17,7 @@ def test_lines_are_the_same_wherever_blocks_and_ranges_end(tmp_path, monkeypatch
     size_bytes = path.write_bytes(b"".join(lines) + b'{"half-written')
     with line_files.open_descriptor(path) as descriptor:
         for end in range(size_bytes + 2):
-            expected = [(line, len(line)) for line, start in zip(lines, starts, strict=False) if start < end]
-            assert list(line_files.read_lines(descriptor, 0, end)) == expected
+            expected = [(line, start) for line, start in zip(lines, starts, strict=False) if start < end]
+            blocks = list(line_files.read_lines(descriptor, 0, end, is_final=False))
+            assert [pair for block in blocks for pair in zip(*block[:2], strict=True)] == expected
+            assert (blocks[-1][2] if blocks else 0) == starts[len(expected)]

@@ -1,15 +1,19 @@
 import math
+import random
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
+from decimal import Decimal
 
 import duckdb
 import numpy as np
 import pandas
 import psycopg
+import pyarrow.parquet
 import pytest
 
 from streamscale import Batch, OutputPart
 from streamscale.connectors import JsonLinesSink, ParquetSink, PostgresSink
+from streamscale.engine.connectors.base import RejectedRecordsError
 from streamscale.errors import InvalidInputError
 from tests.support.services import run_sql
 
@@ -91,7 +95,7 @@ def test_postgres_cursors_of_an_earlier_cluster_hide_nothing(postgres_dsn):
 def test_postgres_failure_leaves_the_cursor_for_a_retry(postgres_dsn):
     run_sql(postgres_dsn, "CREATE TABLE events (id int CONSTRAINT small CHECK (id < 2))")
     sink, part = PostgresSink(postgres_dsn, "events"), build_part(1, [{"id": 1}, {"id": 2}])
-    with pytest.raises(psycopg.errors.CheckViolation):
+    with pytest.raises(RejectedRecordsError, match="violates check constraint"):
         sink.publish(part)
     run_sql(postgres_dsn, "ALTER TABLE events DROP CONSTRAINT small")
     sink.publish(build_part(0, [{"id": 0}]))
@@ -163,3 +167,89 @@ def test_postgres_retry_leaves_a_read_only_session(postgres_dsn):
         connection.execute(f"ALTER DATABASE {database} RESET default_transaction_read_only")
     sink.publish(part)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
+
+
+NEW_YEAR = datetime(2026, 1, 1, tzinfo=UTC)
+
+
+@pytest.mark.parametrize(
+    ("column_type", "values", "expected"),
+    [
+        (str, [7, "A7", 1.5], ["7", "A7", "1.5"]),
+        (float, [1.5, "2.5", 2**53 + 1], [1.5, 2.5, 2.0**53]),
+        (int, [2**53 + 1, 3.0], [2**53 + 1, 3]),
+        (bool, [1, "false"], [True, False]),
+        (datetime, ["2026-01-01T00:00:00", "2026-01-01T09:00:00.000000001+09:00", NEW_YEAR], [NEW_YEAR] * 3),
+        (pyarrow.timestamp("ns", "UTC"), ["2026-01-01T09:00:00+09:00", NEW_YEAR], [NEW_YEAR] * 2),
+        (pyarrow.date32(), ["2026-01-01", date(2026, 1, 1)], [date(2026, 1, 1)] * 2),
+        (pyarrow.decimal128(10, 2), [12, 1.1], [Decimal(12), Decimal("1.1")]),
+        (pyarrow.map_(pyarrow.string(), pyarrow.int64()), [{"a": 1}, [("b", 2)]], [[("a", 1)], [("b", 2)]]),
+        (pyarrow.list_(pyarrow.struct({"a": "int64"})), [[{"a": 2**53 + 1}], [{}]], [[{"a": 2**53 + 1}], [{"a": None}]]),
+    ],
+)
+def test_parquet_value_depends_only_on_its_column_type(tmp_path, column_type, values, expected):
+    ParquetSink(tmp_path, {"value": column_type}).publish(build_part(1, [{"id": 1, "value": each} for each in values]))
+    assert pyarrow.parquet.read_table(tmp_path)["value"].to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    ("column_type", "values"),
+    [(datetime, [NEW_YEAR, 1767225600000]), (bool, [True, 2]), (pyarrow.decimal128(10, 2), [12, 1.239]), (int, [1, 2**70])],
+)
+def test_parquet_names_the_rejected_record(tmp_path, column_type, values):
+    part = build_part(1, [{"id": 1, "value": value} for value in values])
+    with pytest.raises(RejectedRecordsError) as caught:
+        ParquetSink(tmp_path, {"value": column_type}).publish(part)
+    assert list(caught.value.reasons) == [1]
+
+
+@pytest.mark.parametrize("columns", [{"id": float}, {"id": int, "added": str}])
+def test_parquet_refuses_to_mix_schemas_in_a_directory(tmp_path, columns):
+    for epoch in (1, 2):
+        ParquetSink(tmp_path, {"id": int}).publish(build_part(epoch, [{"id": 1}]))
+    with pytest.raises(ValueError, match="the schema changed"):
+        ParquetSink(tmp_path, columns).publish(build_part(3, [{"id": 2}]))
+
+
+@pytest.mark.parametrize("upsert_on", [(), "id"])
+def test_postgres_rows_do_not_depend_on_checkpoint_boundaries(postgres_dsn, upsert_on):
+    generator = random.Random(0)
+    records = [
+        {"id": generator.randrange(20) if upsert_on else index}
+        | {name: generator.choice([index, None]) for name in "ab" if generator.random() < 0.5}
+        for index in range(60)
+    ]
+    expected = {}
+    for record in records:
+        expected.setdefault(record["id"], {"id": 0, "a": None, "b": 7}).update(record)
+    for size in (1, 7, 60):
+        table = f"rows_{size}"
+        run_sql(postgres_dsn, f"CREATE TABLE {table} (id int PRIMARY KEY, a int, b int DEFAULT 7)")
+        sink = PostgresSink(postgres_dsn, table, upsert_on=upsert_on)
+        for start in range(0, len(records), size):
+            sink.publish(build_part(start + 1, records[start : start + size], cluster_id=table))
+        assert set(run_sql(postgres_dsn, f"TABLE {table}")) == {tuple(row.values()) for row in expected.values()}
+
+
+def test_postgres_times_are_in_utc_whatever_the_session_zone_is(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE times (id int, plain timestamp, zoned timestamptz)")
+    texts = ["2026-01-01T09:00:00+09:00", "2026-01-01T00:00:00Z", "2026-01-01T00:00:00"]
+    sink = PostgresSink(postgres_dsn + "?options=-cTimeZone%3DAsia/Tokyo", "times")
+    sink.publish(build_part(1, [{"id": 1, "plain": text, "zoned": text} for text in texts]))
+    assert run_sql(postgres_dsn, "TABLE times") == [(1, NEW_YEAR.replace(tzinfo=None), NEW_YEAR)] * 3
+
+
+def test_postgres_finds_its_cursors_after_a_search_path_change(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int); CREATE SCHEMA application")
+    for dsn in (postgres_dsn, postgres_dsn + "?options=-csearch_path%3Dapplication"):
+        PostgresSink(dsn, "public.events").publish(build_part(1, [{"id": 1}]))
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,)]
+
+
+def test_postgres_settings_apply_to_each_transaction_and_not_to_the_session(postgres_dsn):
+    settings = "current_setting('statement_timeout') || ' ' || current_setting('synchronous_commit')"
+    run_sql(postgres_dsn, f"CREATE TABLE events (id int, settings text DEFAULT {settings})")
+    sink = PostgresSink(postgres_dsn + "?options=-csynchronous_commit%3Doff", "events")
+    sink.publish(build_part(1, [{"id": 1}]))
+    assert run_sql(postgres_dsn, "TABLE events") == [(1, "40s on")]
+    assert sink._session._connection.execute(f"SELECT {settings}").fetchone() == ("0 off",)

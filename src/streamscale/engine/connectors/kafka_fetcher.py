@@ -197,7 +197,7 @@ class TopicFetcher:
 
 
 def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRange:
-    """Take the messages before end. Each gap extends end, except for one offset: a transaction marker recurs."""
+    """Take the messages before end. Each gap extends end, unless it is one offset, as a transaction marker is."""
     if buffer.rewound_offset is not None:
         buffer.read_offset, buffer.rewound_offset = buffer.rewound_offset, None
         return FetchedRange([], buffer.read_offset, 0)
@@ -205,7 +205,7 @@ def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRan
     while offset < end + gap_count:
         next_offset = min(limit, buffer.messages[0].offset() if buffer.messages else buffer.fetched_offset)
         if next_offset > offset + 1:
-            gap_count += next_offset - offset - 1
+            gap_count += next_offset - offset
         if next_offset == limit or not buffer.messages:
             offset = next_offset
             break

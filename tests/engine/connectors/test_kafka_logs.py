@@ -1,0 +1,136 @@
+"""The Kafka source on transactional, compacted and truncated logs, and its options for messages."""
+
+import json
+import pickle
+from contextlib import closing
+from datetime import UTC, datetime
+
+import pytest
+
+from streamscale.connectors import KafkaSource
+from streamscale.engine.connectors.json_source import InputDeletedError
+from streamscale.errors import InvalidInputError
+from tests.support.scripted_broker import PartitionLog, ScriptedBroker
+from tests.support.source_job import SourceJob
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def broker():
+    with closing(ScriptedBroker(1)) as broker:
+        yield broker
+
+
+def start_job(broker, **options):
+    return SourceJob(lambda: KafkaSource(broker.servers, "events", config={"log_level": 0}, **options))
+
+
+def append_indexes(log, indexes, **options):
+    for index in indexes:
+        log.append_record(json.dumps({"index": index}).encode(), **options)
+
+
+def read_indexes(job, record_limit=1000):
+    return [record["index"] for record in wait_until(lambda: job.read_records(record_limit))]
+
+
+def test_aborted_records_are_skipped_and_an_open_transaction_is_not_idle(broker):
+    (log,) = broker.logs
+    for indexes, is_commit in [([0, 1], True), ([2, 3], False)]:
+        append_indexes(log, indexes, producer_id=7)
+        log.end_transaction(7, is_commit)
+    append_indexes(log, [4], producer_id=7)
+    job = start_job(broker, time="index", time_format="s", max_delay_s=0, idle_timeout_s=1e-9)
+    assert read_indexes(job) == [0, 1]
+    assert (job.read_records(), job.get_watermarks_ms(), job.readers[0].get_unread_since_s()) == ([], [1000], 0)
+    log.end_transaction(7, True)
+    assert read_indexes(job) == [4]
+    assert (job.read_records(), job.get_watermarks_ms(idle=True)) == ([], [4000])
+
+
+@pytest.mark.parametrize("added_count", [3, 10])
+@pytest.mark.parametrize("skip_deleted", [False, True])
+def test_truncation_is_an_error_or_continues_where_the_log_diverged(broker, skip_deleted, added_count):
+    (log,) = broker.logs
+    append_indexes(log, range(10))
+    job = start_job(broker, skip_deleted=skip_deleted)
+    read_indexes(job)
+    log.truncate_to(4)
+    append_indexes(log, range(4, 4 + added_count))  # Only the leader epoch differs.
+    job.restart()
+    if skip_deleted:
+        assert read_indexes(job) == [*range(4, 4 + added_count)]
+    else:
+        with pytest.raises(InputDeletedError, match="events-0 was truncated"):
+            read_indexes(job)
+
+
+def test_compaction_of_the_last_read_message_is_no_truncation(broker):
+    (log,) = broker.logs
+    append_indexes(log, range(3))
+    job = start_job(broker)
+    read_indexes(job)
+    append_indexes(log, [3])
+    del log.batches[2]
+    job.restart()
+    assert read_indexes(job) == [3]
+
+
+def test_gaps_of_a_compacted_topic_cost_nothing_and_do_not_distort_rates(broker):
+    (log,) = broker.logs
+    log.end_offset = 10**9
+    for index in range(5000):
+        log.end_offset += 999
+        append_indexes(log, [index])
+    job, records = start_job(broker), []
+    wait_until(lambda: records.extend(job.run_epoch(500)) or len(records) > 2000, interval_s=0)
+    append_indexes(log, range(5000, 15_000))
+    (reader,) = job.readers
+    reader.poll_end_offsets()
+    assert reader.take_arrivals(reader.partitions[0]) == pytest.approx(10_000, rel=0.01)
+    assert reader.get_backlog(reader.partitions[0]) == pytest.approx(15_000 - len(records), rel=0.01)
+    assert [record["index"] for record in records] + read_indexes(job) == [*range(15_000)]
+
+
+def test_partitions_are_merged_by_message_time(broker):
+    broker.logs.append(PartitionLog())
+    for index in range(300):
+        append_indexes(broker.logs[index % 7 == 0 or index > 200], [index], time_ms=1000 + index)
+    job = start_job(broker, use_message_time=True)
+    assert read_indexes(job, record_limit=20) == [*range(300)]
+    assert job.batches[0].times_ms[0] == 1000
+
+
+def test_distinct_binary_keys_stay_distinct(broker):
+    keys = [b"\xff", rb"\xff", rb"\x5cxff", b"\\\xff", rb"a\b", b"a\0", b"a", b""]
+    for key in keys:
+        append_indexes(broker.logs[0], [0], key=key)
+    read_indexes(job := start_job(broker))
+    decoded = [key for batch in job.batches for key in batch.keys]
+    assert (len(set(decoded)), decoded[0], decoded[4]) == (len(keys), r"\xff", r"a\b")
+
+
+def test_decoder_and_message_metadata(broker):
+    broker.logs[0].append_record(b"")
+    broker.logs[0].append_record(pickle.dumps({"a": 1}), b"\xff", time_ms=1234, headers=[("trace", b"1")])
+    job = start_job(broker, decode=pickle.loads, metadata_field="kafka")
+    metadata = {"partition": 0, "offset": 1, "timestamp_ms": 1234, "key": b"\xff", "headers": [("trace", b"1")]}
+    assert wait_until(job.read_records) == [{"a": 1, "kafka": metadata}]
+    assert [letter.offset for letter in job.dead_letters] == [0]
+
+
+@pytest.mark.parametrize(("start", "expected"), [("latest", []), (datetime.fromtimestamp(2, UTC), [2, 3])])
+def test_start_position_applies_to_the_initial_partitions_only(broker, start, expected):
+    for index in range(4):
+        append_indexes(broker.logs[0], [index], time_ms=1000 * index)
+    job = start_job(broker, start=start)
+    assert [record["index"] for record in job.read_records()] == expected
+    broker.logs.append(PartitionLog())
+    append_indexes(broker.logs[1], [4], time_ms=0)
+    job.restart()
+    assert read_indexes(job) == [4]
+
+
+def test_client_setting_that_cannot_apply_is_refused(broker):
+    with pytest.raises(InvalidInputError, match=r"auto\.offset\.reset.*start"):
+        KafkaSource(broker.servers, "events", config={"auto.offset.reset": "latest"})

@@ -1,0 +1,83 @@
+"""Sinks that are ahead of a restored store, or that reject committed records."""
+
+import json
+from unittest import mock
+
+import pytest
+import xxhash
+
+from streamscale import Batch, get_context
+from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.references import OutputInfo, OutputRef
+from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.engine.encoding import encode_batch
+from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.worker.publisher import Publisher
+from tests.support.services import run_sql
+
+
+@pytest.fixture(autouse=True)
+def variables(monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {})
+    return get_context().variables
+
+
+@pytest.fixture(params=["files", "postgres"])
+def destination(request, tmp_path):
+    """Return a sink, and a function that returns its sorted IDs."""
+    if request.param == "files":
+        paths = lambda: sorted(tmp_path.glob("*.jsonl"))  # noqa: E731
+        return JsonLinesSink(tmp_path), lambda: [json.loads(path.read_text())["id"] for path in paths()]
+    dsn = request.getfixturevalue("postgres_dsn")
+    run_sql(dsn, "CREATE TABLE events (id int PRIMARY KEY)")
+    return PostgresSink(dsn, "events", upsert_on="id"), lambda: sorted(row[0] for row in run_sql(dsn, "TABLE events"))
+
+
+def create_publisher(sink, lineage, request_checkpoint=None):
+    return Publisher("job", 1, {"output": sink}, None, lineage, request_checkpoint)
+
+
+def publish_ids(publisher, epoch, *ids):
+    content = encode_batch(Batch.from_records(ids, 0, [{"id": value} for value in ids]))
+    publisher.add_part(OutputRef(OutputInfo("output", epoch, 0, len(ids), xxhash.xxh3_64_intdigest(content)), content))
+    publisher.committed_epoch = epoch
+    return publisher.publish_next()
+
+
+@pytest.mark.parametrize(("term_id", "term_name"), [("", "initial"), ("a1", "a1")])
+def test_sink_ahead_of_a_restored_store_stalls_until_it_is_rewound(destination, variables, term_id, term_name):
+    sink, read_ids = destination
+    lineage = Lineage("id").enter_term(term_id, 0)
+    for epoch in (1, 2):
+        assert publish_ids(create_publisher(sink, lineage), epoch, epoch) == epoch
+    assert publish_ids(create_publisher(sink, lineage.enter_term("x2", 2)), 3, 3) == 3
+
+    restored = create_publisher(sink, lineage.enter_term("c3", 1))
+    assert publish_ids(restored, 7, 2) is None
+    assert "is ahead" in restored.stall_reason
+    assert f"repair-sink job output --rewind {term_name},x2`" in restored.stall_reason
+    variables[get_rewind_variable("output")] = "x2"
+    assert restored.publish_next() is None
+    variables[get_rewind_variable("output")] = f"{term_name},x2"
+    assert [restored.publish_next(), publish_ids(restored, 8, 3)] == [7, 8]
+    variables.clear()
+    assert publish_ids(create_publisher(sink, lineage.enter_term("c3", 1).enter_term("d4", 8)), 9, 4) == 9
+    assert read_ids() == [1, 2, 3, 4]
+
+
+def test_rejected_records_are_committed_as_dead_letters_before_the_rest_is_published(postgres_dsn, variables):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY)")
+    publisher = create_publisher(PostgresSink(postgres_dsn, "events"), Lineage("id"), request_checkpoint := mock.Mock())
+    assert publish_ids(publisher, 1, 1, 2**40, 2, 1) is None
+    assert f"key {2**40} in epoch 1" in publisher.stall_reason
+    assert publisher.take_dead_letters(2) == []
+
+    variables[get_dead_letter_variable("output")] = "1"
+    assert publisher.publish_next() is None
+    request_checkpoint.assert_called_once()
+    assert [(each.offset, each.record) for each in publisher.take_dead_letters(2)] == [(1, {"id": 2**40}), (3, {"id": 1})]
+    assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (None, [])
+    publisher.committed_epoch = 2
+    assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (1, [(1,), (2,)])
+    assert publish_ids(publisher, 3, 2) is None
+    assert "--dead-letter 3" in publisher.stall_reason

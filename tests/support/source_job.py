@@ -1,0 +1,73 @@
+"""Runs the source operators of several workers in one process, and stores what a coordinator would commit."""
+
+from unittest import mock
+
+import numpy as np
+
+from streamscale.engine.operators import source
+from streamscale.engine.ordering import concatenate_ordered
+from tests.support.waiting import wait_until
+
+KEY_GROUPS = np.arange(6)
+
+
+class SourceJob:
+    """Every epoch is a committed checkpoint, and discovers partitions."""
+
+    def __init__(self, create_source, names=(), offsets=(), worker_count=1):
+        self.names, self.offsets, self.states = list(names), dict(offsets), {}
+        self.dead_letters, self.batches = [], []
+        self._create_source, self._worker_count, self._epoch = create_source, worker_count, 0
+        self.restart()
+
+    def restart(self, create_source=None):
+        self._create_source = create_source or self._create_source
+        self._owners, self._discovered = KEY_GROUPS % self._worker_count, []
+        self.readers = [
+            source.SourceReader(self._create_source(), 0, self.names, self.offsets, self._owners == index, self.states)
+            for index in range(self._worker_count)
+        ]
+
+    def rescale(self):
+        """Hand each worker's key groups over to the next one."""
+        chunks = [reader.export_handover(self._owners == index) for index, reader in enumerate(self.readers)]
+        self._owners = (self._owners + 1) % self._worker_count
+        for index, reader in enumerate(self.readers):
+            reader.accept_handover(chunks[index - 1])
+
+    @mock.patch.object(source, "DISCOVERY_INTERVAL_S", 0)
+    def run_epoch(self, record_limit=1000, admits_partitions=True):
+        """Return the epoch's records in the order in which a keyed operator receives them."""
+        self._epoch += 1
+        added = list(dict.fromkeys(self._discovered)) if admits_partitions else []
+        self.names += added
+        self._discovered = [] if admits_partitions else self._discovered
+        parts = []
+        for index, reader in enumerate(self.readers):
+            if added:
+                reader.add_partitions(added, self._owners == index, self._epoch)
+            cut = reader.cut_epoch(record_limit, self._epoch)
+            self._discovered += reader.discover_partitions(self._owners[0] == index)
+            self.offsets |= cut.offsets
+            self.states |= reader.take_states()
+            self.dead_letters += cut.dead_letters
+            parts.append(cut.records)
+        if not (records := concatenate_ordered(parts)):
+            return []
+        self.batches.append(records.sort_records().batch)
+        return self.batches[-1].to_records()
+
+    def read_records(self, record_limit=1000):
+        """Run epochs until everything readable is read."""
+        records = self.run_epoch(record_limit)
+
+        def run_next_epoch():
+            records.extend(self.run_epoch(record_limit))
+            partitions = [partition for reader in self.readers for partition in reader.partitions]
+            return not (self._discovered or any(partition.get_unread_offsets() for partition in partitions))
+
+        wait_until(run_next_epoch, interval_s=0)
+        return records
+
+    def get_watermarks_ms(self, *, idle=False):
+        return [time_ms for reader in self.readers for time_ms in reader.get_watermarks_ms(idle=idle)]
