@@ -63,7 +63,7 @@ def test_two_rotations_with_equal_first_lines_keep_every_record_in_order(log, in
     assert log.read_ids(record_limit=3) == [*range(1, 20), HEADER_ID, 20, HEADER_ID, 21]
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(500))
 def test_random_file_operations_lose_and_repeat_nothing(log, seed):
     generator, ids, written, received = random.Random(seed), itertools.count(1), [], []
 

@@ -4,6 +4,8 @@ import re
 from fnmatch import fnmatch
 from typing import NamedTuple
 
+from streamscale.engine.connectors.line_files import EMPTY_PREFIX, Prefix
+
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 # What logrotate and Python's logging handlers append: ".1", "-20240131", ".2024-01-31_23-59".
 _ROTATION_SUFFIX = re.compile(r"[._-]\d[\d_T-]*$")
@@ -14,22 +16,26 @@ _DATE = re.compile(
 
 
 class PartitionName(NamedTuple):
-    """FILE@FINGERPRINT#INODE.GENERATION. A partition that release 0.1 added has only FILE@FINGERPRINT."""
+    """FILE@FINGERPRINT#IDENTITY, as the file was when it was discovered. Release 0.1 wrote only FILE@FINGERPRINT."""
 
-    file_name: str  # when it was discovered, without a rotation suffix
+    file_name: str  # without a rotation suffix
     fingerprint: str  # of the first line
-    inode: int
-    generation: int  # the number of earlier partitions with this fingerprint and inode
+    inode: int = 0
+    generation: int = 0  # the number of earlier partitions with this fingerprint and inode
+    prefix: Prefix = EMPTY_PREFIX
 
     def __str__(self) -> str:
-        return f"{self.file_name}@{self.fingerprint}#{self.inode}.{self.generation}"
+        identity = ".".join(f"{number:x}" for number in (self.inode, self.generation, *self.prefix))
+        return f"{self.file_name}@{self.fingerprint}#{identity}"
 
 
 def parse_partition_name(partition: str) -> PartitionName:
-    file_name, _, identity = partition.rpartition("@")
-    fingerprint, _, numbers = identity.partition("#")
-    inode, _, generation = (numbers or "0.0").partition(".")
-    return PartitionName(file_name, fingerprint, int(inode), int(generation))
+    file_name, _, suffix = partition.rpartition("@")
+    fingerprint, _, identity = suffix.partition("#")
+    if not identity:
+        return PartitionName(file_name, fingerprint)
+    inode, generation, length, checksum = (int(number, 16) for number in identity.split("."))
+    return PartitionName(file_name, fingerprint, inode, generation, Prefix(length, checksum))
 
 
 def find_input_name(file_name: str, pattern: str | None) -> str | None:

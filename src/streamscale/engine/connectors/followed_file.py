@@ -10,12 +10,16 @@ import msgspec
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
 from streamscale.engine.connectors.file_names import PartitionName
 from streamscale.engine.connectors.line_files import (
+    CHECKSUM_BYTES,
     FileStatus,
+    Prefix,
     compute_checksum,
+    has_prefix,
     inspect_file,
     is_line_start,
     open_descriptor,
     read_fingerprint,
+    read_prefix,
 )
 
 # A writer appends to a rotated file until it reopens its log, so the file stays open for this long after a change.
@@ -27,8 +31,9 @@ class FileProof(msgspec.Struct, array_like=True):
 
     name: str  # the last one that the file had in the directory
     inode: int
+    prefix: Prefix
     offset: int
-    checksum: int | None = None  # of compute_checksum at offset; None until the file is first opened
+    checksum: int | None = None  # of the bytes before offset; None until the file is first opened
     first_modified_ns: int | None = None  # when it was first opened
     copies: list[tuple[int, int]] = []  # the inode and modification time of copies that have rotated names
 
@@ -38,7 +43,7 @@ class FollowedFile:
 
     def __init__(self, partition: PartitionName, position: Position) -> None:
         self.partition = partition
-        self.proof = FileProof(partition.file_name, partition.inode, position.offset or 0)
+        self.proof = FileProof(partition.file_name, partition.inode, partition.prefix, position.offset or 0)
         if position.proof:
             self.proof = msgspec.msgpack.decode(position.proof, type=FileProof)
         self.is_finished = position.offset == DELETED_OFFSET
@@ -100,7 +105,7 @@ class FollowedFile:
         """Return whether the open file still has the bytes that were read. Close it otherwise."""
         try:
             if not self._is_unchanged(attributes := os.fstat(self.descriptor)):
-                self.is_truncated = not self.verify_proof(self.descriptor)
+                self.is_truncated = not self._extend_prefix(self.descriptor)
                 self.status = inspect_file(self.descriptor, attributes, self.status)
                 self._changed_at_s = time.monotonic()
             if not self.is_truncated:
@@ -137,26 +142,33 @@ class FollowedFile:
 
     def verify_proof(self, descriptor: int) -> bool:
         proof = self.proof
-        if read_fingerprint(descriptor) != self.partition.fingerprint:
+        if not has_prefix(descriptor, proof.prefix):
             return False
         if proof.checksum is None:
-            return is_line_start(descriptor, proof.offset)
+            return read_fingerprint(descriptor) == self.partition.fingerprint and is_line_start(descriptor, proof.offset)
         return compute_checksum(descriptor, proof.offset) == proof.checksum
 
     def recognize_copy(self, entry: os.DirEntry[str]) -> bool:
-        """Return whether entry is a copy of this file, as copytruncate makes before it truncates."""
+        """Return whether entry is a copy of the start of this file, such as copytruncate makes. Remember it if so."""
         attributes = entry.stat()
         if (version := (attributes.st_ino, attributes.st_mtime_ns)) in self.proof.copies:
             return True
-        if not self.is_open:
-            return False
-        length = min(attributes.st_size, self.status.size_bytes)
         with open_descriptor(entry.path) as descriptor:
+            if not self.is_open:  # A shorter prefix may be a header that every file has.
+                return self.proof.prefix.length == CHECKSUM_BYTES and has_prefix(descriptor, self.proof.prefix)
+            length = min(attributes.st_size, self.status.size_bytes)
             if compute_checksum(descriptor, length) != compute_checksum(self.descriptor, length):
                 # If the file was truncated just now, the next scan decides.
                 return not self.verify_proof(self.descriptor)
         self.proof.copies = [*(copy for copy in self.proof.copies if copy[0] != attributes.st_ino), version]
         return True
+
+    def _extend_prefix(self, descriptor: int) -> bool:
+        """Return whether the file matches the proof. It is verified last, in case it is truncated meanwhile."""
+        prefix = read_prefix(descriptor)
+        if is_verified := self.verify_proof(descriptor):
+            self.proof.prefix = prefix
+        return is_verified
 
     def _is_unchanged(self, attributes: os.stat_result) -> bool:
         return (attributes.st_mtime_ns, attributes.st_size) == self.status[:2]
@@ -167,7 +179,7 @@ class FollowedFile:
         except (FileNotFoundError, PermissionError):  # Another file may have the inode now.
             return False
         attributes, proof = os.fstat(file.fileno()), self.proof
-        if attributes.st_ino != entry.stat().st_ino or not self.verify_proof(file.fileno()):
+        if attributes.st_ino != entry.stat().st_ino or not self._extend_prefix(file.fileno()):
             file.close()
             return False
         self.close()

@@ -14,7 +14,7 @@ from streamscale.engine.connectors.file_names import (
     parse_partition_name,
 )
 from streamscale.engine.connectors.followed_file import FollowedFile
-from streamscale.engine.connectors.line_files import open_descriptor, read_fingerprint
+from streamscale.engine.connectors.line_files import Prefix, has_prefix, open_descriptor, read_fingerprint, read_prefix
 
 Entry = os.DirEntry[str]
 
@@ -26,21 +26,24 @@ class InputDirectory:
         self.path = path
         self.files: dict[str, FollowedFile] = {}  # by partition, for those that this worker owns
         self.changed_partitions: set[str] = set()  # whose proofs changed
-        # Partitions of a file that already had one, because it was renamed between two discoveries.
+        # Partitions of a file that already had one, because a rescale made two workers discover it.
         self.duplicates: set[str] = set()
         self._pattern = pattern
         self._owned: set[str] = set()
         self._generation_counts: Counter[tuple[str, int]] = Counter()
+        self._proposal_counts: Counter[tuple[str, int]] = Counter()
         self._latest_partitions: dict[Hashable, str] = {}  # by each key of _list_relation_keys
-        self._fingerprints: dict[tuple[int, int, int], str] = {}  # by inode, change time and size
+        self._proposed: dict[str, FollowedFile] = {}  # discovered, but not registered yet
+        self._fingerprints: dict[tuple[int, int, int], tuple[str, Prefix]] = {}  # by inode, change time and size
 
     def register_partition(self, partition: str) -> str:
         """Return its series."""
         name = parse_partition_name(partition)
+        self._proposed.pop(partition, None)
         if name.inode and name.generation < self._generation_counts[name.fingerprint, name.inode]:
             self.duplicates.add(partition)
         else:
-            self._generation_counts[name.fingerprint, name.inode] += 1
+            self._generation_counts[name.fingerprint, name.inode] = name.generation + 1
             self._latest_partitions.update(dict.fromkeys(_list_relation_keys(name), partition))
         return get_series(name.file_name)
 
@@ -78,13 +81,13 @@ class InputDirectory:
                 is_available = _get_identity(entry) not in attached or not (file.is_finished or file.partition.inode)
                 if is_available and file.attach_file(entry, entry.name in selected_names):
                     attached.add(_get_identity(entry))
-                    if previous != (proof.name, proof.inode, proof.checksum):
+                    if partition in self.files and previous != (proof.name, proof.inode, proof.checksum):
                         self.changed_partitions.add(partition)
                     return True
             return False
 
         detached = []
-        for partition, file in sorted(self.files.items(), key=lambda item: item[1].is_finished):
+        for partition, file in sorted((self.files | self._proposed).items(), key=lambda item: item[1].is_finished):
             if file.is_open:
                 file.refresh_status()
             if file.proof.inode not in by_inode or not attach_first(partition, file, by_inode[file.proof.inode]):
@@ -107,7 +110,7 @@ class InputDirectory:
 
         Only the owner of a related partition has the proof that tells whether a file is new.
         """
-        cached_fingerprints, self._fingerprints = self._fingerprints, {}
+        cached, self._fingerprints = self._fingerprints, {}
         found: dict[tuple[int, int], tuple[Entry, PartitionName]] = {}
         for entry in self.locate_files():
             if (input_name := find_input_name(entry.name, self._pattern)) is None:
@@ -115,31 +118,42 @@ class InputDirectory:
             attributes = entry.stat()
             version = (attributes.st_ino, attributes.st_ctime_ns, attributes.st_size)
             with suppress(FileNotFoundError):
-                fingerprint = self._fingerprints[version] = cached_fingerprints.get(version) or _read_fingerprint(entry)
-                generation = self._generation_counts[fingerprint, attributes.st_ino]
-                name = PartitionName(input_name, fingerprint, attributes.st_ino, generation)
-                related = next(filter(None, map(self._latest_partitions.get, _list_relation_keys(name))), None)
-                is_responsible = is_primary if related is None else related in self._owned
-                if fingerprint and is_responsible and (input_name == entry.name or self._was_missed(entry, name)):
+                fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
+                name = PartitionName(input_name, fingerprint, attributes.st_ino, 0, prefix)
+                is_candidate = fingerprint and self._is_responsible(entry, name, is_primary)
+                if is_candidate and (input_name == entry.name or self._was_missed(entry, name)):
                     found.setdefault(_get_identity(entry), (entry, name))
-        ordered = sorted(found.values(), key=lambda item: get_read_order(item[0].name, item[0].stat().st_mtime_ns))
-        return [str(name) for _, name in ordered]
+        for entry, name in sorted(found.values(), key=lambda item: get_read_order(item[0].name, item[0].stat().st_mtime_ns)):
+            identity = name.fingerprint, name.inode
+            name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
+            file = FollowedFile(name, Position(None, b""))
+            if file.attach_file(entry, entry.name == name.file_name):
+                self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
+        return list(self._proposed)
+
+    def _is_responsible(self, entry: Entry, name: PartitionName, is_primary: bool) -> bool:
+        same_inode, *related = map(self._latest_partitions.get, _list_relation_keys(name))
+        if same_inode and (prefix := parse_partition_name(same_inode).prefix) != name.prefix:
+            with open_descriptor(entry.path) as descriptor:
+                same_inode = same_inode if has_prefix(descriptor, prefix) else None
+        partition = next(filter(None, [same_inode, *related]), None)
+        return is_primary if partition is None else partition in self._owned
 
     def _was_missed(self, rotated: Entry, name: PartitionName) -> bool:
         """Return whether a rotated file was written after the job began to read its name, and is not a copy."""
         legacy_partition = f"{name.file_name}@{name.fingerprint}"
         if legacy_partition in self._owned and legacy_partition not in self.files:
             return False  # Release 0.1 finished it, and stored no proof.
-        files = {key: file for key, file in self.files.items() if file.partition.file_name == name.file_name}
+        files = {key: file for key, file in (self.files | self._proposed).items() if file.partition.file_name == name.file_name}
         for partition, file in files.items():
             previous_copies = file.proof.copies
             if file.recognize_copy(rotated):
-                if file.proof.copies != previous_copies:
+                if partition in self.files and file.proof.copies != previous_copies:
                     self.changed_partitions.add(partition)
                 return False
-        if not files:  # The file reuses the inode or the first line of a partition of another series.
+        if not files:  # The file has the first line of a partition of another series.
             return get_series(name.file_name) in self._latest_partitions
-        times_ns = [file.proof.first_modified_ns for file in files.values()]
+        times_ns = [file.proof.first_modified_ns for key, file in files.items() if key in self.files]
         return any(time_ns is not None and time_ns < rotated.stat().st_mtime_ns for time_ns in times_ns)
 
     def _list_entries(self) -> list[Entry]:
@@ -165,7 +179,8 @@ def _get_identity(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_dev, entry.stat().st_ino
 
 
-def _read_fingerprint(entry: Entry) -> str:
-    """Return "" if another file has the name by now."""
+def _identify_content(entry: Entry) -> tuple[str, Prefix]:
     with open_descriptor(entry.path) as descriptor:
-        return read_fingerprint(descriptor) if os.fstat(descriptor).st_ino == entry.stat().st_ino else ""
+        if os.fstat(descriptor).st_ino != entry.stat().st_ino:
+            raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
+        return read_fingerprint(descriptor), read_prefix(descriptor)

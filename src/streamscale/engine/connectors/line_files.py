@@ -21,9 +21,17 @@ _VALUE_ENDS = (b"}", b"]")
 _SCAN_BYTES = 16 << 10
 _BLOCK_BYTES = 256 << 10
 _FINGERPRINT_BYTES = 4096
-_CHECKSUM_BYTES = 4096
+CHECKSUM_BYTES = 4096
 # A record of the maximum size, with a byte order mark and CRLF, fits; a longer one is cut but still too large.
 _MAX_LINE_BYTES = MAX_RECORD_BYTES + 8
+
+
+class Prefix(NamedTuple):
+    length: int
+    checksum: int
+
+
+EMPTY_PREFIX = Prefix(0, xxhash.xxh32_intdigest(b""))
 
 
 class FileStatus(NamedTuple):
@@ -44,10 +52,19 @@ def inspect_file(descriptor: int, attributes: os.stat_result, previous: FileStat
 
 
 def compute_checksum(descriptor: int, offset: int) -> int | None:
-    """Return a hash of the first and the last bytes before offset, or None if the file is shorter."""
-    length = min(offset, _CHECKSUM_BYTES)
-    content = os.pread(descriptor, length, 0) + os.pread(descriptor, length, offset - length)
-    return xxhash.xxh3_64_intdigest(content) if len(content) == 2 * length else None
+    """Return a hash of up to CHECKSUM_BYTES before offset, or None if the file is shorter."""
+    length = min(offset, CHECKSUM_BYTES)
+    content = os.pread(descriptor, length, offset - length)
+    return xxhash.xxh32_intdigest(content) if len(content) == length else None
+
+
+def read_prefix(descriptor: int) -> Prefix:
+    content = os.pread(descriptor, CHECKSUM_BYTES, 0)
+    return Prefix(len(content), xxhash.xxh32_intdigest(content))
+
+
+def has_prefix(descriptor: int, prefix: Prefix) -> bool:
+    return compute_checksum(descriptor, prefix.length) == prefix.checksum
 
 
 @contextmanager
