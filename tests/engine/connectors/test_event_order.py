@@ -33,7 +33,9 @@ def test_backlog_is_merged_by_running_maximum_time_within_the_record_limit(tmp_p
     generator, expected, malformed_count = random.Random(seed), [], 0
     for index in range(5):
         start_s, step_s = START_S + generator.randrange(300), generator.choice([0.1, 1, 3])
-        times_s = [round(start_s + step_s * count) - generator.randrange(5) for count in range(generator.randrange(200))]
+        times_s = [
+            round(start_s + step_s * count) - generator.randrange(5) for count in range(generator.randrange(200))
+        ]
         times_s = [time_s if generator.random() > seed / 12 else None for time_s in times_s]
         records = [record for record in append_times(tmp_path / f"{index}.jsonl", times_s) if record["at"]]
         expected += zip(accumulate((record["at"] for record in records), max), records, strict=True)
@@ -50,7 +52,9 @@ def test_backlog_is_merged_by_running_maximum_time_within_the_record_limit(tmp_p
 def test_daily_files_give_the_order_of_one_file_at_any_parallelism(tmp_path):
     expected = []
     for day in range(3):
-        expected += append_times(tmp_path / f"app-2023-11-1{day}.jsonl", range(START_S + day * 50, START_S + day * 50 + 50))
+        expected += append_times(
+            tmp_path / f"app-2023-11-1{day}.jsonl", range(START_S + day * 50, START_S + day * 50 + 50)
+        )
     job = start_job(tmp_path, worker_count=3)
     received = [record for _ in range(4) for record in job.run_epoch(10)]
     assert min(job.get_watermarks_ms()) == received[-1]["at"] * 1000

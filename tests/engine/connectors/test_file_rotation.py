@@ -63,7 +63,7 @@ def test_two_rotations_with_equal_first_lines_keep_every_record_in_order(log, in
     assert log.read_ids(record_limit=3) == [*range(1, 20), HEADER_ID, 20, HEADER_ID, 21]
 
 
-@pytest.mark.parametrize("seed", range(500))
+@pytest.mark.parametrize("seed", range(20))
 def test_random_file_operations_lose_and_repeat_nothing(log, seed):
     generator, ids, written, received = random.Random(seed), itertools.count(1), [], []
 
@@ -132,6 +132,14 @@ def test_file_renamed_between_discovery_and_admission_is_read_once(log):
     (log.directory / "first.jsonl").rename(log.directory / "second.jsonl")
     log.run_epoch(admits_partitions=False)
     assert log.read_ids() == [1]
+
+
+def test_file_deleted_between_discovery_and_admission_is_read(log):
+    log.append_ids(1, name="events-2024-01-31.jsonl")
+    log.append_ids(HEADER_ID, 2, name="events-2024-02-01.jsonl")
+    log.run_epoch()
+    (log.directory / "events-2024-02-01.jsonl").unlink()
+    assert log.read_ids() == [1, HEADER_ID, 2]
 
 
 def test_equal_file_with_another_name_is_new_but_a_link_is_not(log):

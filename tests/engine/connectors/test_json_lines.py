@@ -25,9 +25,9 @@ def list_file_names(source):
     return [partition.rpartition("@")[0] for partition in source.list_partitions()]
 
 
-def read_to_end(source, start=0):
+def read_to_end(source):
     partition = acquire_partition(source)
-    return source.read([OffsetRange(partition, start, *source.get_end_offsets([partition]))])
+    return source.read([OffsetRange(partition, 0, *source.get_end_offsets([partition]))])
 
 
 def read_content(directory, content, **options):
@@ -71,13 +71,11 @@ def test_byte_order_mark_crlf_and_blank_lines_are_accepted(tmp_path):
 
 
 def test_whole_last_record_needs_no_newline(tmp_path):
-    source = JsonLinesSource(tmp_path)
+    job = SourceJob(lambda: JsonLinesSource(tmp_path))
     (tmp_path / NAME).write_bytes(b'{"id": 1}')
-    partitions, first = source.list_partitions(), read_to_end(source)
+    assert job.read_records() == [{"id": 1}]
     (tmp_path / NAME).write_bytes(b'{"id": 1}\r\n{"id": 2}\r\n{"id": {}')
-    second = read_to_end(source, *first.next_offsets)
-    assert (source.list_partitions(), second.dead_letters) == (partitions, [])
-    assert (first.batch.to_records(), second.batch.to_records()) == ([{"id": 1}], [{"id": 2}])
+    assert (job.read_records(), job.dead_letters) == ([{"id": 2}], [])
 
 
 def test_json_array_without_a_newline_is_a_dead_letter(tmp_path):
@@ -166,7 +164,9 @@ def test_missing_directory_is_not_a_deleted_file(tmp_path):
 
 
 def test_error_of_a_key_function_gives_a_dead_letter(tmp_path):
-    result = read_content(tmp_path, b'{"id": "A"}\n{"id": null}\n{"id": "B"}\n', key=lambda record: record["id"].lower())
+    result = read_content(
+        tmp_path, b'{"id": "A"}\n{"id": null}\n{"id": "B"}\n', key=lambda record: record["id"].lower()
+    )
     assert (result.batch.keys.tolist(), [letter.offset for letter in result.dead_letters]) == (["a", "b"], [12])
 
 

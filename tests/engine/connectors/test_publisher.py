@@ -75,7 +75,10 @@ def test_rejected_records_are_committed_as_dead_letters_before_the_rest_is_publi
     variables[get_dead_letter_variable("output")] = "1"
     assert publisher.publish_next() is None
     request_checkpoint.assert_called_once()
-    assert [(each.offset, each.record) for each in publisher.take_dead_letters(2)] == [(1, {"id": 2**40}), (3, {"id": 1})]
+    assert [(each.offset, each.record) for each in publisher.take_dead_letters(2)] == [
+        (1, {"id": 2**40}),
+        (3, {"id": 1}),
+    ]
     assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (None, [])
     publisher.committed_epoch = 2
     assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (1, [(1,), (2,)])

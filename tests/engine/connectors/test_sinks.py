@@ -184,7 +184,11 @@ NEW_YEAR = datetime(2026, 1, 1, tzinfo=UTC)
         (pyarrow.date32(), ["2026-01-01", date(2026, 1, 1)], [date(2026, 1, 1)] * 2),
         (pyarrow.decimal128(10, 2), [12, 1.1], [Decimal(12), Decimal("1.1")]),
         (pyarrow.map_(pyarrow.string(), pyarrow.int64()), [{"a": 1}, [("b", 2)]], [[("a", 1)], [("b", 2)]]),
-        (pyarrow.list_(pyarrow.struct({"a": "int64"})), [[{"a": 2**53 + 1}], [{}]], [[{"a": 2**53 + 1}], [{"a": None}]]),
+        (
+            pyarrow.list_(pyarrow.struct({"a": "int64"})),
+            [[{"a": 2**53 + 1}], [{}]],
+            [[{"a": 2**53 + 1}], [{"a": None}]],
+        ),
     ],
 )
 def test_parquet_value_depends_only_on_its_column_type(tmp_path, column_type, values, expected):
@@ -194,7 +198,12 @@ def test_parquet_value_depends_only_on_its_column_type(tmp_path, column_type, va
 
 @pytest.mark.parametrize(
     ("column_type", "values"),
-    [(datetime, [NEW_YEAR, 1767225600000]), (bool, [True, 2]), (pyarrow.decimal128(10, 2), [12, 1.239]), (int, [1, 2**70])],
+    [
+        (datetime, [NEW_YEAR, 1767225600000]),
+        (bool, [True, 2]),
+        (pyarrow.decimal128(10, 2), [12, 1.239]),
+        (int, [1, 2**70]),
+    ],
 )
 def test_parquet_names_the_rejected_record(tmp_path, column_type, values):
     part = build_part(1, [{"id": 1, "value": value} for value in values])

@@ -145,7 +145,9 @@ class FollowedFile:
         if not has_prefix(descriptor, proof.prefix):
             return False
         if proof.checksum is None:
-            return read_fingerprint(descriptor) == self.partition.fingerprint and is_line_start(descriptor, proof.offset)
+            return read_fingerprint(descriptor) == self.partition.fingerprint and is_line_start(
+                descriptor, proof.offset
+            )
         return compute_checksum(descriptor, proof.offset) == proof.checksum
 
     def recognize_copy(self, entry: os.DirEntry[str]) -> bool:

@@ -34,12 +34,14 @@ class InputDirectory:
         self._proposal_counts: Counter[tuple[str, int]] = Counter()
         self._latest_partitions: dict[Hashable, str] = {}  # by each key of _list_relation_keys
         self._proposed: dict[str, FollowedFile] = {}  # discovered, but not registered yet
+        self._admitted: dict[str, FollowedFile] = {}  # they stay open if this worker also acquires them
         self._fingerprints: dict[tuple[int, int, int], tuple[str, Prefix]] = {}  # by inode, change time and size
 
     def register_partition(self, partition: str) -> str:
         """Return its series."""
         name = parse_partition_name(partition)
-        self._proposed.pop(partition, None)
+        if file := self._proposed.pop(partition, None):
+            self._admitted[partition] = file
         if name.inode and name.generation < self._generation_counts[name.fingerprint, name.inode]:
             self.duplicates.add(partition)
         else:
@@ -50,7 +52,10 @@ class InputDirectory:
     def acquire_partition(self, partition: str, position: Position) -> None:
         self._owned.add(partition)
         if partition not in self.duplicates and (position.proof or position.offset != DELETED_OFFSET):
-            self.files[partition] = FollowedFile(parse_partition_name(partition), position)
+            file = self._admitted.pop(partition, None) if position.offset is None else None
+            self.files[partition] = file or FollowedFile(parse_partition_name(partition), position)
+            if file:
+                self.changed_partitions.add(partition)
 
     def release_partition(self, partition: str) -> None:
         self._owned.discard(partition)
@@ -60,6 +65,7 @@ class InputDirectory:
 
     def locate_files(self) -> list[Entry]:
         """Attach each partition to its file, and return the entries of the other files."""
+        self._admitted.clear()
         entries = self._list_entries()
         by_inode, by_input_name = defaultdict[int, list[Entry]](list), defaultdict[str | None, list[Entry]](list)
         selected_names = set()
@@ -123,7 +129,9 @@ class InputDirectory:
                 is_candidate = fingerprint and self._is_responsible(entry, name, is_primary)
                 if is_candidate and (input_name == entry.name or self._was_missed(entry, name)):
                     found.setdefault(_get_identity(entry), (entry, name))
-        for entry, name in sorted(found.values(), key=lambda item: get_read_order(item[0].name, item[0].stat().st_mtime_ns)):
+        for entry, name in sorted(
+            found.values(), key=lambda item: get_read_order(item[0].name, item[0].stat().st_mtime_ns)
+        ):
             identity = name.fingerprint, name.inode
             name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
             file = FollowedFile(name, Position(None, b""))
@@ -144,7 +152,11 @@ class InputDirectory:
         legacy_partition = f"{name.file_name}@{name.fingerprint}"
         if legacy_partition in self._owned and legacy_partition not in self.files:
             return False  # Release 0.1 finished it, and stored no proof.
-        files = {key: file for key, file in (self.files | self._proposed).items() if file.partition.file_name == name.file_name}
+        files = {
+            key: file
+            for key, file in (self.files | self._proposed).items()
+            if file.partition.file_name == name.file_name
+        }
         for partition, file in files.items():
             previous_copies = file.proof.copies
             if file.recognize_copy(rotated):
