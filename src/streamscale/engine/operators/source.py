@@ -60,7 +60,7 @@ class SourceReader:
         self._source_index = source_index
         self._delay_ms = round(source.max_delay_s * 1000)
         self._clock = EventClock()
-        self._merger = EventTimeMerger(self._read_ranges)
+        self._merger = EventTimeMerger(self._read_ranges, self._estimate_records)
         self._names: set[str] = set()
         self._series: dict[str, int] = {}
         self._series_times_ms: dict[int, int] = {}
@@ -282,8 +282,7 @@ class SourceReader:
         """Return the epoch's records, and the partition of each of their ranges."""
         needs_merge = self._source.merges_by_event_time and fraction < 1 and len({each.series for each in unread}) > 1
         if needs_merge or self._merger.has_records():
-            offsets_per_record, now_ms = 1 / self._estimate_records(1), self._clock.get_time_ms()
-            return self._merger.take_records(unread, self._series_times_ms, record_limit, offsets_per_record, now_ms)
+            return self._merger.take_records(unread, self._series_times_ms, record_limit, self._clock.get_time_ms())
         ranges = plan_ranges(unread, fraction)
         return ([partition for partition, _ in ranges], self._read_ranges(ranges)) if ranges else None
 

@@ -59,11 +59,15 @@ class _Series:
 class EventTimeMerger:
     """Reads ahead in the series that is furthest behind, and releases the records that no unread record precedes."""
 
-    def __init__(self, read_ranges: Callable[[Sequence[tuple[Partition, OffsetRange]]], SourceBatch]) -> None:
+    def __init__(
+        self,
+        read_ranges: Callable[[Sequence[tuple[Partition, OffsetRange]]], SourceBatch],
+        estimate_records: Callable[[float], float],
+    ) -> None:
         self._read_ranges = read_ranges
+        self._estimate_records = estimate_records
         self._series: dict[int, _Series] = {}
         self._now_ms = 0
-        self._offsets_per_record = 1.0
 
     def has_records(self) -> bool:
         return bool(self._series)
@@ -77,11 +81,10 @@ class EventTimeMerger:
         unread: Sequence[Partition],
         series_times_ms: Mapping[int, int],
         record_limit: int,
-        offsets_per_record: float,
         now_ms: int,
     ) -> tuple[list[Partition], SourceBatch] | None:
         """Return the first record_limit records of the merge, and the partition of each of their ranges."""
-        self._now_ms, self._offsets_per_record = now_ms, offsets_per_record
+        self._now_ms = now_ms
         read_offsets = {chunk.partition.index: chunk.next_offset for chunk in self._list_chunks()}
         for partition in unread:
             series = self._series.setdefault(partition.series, _Series(series_times_ms[partition.series]))
@@ -124,7 +127,7 @@ class EventTimeMerger:
     def _read_chunks(self, selected: list[_Series], record_count: int) -> None:
         if not selected:
             return
-        length = max(1, math.ceil(record_count * self._offsets_per_record))
+        length = max(1, math.ceil(record_count / self._estimate_records(1)))
         heads = [series.unread.popleft() for series in selected]
         result = self._read_ranges(
             [(each, OffsetRange(each.name, start, min(start + length, each.end_offset or 0))) for each, start in heads]
