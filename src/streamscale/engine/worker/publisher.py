@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+import sys
 import time
 from collections.abc import Callable, Mapping
 from functools import cached_property
@@ -146,7 +147,7 @@ class Publisher:
     def _verify_cursors(self, part: OutputPart) -> None:
         """Raise if the sink has output that the job's log does not have, unless the user asked to rewind it."""
         sink, lineage = self._sinks[part.sink], self._lineage
-        term_ends = [*(term.first_epoch - 1 for term in lineage.terms), self.committed_epoch]
+        term_ends = [*(term.first_epoch - 1 for term in lineage.terms), sys.maxsize]
         last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
         ahead = {term: epoch for term, epoch in sink.list_cursors(part).items() if epoch > last_epochs.get(term, 0)}
         if not ahead:
