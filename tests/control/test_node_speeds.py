@@ -134,6 +134,29 @@ def test_higher_cost_of_a_group_or_the_whole_job_is_not_a_slow_node(groups):
         assert all(job.run_for(1) == {} for _ in range(50))
 
 
+@pytest.mark.parametrize("groups", [WIDE, DEEP])
+def test_throttled_node_is_found_although_one_worker_runs_between_its_stops(groups):
+    job = start_job(groups)
+    job.speeds["a0"] = 0.5
+    assert job.run_for(4) == {"a": pytest.approx(0.5, abs=0.06)}
+    job.rate_factors["a0"] = 0.5
+    assert job.run_for(100) == {"a": pytest.approx(0.5, abs=0.08)}
+    job.speeds["a0"] = 1.0
+    assert job.run_for(100) == {}
+    assert job.estimator.get_planning_speeds() == {"a": pytest.approx(0.5, abs=0.06)}
+    job.run_for(30)
+    assert job.estimator.get_planning_speeds() == {}
+
+
+def test_wait_that_follows_a_group_to_another_node_is_a_cost():
+    job = start_job(DEEP)
+    job.speeds["a0"] = 0.5
+    assert job.run_for(5).keys() == {"a"}
+    job.placement |= {"group-a0": (Slot("b", 0),), "group-b0": (Slot("a", 0),)}
+    job.speeds.update(a0=1.0, b0=0.5)
+    assert job.run_for(10) == {}
+
+
 def test_stall_of_two_samples_changes_no_speed():
     job = start_job(WIDE)
     job.set_node_speed("a", 0.1)

@@ -1,29 +1,31 @@
 """Moves subtasks off draining, slow and overloaded nodes, at unchanged parallelism."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from streamscale.control.cycle import Cycle, Move, isolate_errors
 from streamscale.control.job import ManagedJob
 from streamscale.control.migration import MIGRATION_DELAY_S, MIGRATION_FILL_LIMIT, try_migration
 from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
-from streamscale.scheduler.ledger import LedgerNode
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
 
 # A slow node is replaced after this time, or after a node's start-up time if that is longer: a slowdown that has not
 # lasted as long will probably end before the replacement arrives. See ClusterSettings.compress_duration.
 SLOW_NODE_TIMEOUT_S = (60.0, 15.0)
+RELAPSE_WINDOW_S = 300.0  # a node that is slow again within this time counts as slow throughout
 MAX_REPLACED_NODE_FRACTION = 0.05  # at one time, but at least one node
 
 
 class SlowNodeReplacer:
     def __init__(self) -> None:
-        self._slow_since_s: dict[str, float] = {}  # by node ID
+        self._slow_periods: dict[str, tuple[float, float]] = {}  # by node ID: the first and the last time
 
-    def plan_replacements(self, cycle: Cycle) -> None:
+    def plan_replacements(self, cycle: Cycle, measured_speeds: Mapping[str, float]) -> None:
         ledger, settings, now_s = cycle.ledger, cycle.settings, cycle.now_s
-        slow_ids = [node_id for node_id in ledger.speeds if ledger.nodes[node_id].is_slow]
-        self._slow_since_s = {node_id: self._slow_since_s.get(node_id, now_s) for node_id in slow_ids}
+        slow_ids = [node_id for node_id, speed in measured_speeds.items() if speed < SLOW_NODE_SPEED]
+        periods = {key: period for key, period in self._slow_periods.items() if now_s - period[1] < RELAPSE_WINDOW_S}
+        self._slow_periods = periods | {key: (periods.get(key, (now_s, now_s))[0], now_s) for key in slow_ids}
         timeout_s = max(settings.node_startup_s, settings.compress_duration(*SLOW_NODE_TIMEOUT_S))
-        due_ids = [node_id for node_id, since_s in self._slow_since_s.items() if now_s - since_s > timeout_s]
+        due_ids = [node_id for node_id in slow_ids if now_s - self._slow_periods[node_id][0] > timeout_s]
         max_count = max(1, int(MAX_REPLACED_NODE_FRACTION * len(ledger.nodes))) if settings.can_replace_nodes else 0
         for node_id in sorted(due_ids, key=ledger.speeds.__getitem__)[:max_count]:
             reason = f"Node {node_id} stays at {ledger.speeds[node_id]:.0%} of normal speed and is replaced."
@@ -31,7 +33,7 @@ class SlowNodeReplacer:
                 with isolate_errors(job.view.name, cycle.errors):
                     move = cycle.build_eviction(job, "drain", reason, node_id, 0.0)
                     if not (try_migration(cycle, job, move) or cycle.reserve_move(job, move)):
-                        self._slow_since_s[node_id] = now_s  # the cluster is full, and a slow node is better than none
+                        self._slow_periods.pop(node_id, None)  # the cluster is full; a slow node is better than none
 
 
 def plan_evictions(cycle: Cycle, terminating_node_ids: Collection[str]) -> None:

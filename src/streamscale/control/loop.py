@@ -71,7 +71,7 @@ class ControlLoop:
         return outcome if outcome and outcome.decision is decision else Outcome.from_decision(decision)
 
     def get_node_speed(self, node_id: str) -> float:
-        """Return the node's measured speed, relative to the median node in use."""
+        """Return the speed at which the node is planned, relative to the median node in use."""
         return self._ledger.speeds.get(node_id, 1.0)
 
     def get_node_footprints(self, node_id: str) -> dict[str, Footprint]:
@@ -199,7 +199,7 @@ class ControlLoop:
         self._node_speeds.update_nodes(
             ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
         )
-        self._changed_jobs |= ledger.set_speeds(self._node_speeds.speeds)
+        self._changed_jobs |= ledger.set_speeds(self._node_speeds.get_planning_speeds())
         self._update_footprints(now_s)
 
     def _update_footprints(self, now_s: float) -> None:
@@ -240,7 +240,7 @@ class ControlLoop:
             with isolate_errors(name, cycle.errors):
                 reserve_replacement(cycle, self.jobs[name])
         plan_evictions(cycle, self._terminating_node_ids)
-        self._replacer.plan_replacements(cycle)
+        self._replacer.plan_replacements(cycle, self._node_speeds.speeds)
         resize_jobs(is_catching_up=True)
         end_s = cycle.now_s + self.settings.compress_duration(*SHORTAGE_HOLD_S)
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from streamscale.control.work_comparison import MIN_INTERVAL_S, get_median_near_one
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 SPEED_RANGE = (0.05, 1.5)
 # A CUSUM test on the logarithm of the speed confirms a change. Its allowance is the measured noise of a sample, but
@@ -18,6 +19,8 @@ INITIAL_NOISE = 0.1
 NOISE_SAMPLE_COUNT = 100  # of all nodes, over which the noise is smoothed
 OBSERVATION_LIFETIME_S = 10.0  # longer than the controller takes to evaluate every job
 ESTIMATE_LIFETIME_S = 300.0  # without observations
+# A slow node often seems normal once it has shed its load, so it is planned at its lowest speed for this much longer.
+SLOW_SPEED_RETENTION_S = 120.0
 
 
 @dataclass(slots=True)
@@ -34,6 +37,7 @@ class NodeSpeeds:
     def __init__(self) -> None:
         self.speeds: dict[str, float] = {}  # by node ID, unless 1
         self._evidence: dict[str, _NodeEvidence] = {}
+        self._lowest_speeds: dict[str, tuple[float, float]] = {}  # by node ID: (speed, when it was last slow)
         self._noise = INITIAL_NOISE  # the mean logarithmic difference of a node's consecutive samples
 
     @property
@@ -46,6 +50,9 @@ class NodeSpeeds:
             evidence.observations[job] = (now_s, values)
             if abs(now_s - evidence.sampled_at_s) >= MIN_INTERVAL_S:
                 self._add_sample(node_id, evidence, now_s)
+
+    def get_planning_speeds(self) -> dict[str, float]:
+        return self.speeds | {node_id: speed for node_id, (speed, _) in self._lowest_speeds.items()}
 
     def get_provisional_speeds(self, node_ids: Iterable[str]) -> dict[str, float]:
         """Return the speeds other than 1, with unconfirmed changes: those must not be learned as costs meanwhile."""
@@ -69,6 +76,16 @@ class NodeSpeeds:
         if self.speeds and (median := get_median_near_one([self.speeds.get(key, 1.0) for key in used_node_ids])) != 1:
             for node_id in self._evidence:
                 self._set_speed(node_id, self.speeds.get(node_id, 1.0) / median)
+            if median < SLOW_NODE_SPEED:  # what was slow has become normal
+                self._lowest_speeds.clear()
+        for node_id, speed in self.speeds.items():
+            if speed < SLOW_NODE_SPEED:
+                self._lowest_speeds[node_id] = min(speed, self._lowest_speeds.get(node_id, (1.0, 0.0))[0]), now_s
+        self._lowest_speeds = {
+            node_id: (speed, time_s)
+            for node_id, (speed, time_s) in self._lowest_speeds.items()
+            if node_id in node_ids and now_s - time_s < SLOW_SPEED_RETENTION_S
+        }
 
     def _add_sample(self, node_id: str, evidence: _NodeEvidence, now_s: float) -> None:
         evidence.sampled_at_s = now_s
@@ -77,8 +94,9 @@ class NodeSpeeds:
         }
         values = [value for _, job_values in evidence.observations.values() for value in job_values]
         speed = self.speeds.get(node_id, 1.0)
-        # It takes two observations to leave normal speed, and one to return to it.
-        sample = get_median_near_one(values if len(values) > 1 else [*values, speed])
+        # A tie keeps the current speed. A single observation can only move it towards 1.
+        padding = [speed, 1.0] if len(values) == 1 else [speed] * (1 - len(values) % 2)
+        sample = statistics.median(values + padding)
         sample = min(max(sample, SPEED_RANGE[0]), SPEED_RANGE[1])
         self._noise += (abs(math.log(sample / evidence.samples[-1])) - self._noise) / NOISE_SAMPLE_COUNT
         evidence.samples = (*evidence.samples[-2:], sample)
@@ -92,7 +110,8 @@ class NodeSpeeds:
 
     def _set_speed(self, node_id: str, speed: float) -> None:
         self._evidence[node_id].cumulative_deviation = 0.0
-        if abs(math.log(speed)) > SPEED_RESOLUTION:
+        deviation, previous_deviation = abs(math.log(speed)), abs(math.log(self.speeds.get(node_id, 1.0)))
+        if deviation > SPEED_RESOLUTION * (2 if deviation < previous_deviation else 1):
             self.speeds[node_id] = round(speed, 3)
         else:
             self.speeds.pop(node_id, None)

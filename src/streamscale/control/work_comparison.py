@@ -12,6 +12,7 @@ from streamscale.autoscaler.work import GroupWork
 from streamscale.graph.assignment import Slot, get_slot_shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import WeightedPlacement
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 MIN_INTERVAL_S = 0.5
 # The busy fraction that a subtask is assumed to spend per epoch, not per record. Counting it as a cost per record
@@ -21,6 +22,8 @@ FIXED_LOAD = 0.02
 MIN_OBSERVED_LOAD = 0.15
 # A subtask whose CPU time is less than this fraction of its expected time waits for something other than its node.
 MIN_CPU_FRACTION = 0.4
+# A quota stops a node at fixed times, which a worker with idle time can miss. One that is this busy cannot.
+SATURATED_LOAD = 0.9
 # A group's usual cost is the median of this many samples, so the few that precede a detection do not change it.
 COST_HISTORY_LENGTH = 21
 
@@ -40,6 +43,13 @@ class _Interval(NamedTuple):
         return min(FIXED_LOAD * self.elapsed_s, self.work_s * speed / 2)
 
 
+class _Comparison(NamedTuple):
+    group: str
+    interval: _Interval
+    expected_s: float
+    has_peers: bool  # other nodes run the group
+
+
 def get_median_near_one(values: Sequence[float]) -> float:
     """Return the median. Of an even count, that is the value nearest 1 between the middle two."""
     return statistics.median(values if len(values) % 2 else [*values, 1.0])
@@ -54,6 +64,7 @@ class WorkComparison:
         self._fired_counts: dict[str, int] = {}  # by operator
         self._firing_groups: set[str] = set()
         self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
+        self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
         self._excess_busy_s: dict[str, float] = {}  # by forward group: above that at normal speed, in this execution
 
     def add_sample(self, metrics: JobMetrics, get_workers_per_slot: Callable[[str], float]) -> None:
@@ -82,8 +93,7 @@ class WorkComparison:
         one observation: a worker, a group that runs on one node, or a job that runs on one node.
         """
         is_single_node = len({slot.node_id for slot, _ in self._counters}) == 1
-        # (node ID, key of the observation) -> (interval, expected time, whether other nodes run its group)
-        samples: dict[tuple[str, int | str], list[tuple[_Interval, float, bool]]] = defaultdict(list)
+        samples: dict[tuple[str, int | str], list[_Comparison]] = defaultdict(list)  # by (node ID, observation)
         for group, all_intervals in self._intervals.items():
             intervals = [interval for interval in all_intervals if not interval.has_hot_key]
             has_peers = len({interval.slot.node_id for interval in intervals}) > 1
@@ -92,24 +102,23 @@ class WorkComparison:
             cost_s = self._update_cost(group, intervals, speeds)
             for each in intervals:
                 expected_s = cost_s * each.record_count + each.get_fixed_s(speeds.get(each.slot.node_id, 1.0))
+                if each.cpu_s >= SATURATED_LOAD * each.work_s:
+                    self._throttled_nodes.pop(group, None)
                 if each.cpu_s >= MIN_CPU_FRACTION * min(expected_s, each.work_s):
                     key = "" if is_single_node else each.slot.index if has_peers or len(intervals) == 1 else group
-                    samples[each.slot.node_id, key].append((each, expected_s, has_peers))
+                    samples[each.slot.node_id, key].append(_Comparison(group, each, expected_s, has_peers))
         observations: dict[str, list[float]] = defaultdict(list)
-        cpu_fractions = {}
         for (node_id, _), parts in samples.items():
-            work_s = sum(interval.work_s for interval, _, _ in parts)
-            if work_s >= MIN_OBSERVED_LOAD * parts[0][0].elapsed_s:
-                observations[node_id].append(sum(expected_s for _, expected_s, _ in parts) / work_s)
-                if any(has_peers for _, _, has_peers in parts):
-                    cpu_fractions[node_id] = sum(interval.cpu_s for interval, _, _ in parts) / work_s
+            work_s = sum(part.interval.work_s for part in parts)
+            if work_s >= MIN_OBSERVED_LOAD * parts[0].interval.elapsed_s:
+                observations[node_id].append(sum(part.expected_s for part in parts) / work_s)
         if not is_single_node:  # a change that most of the job's nodes share is a change of its costs
             changes = [get_median_near_one(values) / speeds.get(key, 1.0) for key, values in observations.items()]
             common_change = get_median_near_one(changes)
             observations = {key: [value / common_change for value in each] for key, each in observations.items()}
-        for node_id, cpu_fraction in cpu_fractions.items():
-            if len(observations[node_id]) == 1:  # time off the core tells a throttled worker from a costly key
-                observations[node_id].append(cpu_fraction)
+            for (node_id, _), parts in samples.items():
+                if (core_fraction := self._observe_throttling(node_id, parts)) is not None:
+                    observations[node_id].append(core_fraction / min(common_change, 1.0))
         return observations
 
     def normalize_metrics(
@@ -123,6 +132,8 @@ class WorkComparison:
             for each in self._intervals.get(name, ()):
                 speed = speeds.get(each.slot.node_id, 1.0)
                 normal_s = min(each.busy_s * max(speed, 1.0), each.work_s * speed)
+                if speed < SLOW_NODE_SPEED and (history := self._cost_histories.get(name)):  # see SATURATED_LOAD
+                    normal_s = max(normal_s, min(each.busy_s, statistics.median_low(history) * each.record_count))
                 if speed != 1 and each.cpu_s >= MIN_CPU_FRACTION * normal_s:
                     self._excess_busy_s[name] = self._excess_busy_s.get(name, 0.0) + each.busy_s - normal_s
             shares = get_slot_shares(slots, current.shares.get(name))
@@ -139,6 +150,18 @@ class WorkComparison:
                 )
         return msgspec.structs.replace(metrics, operators=operators)
 
+    def _observe_throttling(self, node_id: str, parts: list[_Comparison]) -> float | None:
+        """Return the fraction of its time that a saturated worker has a core, if low. No costly key causes that."""
+        work_s = sum(part.interval.work_s for part in parts)
+        elapsed_s = sum({part.interval.slot: part.interval.elapsed_s for part in parts}.values())
+        core_fraction = sum(part.interval.cpu_s for part in parts) / work_s
+        if work_s < SATURATED_LOAD * elapsed_s or core_fraction >= SLOW_NODE_SPEED:
+            return None
+        largest = max(parts, key=lambda part: part.interval.work_s)
+        # A group that seems throttled on a second node too has begun to wait for something else.
+        is_repeated = not largest.has_peers and self._throttled_nodes.setdefault(largest.group, node_id) != node_id
+        return None if is_repeated else core_fraction
+
     def _update_cost(self, group: str, intervals: list[_Interval], speeds: Mapping[str, float]) -> float:
         """Return the group's seconds per record at normal speed: the median of its nodes and its usual cost."""
         node_costs: dict[str, list[float]] = defaultdict(list)
@@ -149,5 +172,8 @@ class WorkComparison:
         history = self._cost_histories.setdefault(group, deque(maxlen=COST_HISTORY_LENGTH))
         usual_s = statistics.median_low(history or costs)
         cost_s = statistics.median_low([*costs, usual_s]) if len(costs) > 1 else usual_s
-        history.append(cost_s if len(costs) > 1 else costs[0])
+        if len(costs) > 1:
+            history.append(cost_s)
+        elif not history or speeds.get(intervals[0].slot.node_id, 1.0) >= SLOW_NODE_SPEED:
+            history.append(costs[0])
         return cost_s
