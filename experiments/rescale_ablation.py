@@ -12,8 +12,8 @@ import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-LAZY_RESTORE = [("cluster/coordinator/job.py", "not launch.is_restart", "True")]
-KEEP_LOCAL_STATE = [("cluster/coordinator/recovery.py", "if self.is_restart or ", "if ")]
+LAZY_RESTORE = [("cluster/coordinator/transitions.py", "lazy_restore=False", "lazy_restore=True")]
+KEEP_LOCAL_STATE = [("cluster/coordinator/launch.py", "if self._is_restart or ", "if ")]
 CONTIGUOUS_RANGES = [
     ("graph/balancing.py", "if previous is None or ", "if True or "),
     ("graph/balancing.py", "(key_group_count) % len(slots)", "(key_group_count) * len(slots) // key_group_count"),
