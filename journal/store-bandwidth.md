@@ -8,7 +8,7 @@ limit was per worker: 3,000 budgets of 4 MiB are 12 GB per checkpoint.
 
 ## Reproduction
 
-A proxy limits a local MinIO to 4.5 times the job's delta rate. `docs/rescaling.md` has the commands.
+A proxy limits a local MinIO to 4.5 times the job's delta rate. `rescale-runs.md` has the commands.
 
 - *Small workers:* 53 MB of state, 18 and 12 subtasks, 6 MB/s. A prefetch of 18 MB filled the link for 12 s, because each
   new owner read whole segments for a few key groups.

@@ -33,7 +33,6 @@ MIN_CONCURRENT_READ_COUNT = 4
 MAX_PEER_COPY_BYTES = 256 << 20
 # The changes during a shorter copy are left to the switch.
 _MAX_LAST_COPY_DURATION_S = 2.0
-_WORKER_COPY_BYTES_PER_S = 25e6
 _NEW_NODE_COPY_BYTES_PER_S = 100e6
 _RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
@@ -171,7 +170,6 @@ class PrefetchRounds:
         max_worker_bytes, max_node_bytes = max(worker_bytes.values(), default=0), max(node_bytes.values(), default=0)
         running_node_bytes = max(node_bytes[node_id] for node_id in get_node_ids(current.placement))
         duration_s = max(
-            max_worker_bytes / _WORKER_COPY_BYTES_PER_S,
             max_node_bytes / _NEW_NODE_COPY_BYTES_PER_S,
             running_node_bytes / _RUNNING_NODE_COPY_BYTES_PER_S,
         )
