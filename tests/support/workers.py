@@ -21,6 +21,7 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.runtime import WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.assignment_change import describe_change
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark
 from streamscale.storage.factory import open_store
 
@@ -113,7 +114,8 @@ class WorkerHarness:
         addresses = _list_addresses(assignment)
         origin = {"peer_copy": protocol.PeerCopy(0, 0.0, 3)} if is_peer_copy else {"segments": list(self.segments)}
         generation, epoch = assignment.generation, self.committed_epoch
-        self._broadcast(protocol.Prefetch(self.attempt, generation, epoch, assignment, addresses, **origin))
+        change = describe_change(self.assignment, assignment)
+        self._broadcast(protocol.Prefetch(self.attempt, generation, epoch, change, addresses, **origin))
 
     def prefetch(self, assignment, is_peer_copy=False):
         self.start_prefetch(assignment, is_peer_copy)

@@ -126,14 +126,13 @@ class Prefetch(Message):
 
     generation: int
     epoch: int
-    # Only in the first round: the generation's assignment, and the addresses of its new workers.
-    assignment: Assignment | None = None
+    # Only in the first round: the change to the current assignment, and the addresses of the new workers.
+    change: AssignmentChange | None = None
     addresses: list[tuple[Slot, str]] = []
     segments: list[SegmentRef] = []  # for the added key groups, oldest first, without those sent before
     # A worker may run estimate_read_cost(segments) / cost_per_concurrent_read reads of the store at once.
     cost_per_concurrent_read: float = 1.0
     peer_copy: PeerCopy | None = None  # only in the last rounds, which then go to every old and new worker
-    change: AssignmentChange | None = None  # only in the first round, relative to the current assignment
 
 
 class CancelPrefetch(Message):

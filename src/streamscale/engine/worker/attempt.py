@@ -159,9 +159,10 @@ class Attempt:
             return min(background_due_s, self._timer.resume_at_s)
         if not self._environment.setups.are_finished(self.plan.operators):
             return background_due_s
+        loading_indexes = [index for index, store in self._environment.stores.items() if store.is_loading]
         if start_s >= self._publisher.get_due_time_s():
             self._publish_next(start_s)
-        elif (task := self.tasks.pop_ready(start_s)) is None:
+        elif (task := self.tasks.pop_ready(start_s, loading_indexes)) is None:
             return min(background_due_s, self._publisher.get_due_time_s())
         elif isinstance(task, SendHandoverTask):
             self._executor.send_handover(task)

@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import xxhash
@@ -115,7 +116,8 @@ class Executor:
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             if isinstance(operator, StatefulOperator):
-                for info, content in operator.store.checkpoint(epoch.command.allow_new_bases):
+                upload_compaction = partial(self._uploader.upload_compaction, epoch.done.attempt)
+                for info, content in operator.store.checkpoint(epoch.command.allow_new_bases, upload_compaction):
                     self._uploader.add_segment(epoch.done, info, content)
             elif isinstance(operator, SinkOperator) and (batch := operator.take_output()) is not None:
                 self._write_output(plan.name, batch, epoch)

@@ -53,7 +53,7 @@ class Meter:
     def build_metrics(
         self, readers: Mapping[int, SourceReader], stores: Mapping[int, StateStore]
     ) -> dict[str, OperatorMetrics]:
-        """Return a copy of each operator's metrics. Call it about once a second."""
+        """Return a copy of the metrics of each operator that is not restoring state. Call it about once a second."""
         now_s = time.monotonic()
         for index in self.counters.keys() & readers.keys():
             self._measure_source(index, readers[index])
@@ -61,6 +61,7 @@ class Meter:
         for group, counts in self._recent_counts.items():
             counts *= _RECENT_COUNT_DECAY
             largest_shares[group] = float(counts.max()) / max(float(counts.sum()), 1.0)
+        loading_indexes = {index for index, store in stores.items() if store.is_loading}
         window_start_s, earlier_busy_s = self._busy_history[0]
         for index, counters in self.counters.items():
             group = self._plans[index].group
@@ -70,10 +71,14 @@ class Meter:
             counters.max_key_group_busy_fraction = busy_fraction * largest_shares[group]
             is_hot = counters.max_key_group_busy_fraction >= _MIN_HOT_KEY_BUSY_FRACTION
             counters.hot_key = self._find_hot_key(group) if is_hot and group in self._sampled_keys else ""
-            if index in stores:
+            if index in stores and index not in loading_indexes:
                 counters.state_bytes = int(stores[index].get_key_group_bytes()[self._plans[index].owned].sum())
         self._busy_history.append((now_s, {index: counters.busy_s for index, counters in self.counters.items()}))
-        return {self._plans[index].name: msgspec.structs.replace(each) for index, each in self.counters.items()}
+        return {
+            self._plans[index].name: msgspec.structs.replace(each)
+            for index, each in self.counters.items()
+            if index not in loading_indexes
+        }
 
     def build_work(self, slot: Slot) -> list[GroupWork]:
         """Call it after build_metrics."""

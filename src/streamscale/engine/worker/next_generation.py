@@ -71,8 +71,8 @@ class NextGeneration:
         committed_epoch: int,
     ) -> None:
         graph, addresses = environment.graph, current.addresses | dict(command.addresses)
-        assignment = command.change.apply_to(current.assignment) if command.change else command.assignment
-        assert assignment is not None
+        assert command.change is not None
+        assignment = command.change.apply_to(current.assignment)
         self.generation = command.generation
         self.plan = WorkerPlan(environment.job, graph, environment.slot, assignment, addresses)
         self.handovers: dict[int, HandoverPlan] = {}  # by operator index

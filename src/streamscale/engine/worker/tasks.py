@@ -2,6 +2,7 @@
 
 import time
 from collections import defaultdict, deque
+from collections.abc import Container
 from dataclasses import dataclass, field, replace
 
 from streamscale.engine.batch import Array
@@ -130,11 +131,15 @@ class TaskQueue:
             inbox.handover_count += 1
             inbox.handover_chunks += message.chunks
 
-    def pop_ready(self, now_s: float) -> Task | None:
+    def pop_ready(self, now_s: float, blocked_indexes: Container[int]) -> Task | None:
         for call_queue in self._call_queues.values():
             if call_queue and (call_queue[0].calls is None or call_queue[0].calls.future.done()):
                 return call_queue.popleft()
-        ready = [queue[0] for queue in self._queues.values() if queue and self._is_ready(queue[0], now_s)]
+        ready = [
+            queue[0]
+            for index, queue in self._queues.items()
+            if queue and index not in blocked_indexes and self._is_ready(queue[0], now_s)
+        ]
         if not ready:
             return None
         first = min(
