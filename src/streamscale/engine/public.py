@@ -2,7 +2,15 @@
 
 from streamscale.engine.api import Job, Stream
 from streamscale.engine.batch import Batch
-from streamscale.engine.connectors.base import DeadLetter, OffsetRange, OutputPart, Sink, Source, SourceBatch
+from streamscale.engine.connectors.base import (
+    DeadLetter,
+    OffsetRange,
+    OutputPart,
+    RejectedRecordsError,
+    Sink,
+    Source,
+    SourceBatch,
+)
 from streamscale.engine.context import JobContext, get_context
 from streamscale.engine.operators.batch_state import BatchState
 from streamscale.engine.operators.keyed import KeyContext
@@ -17,6 +25,7 @@ __all__ = [
     "KeyContext",
     "OffsetRange",
     "OutputPart",
+    "RejectedRecordsError",
     "Sink",
     "Source",
     "SourceBatch",

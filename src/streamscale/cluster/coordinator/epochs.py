@@ -123,7 +123,7 @@ class EpochTracker:
         draft.cut_time_s = epoch.started_at_s
         draft.records_read += total.total_records_read
         draft.unread_count = total.unread_count
-        draft.unread_since_s = total.unread_since_s or (0.0 if total.unread_count else None)
+        draft.unread_since_s = total.unread_since_s
         for source, states in total.partition_states.items():
             draft.partition_states.setdefault(source, {}).update(states)
         draft.segments += total.segments

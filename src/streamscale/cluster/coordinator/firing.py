@@ -58,7 +58,7 @@ class FiringSchedule:
         if self._has_timers and self._ranges and fired_count:
             step_ms = watermark.current.time_ms - self._get_step_start_ms(watermark.previous_ms)
             fitting_step_ms = math.ceil(step_ms * min(_MAX_TIMER_STEP_GROWTH, self._limit / fired_count))
-            if step_ms > 1 and (fired_count > 2 * self._limit or fitting_step_ms > self._max_step_ms):
+            if fitting_step_ms > self._max_step_ms or (step_ms > 1 and fired_count > 2 * self._limit):
                 self._max_step_ms = fitting_step_ms
         if not self._due_count:
             self._initial_due_count = due_count

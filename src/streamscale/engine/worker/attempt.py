@@ -11,7 +11,7 @@ from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.protocol import Commit, Deploy, EpochDone, Prefetch, Published, StartEpoch
+from streamscale.engine.protocol import CheckpointRequest, Commit, Deploy, EpochDone, Prefetch, Published, StartEpoch
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import FIRST_EPOCH, Executor
 from streamscale.engine.worker.meter import Meter
@@ -65,7 +65,8 @@ class Attempt:
             name, operator, owned = vertex.spec.name, vertex.implementation, self.plan.get_owned_key_groups(index)
             if isinstance(operator, Source):
                 names, offsets = deploy.partitions.get(name, []), deploy.offsets.get(name, {})
-                self.readers[index] = SourceReader(operator, graph.sources.index(name), names, offsets, owned)
+                states = deploy.partition_states.get(name, {})
+                self.readers[index] = SourceReader(operator, graph.sources.index(name), names, offsets, owned, states)
             elif isinstance(operator, SinkOperator):
                 operator.discard_output()
                 if operator.connector is not None:
@@ -74,7 +75,14 @@ class Attempt:
                 segments = [segment for segment in deploy.segments if segment.info.operator == name]
                 environment.open_store(index).restore(deploy.epoch, owned, segments, deploy.lazy_restore)
         self._uploader = Uploader(job.name, environment.object_store, environment.emit, report_progress)
-        self._publisher = Publisher(job.name, graph.key_group_count, sinks, environment.object_store)
+        self._publisher = Publisher(
+            job.name,
+            graph.key_group_count,
+            sinks,
+            environment.object_store,
+            deploy.lineage,
+            lambda: environment.emit(CheckpointRequest(deploy.attempt)),
+        )
         for part in deploy.unpublished:
             if part.info.sink not in sinks:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
@@ -104,6 +112,8 @@ class Attempt:
             len(self.plan.operators),
         )
         if command.is_checkpoint:
+            if not command.is_leaving:
+                self._dead_letters += self._publisher.take_dead_letters(command.epoch)
             self._dead_letters = []
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
@@ -122,7 +132,7 @@ class Attempt:
             self.tasks.add_task(ProcessTask(index, epoch))
 
     def apply_commit(self, command: Commit) -> None:
-        self.committed_epoch = command.epoch
+        self.committed_epoch = self._publisher.committed_epoch = command.epoch
         self._publisher.publish_epoch = max(self._publisher.publish_epoch, command.publish_epoch)
         for store in self._environment.stores.values():
             store.commit(command.epoch)

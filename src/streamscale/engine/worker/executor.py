@@ -246,8 +246,12 @@ class Executor:
             done.active_watermarks_ms[plan.name] = min(active_ms)
         if idle_ms := reader.get_watermarks_ms(idle=True):
             done.idle_watermarks_ms[plan.name] = max(idle_ms)
-        if plan.owned[0] and (names := reader.discover_partitions()):
+        if names := reader.discover_partitions(bool(plan.owned[0])):
             done.discovered_partitions[plan.name] = names
+        if epoch.command.is_checkpoint and (states := reader.take_states()):
+            done.partition_states[plan.name] = states
+        if (since_s := reader.get_unread_since_s()) is not None:
+            done.unread_since_s = since_s if done.unread_since_s is None else min(since_s, done.unread_since_s)
         return cut.records
 
     def _send_output(self, output: OrderedBatch | None, epoch: Epoch, step: OperatorStep) -> None:

@@ -119,11 +119,12 @@ class Meter:
             arrival_count = reader.take_arrivals(partition)
             self._arrivals[index] += arrival_count
             for counts in (self._recent_counts[group], self.unreported_counts[group]):
-                counts[get_partition_key_group(partition.index, self._key_group_count)] += arrival_count
+                counts[get_partition_key_group(partition.series, self._key_group_count)] += arrival_count
         backlogs = [(round(reader.get_backlog(partition)), partition.name) for partition in reader.partitions]
         counters.records_arrived = round(self._arrivals[index])
         counters.backlog = sum(backlog for backlog, _ in backlogs)
-        counters.partition_count = len(backlogs)
+        counters.partition_count = len({partition.series for partition in reader.partitions})
+        counters.source_warning = reader.describe_warning()
         counters.max_partition_backlog, counters.max_backlog_partition = max(backlogs, default=(0, ""))
 
     def _find_hot_key(self, group: str) -> str:
