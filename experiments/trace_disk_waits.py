@@ -45,7 +45,8 @@ def main():
         read_count = after.read_count - before.read_count
         dirty_kb = int(Path("/proc/meminfo").read_text().partition("Dirty:")[2].split()[0])
         text = (
-            f"{interval_start_s - start_s:.0f}s r{read_mb_s:.0f} w{written_mb_s:.0f} n{read_count // 2} d{dirty_kb // 1000} "
+            f"{interval_start_s - start_s:.0f}s r{read_mb_s:.0f} w{written_mb_s:.0f} "
+            f"n{read_count // 2} d{dirty_kb // 1000} "
             f"{format_waits(waits[True])} | {format_waits(waits[False])}"
         )
         lines.append((waits[True].total() * (read_count > 200), interval_start_s, text))
