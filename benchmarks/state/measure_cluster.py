@@ -145,7 +145,8 @@ async def sample_resources(run, interval_s):
 def evict_cached_pages(directory):
     """Node memory limits do not cover the machine's page cache, so this makes reads go to the disk."""
     for parent, _, names in os.walk(directory):
-        for name in names if "values-" in parent or "/state/" in f"{parent}/" and not names.count("rows") else []:
+        has_segments = "/state/" in f"{parent}/" and "rows" not in names
+        for name in names if "values-" in parent or has_segments else []:
             with suppress(FileNotFoundError), open(Path(parent, name), "rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 

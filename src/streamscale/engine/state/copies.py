@@ -40,6 +40,7 @@ class ValueCopy:
         if not self._claim.acquire(blocking=False):
             return False
         try:
+            self.source.announce_reads(self.references)
             self.target.write_values(int(self.new_locations[0]), self.source.read_verified(self.references))
         except Exception as error:
             self.completion.set_exception(error)

@@ -52,12 +52,12 @@ class ValueFile:
 
     def read_verified(self, references: Records) -> list[bytes]:
         """references must be sorted by location."""
-        values = self._read_values(references["location"] & OFFSET_MASK, references["length"].astype(np.int64))
+        values = self.source.read_coalesced(references["location"] & OFFSET_MASK, references["length"].astype(np.int64))
         self.source.verify_checksums(values, references["checksum"])
         return values
 
-    def _read_values(self, offsets: NDArray[np.int64], lengths: NDArray[np.int64]) -> list[bytes]:
-        return self.source.read_coalesced(offsets, lengths)
+    def announce_reads(self, references: Records) -> None:
+        """Start the disk reads for read_verified, so that those of all files run in parallel."""
 
 
 class LocalFile(ValueFile):
@@ -65,12 +65,13 @@ class LocalFile(ValueFile):
 
     is_local = True
 
-    def __init__(self, file_id: int, path: Path, background: BackgroundIo) -> None:
+    def __init__(self, file_id: int, path: Path) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         super().__init__(file_id, ByteSource(f"local state file {path}", partial(_read_file_ranges, self.descriptor)))
-        self._background = background
         self._mapping: mmap.mmap | bytes = b""
+        # Read-ahead would multiply the bytes that a single value takes from the disk.
+        os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
         weakref.finalize(self, os.close, self.descriptor)
 
     def write_values(self, location: int, values: Sequence[Buffer]) -> None:
@@ -85,15 +86,15 @@ class LocalFile(ValueFile):
             if end > os.fstat(self.descriptor).st_size:
                 raise CorruptObjectError(f"{self.source.description} is corrupt: it ends before byte {end}")
             mapping = self._mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
+            mapping.madvise(mmap.MADV_RANDOM)
         return mapping
 
-    def _read_values(self, offsets: NDArray[np.int64], lengths: NDArray[np.int64]) -> list[bytes]:
-        with self._background.measure_disk_reads():
-            if len(offsets) * MAX_GAP_BYTES < offsets[-1] - offsets[0]:
-                # Announced reads run in parallel.
-                for offset, length in zip(offsets.tolist(), lengths.tolist(), strict=True):
-                    os.posix_fadvise(self.descriptor, offset, length, os.POSIX_FADV_WILLNEED)
-            return self.source.read_coalesced(offsets, lengths)
+    def announce_reads(self, references: Records) -> None:
+        offsets, lengths = references["location"] & OFFSET_MASK, references["length"]
+        is_run_start = np.append(True, offsets[1:] - (offsets + lengths)[:-1] > MAX_GAP_BYTES)
+        ends = (offsets + lengths)[np.roll(is_run_start, -1)]
+        for start, end in zip(offsets[is_run_start].tolist(), ends.tolist(), strict=True):
+            os.posix_fadvise(self.descriptor, start, end - start, os.POSIX_FADV_WILLNEED)
 
 
 def build_references(values: Sequence[bytes]) -> tuple[Records, Sequence[bytes]]:
@@ -132,7 +133,8 @@ def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, refere
                 break
         values += chunk_values
     if len(values) < len(references):
-        values += _read_sorted_values(files, background, references[len(values) :])
+        with background.measure_disk_reads():
+            values += _read_sorted_values(files, background, references[len(values) :])
     return values
 
 
@@ -165,6 +167,7 @@ def _read_sorted_values(files: Mapping[int, ValueFile], background: BackgroundIo
     downloads = []
     for part in split_at_changes(locations >> OFFSET_BITS):
         if not (file := files[int(locations[part.start]) >> OFFSET_BITS]).source.is_in_checkpoint_store:
+            file.announce_reads(references[part])
             readers.append(partial(file.read_verified, references[part]))
         else:
             for span in split_at_changes(locations[part] // _DOWNLOAD_SPAN_BYTES):

@@ -194,7 +194,7 @@ class ValueLog:
         limit_bytes = min(max(int(self._live_bytes.sum()) // _TARGET_FILE_COUNT, min_bytes), _MAX_FILE_BYTES)
         if file is None or file.size_bytes >= limit_bytes:
             file_id = self._allocate_file_id()
-            file = LocalFile(file_id, self._directory / str(file_id), self._background)
+            file = LocalFile(file_id, self._directory / str(file_id))
             self._files[file_id] = self._active_files[stream] = file
         locations = (file.file_id << OFFSET_BITS) + file.size_bytes + lengths.cumsum() - lengths
         size_bytes = int(lengths.sum())
