@@ -111,6 +111,16 @@ def test_rollback_restores_the_code_and_then_the_state(project):
     assert "restored the code, state and offsets of version 1, as version 4" in project.run_command("history")
 
 
+def test_state_rollback_is_refused_once_the_input_is_gone(project):
+    project.submit_job(factor=100)
+    project.wait_for_savepoint()
+    project.append_amount(2)
+    project.assert_output("1eur 201eur")
+    Path("input/0.jsonl").unlink()
+    assert "0.jsonl" in project.run_command("rollback", "--state", expected_status=2)
+    assert len(json.loads(project.run_command("versions", "--json"))) == 2
+
+
 def test_renamed_state_field_is_dropped_only_on_request(project):
     code = JOB.replace("total", "balance")
     assert "--drop-state sum.total" in project.submit_job(code=code, expected_status=2)

@@ -1,15 +1,18 @@
-"""Loads a job file for `submit`, with the parameters and options that the job already has."""
+"""Runs a job's new or stored code in the client, for `submit` and `rollback`."""
 
 import argparse
+import os
 import sys
-from contextlib import suppress
+from contextlib import chdir, redirect_stdout, suppress
 
 from msgspec.structs import replace
 
 from streamscale.cluster.client import ClusterClient
-from streamscale.cluster.submission import StoredSubmission
+from streamscale.cluster.submission import SourcePosition, StoredSubmission
+from streamscale.engine.connectors.base import Source
+from streamscale.engine.operators.source import verify_positions
 from streamscale.engine.packaging import find_literal_job_name, package_job
-from streamscale.engine.program import get_loaded_jobs, load_job
+from streamscale.engine.program import create_import_directory, get_loaded_jobs, load_job
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
@@ -55,6 +58,21 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
         message = f"the state types are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)
         return None
+
+
+def verify_input(program: JobProgram, positions: dict[str, SourcePosition]) -> None:
+    """Raise InvalidInputError unless the sources of program can read their input from positions."""
+    working_directory = program.working_directory if os.path.isdir(program.working_directory) else "."
+    with chdir(working_directory), redirect_stdout(sys.stderr), create_import_directory() as directory:
+        try:
+            for vertex in load_job(program, directory).vertices:
+                if isinstance(vertex.implementation, Source) and (position := positions.get(vertex.spec.name)):
+                    verify_positions(vertex.implementation, position.partitions, position.offsets, position.states)
+        except Exception as error:
+            raise InvalidInputError(
+                f"the input after the savepoint cannot be read: {error}. If only this host lacks access to it, "
+                "pass --skip-input-check"
+            ) from error
 
 
 def _package_submission(

@@ -20,6 +20,7 @@ COMMAND_MODULES = (
     "cancel",
     "delete",
     "repair",
+    "repair_sink",
     "explain",
     "history",
     "logs",

@@ -20,6 +20,11 @@ def add_parser(subparsers: Subparsers) -> None:
         help="also restore the state and offsets that the version left; later output is emitted again",
     )
     parser.add_argument("--dry-run", action="store_true", help="only say what would happen")
+    parser.add_argument(
+        "--skip-input-check",
+        action="store_true",
+        help="with --state, do not check from this host that the input still exists",
+    )
     add_drop_state_argument(parser)
     parser.set_defaults(run=run_rollback)
     parser = add_client_parser(subparsers, "versions", "list a job's code versions and their savepoints")
@@ -35,6 +40,10 @@ def run_rollback(arguments: argparse.Namespace) -> None:
     target = _select_version(arguments, earlier, current)
     submission = client.get_submission(name, target.version)
     removed = sorted(client.get_job(name).graph.operators_by_name.keys() - submission.graph.operators_by_name.keys())
+    if arguments.state and not arguments.skip_input_check:
+        from streamscale.cli.job_loading import verify_input
+
+        verify_input(submission.program, client.get_source_positions(name, target.version))
     if not arguments.dry_run:
         request = RollbackRequest(
             expected_version=current.version,

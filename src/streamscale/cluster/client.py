@@ -18,7 +18,7 @@ from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials
 
 if TYPE_CHECKING:
-    from streamscale.cluster.submission import StoredSubmission, SubmitRequest
+    from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 
 Response = TypeVar("Response")
 
@@ -79,6 +79,12 @@ class ClusterClient:
         from streamscale.cluster.submission import StoredSubmission
 
         return self._send_request("GET", f"{_get_job_path(name)}/versions/{version}", StoredSubmission)
+
+    def get_source_positions(self, name: str, version: int) -> "dict[str, SourcePosition]":
+        from streamscale.cluster.submission import SourcePosition
+
+        path = f"{_get_job_path(name)}/versions/{version}/positions"
+        return self._send_request("GET", path, dict[str, SourcePosition])
 
     def roll_back_job(self, name: str, request: api.RollbackRequest) -> api.JobDetail:
         return self._send_request("POST", f"{_get_job_path(name)}/rollback", api.JobDetail, request)

@@ -5,7 +5,7 @@ import socket
 import time
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
@@ -155,11 +155,14 @@ class LocalCluster:
         directory = self.directory
         try:
             directory.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not any(directory.root.iterdir()):
+                with suppress(PermissionError):  # a mounted volume can belong to another user
+                    directory.root.chmod(0o700)
             if not acquire_exclusive_lock(resources.enter_context(directory.owner_lock.open("w"))):
                 raise InvalidInputError(f"a cluster is already running in {directory.root}")
             for path in (directory.processes, directory.logs, directory.nodes, directory.root / "store"):
                 path.mkdir(exist_ok=True)
-                path.chmod(0o700)  # An existing root is the user's, and keeps its mode.
+                path.chmod(0o700)  # A root that already holds files keeps its mode.
             self._remove_processes()
             directory.owner_fifo.unlink(missing_ok=True)
             os.mkfifo(directory.owner_fifo, 0o600)

@@ -37,3 +37,11 @@ class StoredSubmission(msgspec.Struct, kw_only=True):
     graph: JobGraph
     included_paths: tuple[str, ...]
     excluded_names: tuple[str, ...]
+
+
+class SourcePosition(msgspec.Struct):
+    """Where a source stands in a savepoint. offsets and states are by index in partitions."""
+
+    partitions: list[str]
+    offsets: dict[int, int]
+    states: dict[int, bytes]

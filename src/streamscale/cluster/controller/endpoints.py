@@ -22,7 +22,7 @@ from streamscale.cluster.controller.saving import compute_saving
 from streamscale.cluster.controller.status_reason import describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord
-from streamscale.cluster.submission import StoredSubmission, SubmitRequest
+from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
 
@@ -206,9 +206,14 @@ async def list_versions(leader: Leader, name: str) -> list[api.VersionInfo]:
 async def get_submission(leader: Leader, name: str, version: str) -> StoredSubmission:
     """Get the code, files and parameters of a version, which is a number or `current`."""
     record = await _read_record(leader, name)
-    if not re.fullmatch("current|[0-9]{1,18}", version):
-        raise InvalidInputError(f"version is {version!r}; expected a number or 'current'")
-    return await leader.upgrades.read_submission(record, record.version if version == "current" else int(version))
+    return await leader.upgrades.read_submission(record, _parse_version(record, version))
+
+
+@register_endpoint("GET", "/jobs/{name}/versions/{version}/positions", is_private=True)
+async def get_source_positions(leader: Leader, name: str, version: str) -> dict[str, SourcePosition]:
+    """Get the position of each source in the savepoint that a version left."""
+    record = await _read_record(leader, name)
+    return await leader.upgrades.read_positions(record, _parse_version(record, version))
 
 
 @register_endpoint("POST", "/jobs/{name}/rollback")
@@ -305,6 +310,12 @@ async def _update_job(leader: Leader, name: str, transform: Callable[[JobRecord]
         return transform(record)
 
     return await leader.table.update_record(name, transform_record)
+
+
+def _parse_version(record: JobRecord, text: str) -> int:
+    if not re.fullmatch("current|[0-9]{1,18}", text):
+        raise InvalidInputError(f"version is {text!r}; expected a number or 'current'")
+    return record.version if text == "current" else int(text)
 
 
 async def _read_record(leader: Leader, name: str) -> JobRecord:

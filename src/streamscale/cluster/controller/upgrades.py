@@ -10,7 +10,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
-from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster import api
 from streamscale.cluster.controller.compatibility import accept_data_losses, find_data_losses
@@ -28,7 +28,7 @@ from streamscale.cluster.records import (
     decode_record,
     encode_program,
 )
-from streamscale.cluster.submission import StoredSubmission, SubmitRequest
+from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
@@ -80,8 +80,7 @@ class Upgrades:
             target = _find_version(base, base.versions, request.version)
             program, restore = (await self.read_submission(base, target.version)).program, base.restore
             if request.restores_state:
-                if not any(info.savepoint for info in await self.list_versions(base) if info.version == target.version):
-                    raise InvalidInputError(f"version {target.version} of job {base.name!r} has no savepoint")
+                await self.read_positions(base, target.version)  # raises unless there is a savepoint
                 restore = RestoreRequest(uuid.uuid4().hex, target.version)
             else:
                 losses = [loss for loss in find_data_losses(base.graph, target.graph) if not loss.is_removal]
@@ -117,6 +116,17 @@ class Upgrades:
             )
             for code in (*record.versions, get_current_version(record))
         ]
+
+    async def read_positions(self, record: JobRecord, version: int) -> dict[str, SourcePosition]:
+        for savepoint in (await asyncio.to_thread(load_logged_job, self._store, record)).committed.savepoints:
+            if savepoint.version == version and _is_restorable(savepoint):
+                return {
+                    name: SourcePosition(
+                        names, savepoint.offsets.get(name, {}), savepoint.partition_states.get(name, {})
+                    )
+                    for name, names in savepoint.partitions.items()
+                }
+        raise NotFoundError(f"version {version} of job {record.name!r} has no savepoint")
 
     async def read_submission(self, record: JobRecord, version: int) -> StoredSubmission:
         code = _find_version(record, (*record.versions, get_current_version(record)), version)
@@ -207,9 +217,13 @@ def _complete_schemas(stored: JobGraph, rebuilt: JobGraph | None) -> JobGraph:
     return JobGraph(tuple(operators), stored.key_group_count)
 
 
+def _is_restorable(savepoint: Savepoint) -> bool:
+    return savepoint.expires_at_s > time.time() + SAVEPOINT_EXPIRY_MARGIN_S
+
+
 def _describe_savepoint(job: CommittedJob, version: int) -> api.SavepointInfo | None:
     for savepoint in job.savepoints:
-        if savepoint.version == version and savepoint.expires_at_s > time.time() + SAVEPOINT_EXPIRY_MARGIN_S:
+        if savepoint.version == version and _is_restorable(savepoint):
             return api.SavepointInfo(
                 time_s=savepoint.time_s,
                 expires_at_s=savepoint.expires_at_s - SAVEPOINT_EXPIRY_MARGIN_S,
