@@ -78,7 +78,8 @@ class StubWorker:
                 self._checkpoint_count = random.randrange(COMPACTION_INTERVAL)
                 self._adopt_assignment(command.assignment)
             case protocol.Prefetch():
-                self._next_assignment = command.assignment or self._next_assignment
+                if command.change:
+                    self._next_assignment = command.change.apply_to(self._assignment)
                 self._emit(protocol.Prefetched(self._attempt, command.generation, command.epoch, 0))
             case protocol.StartEpoch():
                 if command.generation != self._assignment.generation:
