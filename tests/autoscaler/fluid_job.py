@@ -9,7 +9,8 @@ import msgspec
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
-from streamscale.autoscaler.settings import JobSettings
+from streamscale.autoscaler.settings import DAY_S, JobSettings
+from streamscale.control.time_compression import build_timing, compress_flink_rules
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 
 # events and parse form one forward group.
@@ -30,13 +31,18 @@ PIPELINE_COSTS_S = {"events": 10e-6, "parse": 190e-6, "sessions": 700e-6, "store
 STEADY_PARALLELISM = {"events": 3, "sessions": 10, "store": 3}
 
 
+def build_settings(*arguments, **changes):
+    """Return settings with a stated utilization, so that the expected sizes are known."""
+    return JobSettings(*arguments, **{"target_utilization": 0.75} | changes)
+
+
 @dataclass
 class FluidJob:
     """Tests change the fields between calls of run_for."""
 
     graph: JobGraph = PIPELINE
-    settings: JobSettings = field(default_factory=JobSettings)
-    environment: Environment = field(default_factory=lambda: Environment(time_scale=60))
+    settings: JobSettings = field(default_factory=build_settings)
+    environment: Environment = field(default_factory=lambda: Environment(build_timing(60)))
     parallelism: dict = field(default_factory=lambda: dict(STEADY_PARALLELISM))
     rates: dict = field(default_factory=lambda: {"events": 10_000})  # numbers, or functions of the time
     costs_s: dict = field(default_factory=lambda: dict(PIPELINE_COSTS_S))
@@ -55,8 +61,11 @@ class FluidJob:
     noise: float = 0.0
     step_s: float = 1.0
     seed: int = 0
+    is_applying: bool = True  # False leaves rescales waiting, as for nodes
 
     def __post_init__(self):
+        rules = compress_flink_rules(self.settings.flink_rules, DAY_S / self.environment.timing.day_s)
+        self.settings = msgspec.structs.replace(self.settings, flink_rules=rules)
         self.autoscaler = JobAutoscaler(self.graph, self.settings, self.environment)
         self.time_s = 0.0
         self.attempt = self.generation = 1
@@ -92,7 +101,7 @@ class FluidJob:
             self.autoscaler.observe_metrics(self.build_metrics(), self.parallelism)
             is_rescaling = self._pending is not None
             self.decision = self.autoscaler.make_decision(self.time_s, self.parallelism, is_rescaling, self.slot_limit)
-            if self.decision.action == "rescale":
+            if self.decision.action == "rescale" and self.is_applying:
                 target = self.decision.get_parallelism()
                 needs_nodes = sum(target.values()) > sum(self.parallelism.values())
                 delay_s = self.environment.rescale_duration_s + needs_nodes * self.environment.node_startup_s
@@ -170,6 +179,9 @@ class FluidJob:
             counters.busy_s += work_s + self.fixed_loads.get(name, 0) * elapsed_s
             counters.records_in += count
             counters.records_out += output_count
+            if name in self.windows:
+                counters.fired_count += output_count
+                counters.window_s = self.windows[name][0] * (self.graph.operators_by_name[name].kind == "window")
             counters.max_busy_fraction = busiest_s / self.step_s
             if name in self.hot_key_shares:
                 counters.max_key_group_busy_fraction = work_s * self.hot_key_shares[name] / self.step_s

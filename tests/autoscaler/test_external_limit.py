@@ -1,15 +1,15 @@
 import pytest
 
-from streamscale.autoscaler.external_limit import LimitDetector, Throughput
-from streamscale.autoscaler.timing import build_timing
+from streamscale.autoscaler.external_limit import LimitDetector
+from streamscale.autoscaler.timing import Timing
 
 
 def list_limits(*periods):
-    """Return the limit's parallelism, or None, after each second of (duration_s, parallelism, rate, busy fraction)."""
+    """Return the confirmed limit's parallelism after each second of (duration_s, parallelism, rate, busy fraction)."""
     detector, limits = LimitDetector(), []
-    for time_s, sample in enumerate(Throughput(*values) for duration_s, *values in periods for _ in range(duration_s)):
-        detector.add_throughput(time_s, 1.0, sample, True, build_timing(1))
-        limits.append(detector.limit and detector.limit.parallelism)
+    for time_s, values in enumerate(values for duration_s, *values in periods for _ in range(duration_s)):
+        detector = detector.add_throughput(1.0, *values, True).conclude_comparison(time_s, values[-1], 3, Timing())
+        limits.append(detector.limit.parallelism if detector.limit and detector.limit.probe_interval_s else None)
     return limits
 
 
@@ -23,26 +23,33 @@ def list_limits(*periods):
         ((15, 1400, 0.98), None),
     ],
 )
-def test_limit_needs_a_large_scale_up_that_raises_neither_rate_nor_capacity(after, expected_parallelism):
-    assert list_limits((10, 10, 1000, 0.98), (10, *after))[-1] == expected_parallelism
+def test_limit_needs_a_large_scale_up_that_does_not_raise_the_capacity(after, expected_parallelism):
+    assert list_limits((10, 10, 1000, 0.98), (30, *after))[-1] == expected_parallelism
 
 
 @pytest.mark.parametrize("dip", [(4, 20, 900, 0.98), (20, 20, 900, 0.45)], ids=["slow-owner", "admission"])
 def test_dip_after_a_scale_up_is_not_a_limit(dip):
-    assert not any(list_limits((10, 10, 1000, 0.98), dip, (10, 20, 2000, 0.98)))
+    assert not any(list_limits((10, 10, 1000, 0.98), dip, (30, 20, 2000, 0.98)))
+
+
+@pytest.mark.parametrize(("probed_rate", "expected_parallelism"), [(1000, 10), (1500, None)])
+def test_second_scale_up_tells_a_limit_from_a_cost_that_rose(probed_rate, expected_parallelism):
+    limits = list_limits((10, 10, 1000, 0.98), (8, 20, 1000, 0.98), (30, 30, probed_rate, 0.98))
+    assert set(limits[:18]) == {None}
+    assert set(limits[24:]) == {expected_parallelism}
 
 
 @pytest.mark.parametrize(("rates", "expected_parallelism"), [((100, 100, 100), 20), ((100, 125, 160), None)])
 def test_consecutive_small_scale_ups_are_compared_as_one(rates, expected_parallelism):
-    periods = [(12, parallelism, rate, 0.7) for parallelism, rate in zip((20, 25, 32), rates, strict=True)]
+    periods = [(30, parallelism, rate, 0.7) for parallelism, rate in zip((20, 25, 32), rates, strict=True)]
     assert list_limits(*periods)[-1] == expected_parallelism
 
 
 @pytest.mark.parametrize(
-    ("fall_s", "busiest_fraction", "expected_parallelism"), [(8, 0.8, 2), (3, 0.98, 2), (8, 0.98, None)]
+    ("fall_s", "busiest_fraction", "expected_parallelism"), [(12, 0.8, 2), (3, 0.98, 2), (12, 0.98, None)]
 )
 def test_fall_after_a_scale_down_ends_the_limit_only_if_it_lasts_and_saturates(
     fall_s, busiest_fraction, expected_parallelism
 ):
-    limits = list_limits((5, 2, 100, 0.98), (10, 4, 100, 0.98), (fall_s, 2, 45, busiest_fraction), (10, 2, 100, 0.98))
+    limits = list_limits((5, 2, 100, 0.98), (30, 4, 100, 0.98), (fall_s, 2, 45, busiest_fraction), (10, 2, 100, 0.98))
     assert limits[-1] == expected_parallelism

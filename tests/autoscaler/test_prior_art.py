@@ -13,8 +13,16 @@ from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.flink_rules import align_parallelism
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.control.time_compression import build_timing
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
-from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob, get_daily_factor
+from tests.autoscaler.fluid_job import (
+    PIPELINE,
+    STEADY_PARALLELISM,
+    WINDOW_PIPELINE,
+    FluidJob,
+    build_settings,
+    get_daily_factor,
+)
 
 
 @pytest.mark.parametrize(
@@ -85,7 +93,9 @@ def test_sample_of_an_older_generation_is_ignored():
 
 @pytest.mark.parametrize("policy", ["default", "flink-rules"])
 def test_operator_without_records_or_busy_time(policy):
-    job = FluidJob(settings=JobSettings(policy), selectivities={"sessions": 0}, rates={"events": 20_000}).run_for(600)
+    job = FluidJob(settings=build_settings(policy), selectivities={"sessions": 0}, rates={"events": 20_000}).run_for(
+        600
+    )
     assert job.parallelism["store"] <= 2
     assert job.parallelism["sessions"] >= 19
     assert all(math.isfinite(group.reserved_slots) for group in job.decision.groups.values())
@@ -94,7 +104,9 @@ def test_operator_without_records_or_busy_time(policy):
 
 def test_window_burst_is_averaged_over_whole_windows():
     # Each firing is 5 s of work for each of the three store subtasks.
-    job = FluidJob(WINDOW_PIPELINE, JobSettings(freshness_target_s=60), windows={"sessions": (30, 37_500)}).run_for(600)
+    job = FluidJob(WINDOW_PIPELINE, build_settings(freshness_target_s=60), windows={"sessions": (30, 37_500)}).run_for(
+        600
+    )
     assert job.get_history("store") == [1]
     assert job.decision.groups["store"].load_slots == pytest.approx(0.5, rel=0.02)
 
@@ -181,7 +193,7 @@ def test_full_cluster_serves_the_bottleneck_first():
 
 
 def test_scale_down_stops_at_the_size_that_fits_the_state():
-    environment = Environment(time_scale=60, disk_per_node_bytes=400e6)
+    environment = Environment(build_timing(60), disk_per_node_bytes=400e6)
     job = FluidJob(environment=environment, rates={"events": 500}, gauges={"sessions": {"state_bytes": 1_200_000_000}})
     assert job.run_for(100).get_history("sessions") == [4]
     assert (job.decision.action, job.decision.refusal) == ("refuse", "state_fit")

@@ -1,70 +1,75 @@
-"""One job's autoscaler: the entry point for the controller, the simulator and the Flink backend."""
+"""One job's autoscaler: the entry point for the controller, the simulator and the Flink backend.
+
+The policy is four functions over immutable values: update_estimate, size_job, damp_sizes and constrain_proposal.
+"""
 
 import math
 
 import msgspec
+from msgspec.structs import replace
 
-from streamscale.autoscaler.decision import (
-    Decision,
-    Environment,
-    GroupDecision,
-    Headroom,
-    OperatorExplanation,
-    Parallelism,
-)
-from streamscale.autoscaler.default_policy import DefaultPolicy
-from streamscale.autoscaler.explanation import explain_operators
-from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
-from streamscale.autoscaler.guards import (
-    block_scale_down,
+from streamscale.autoscaler.config import build_config
+from streamscale.autoscaler.constrain import (
+    Groups,
     clamp_to_bounds,
-    enforce_slot_limit,
-    enforce_state_fit,
-    get_quota_minimums,
+    constrain_proposal,
+    convert_to_advice,
+    limit_decision,
+    reserve_slots,
 )
-from streamscale.autoscaler.job_model import JobModel
-from streamscale.autoscaler.learning import add_sample
+from streamscale.autoscaler.damp import damp_sizes
+from streamscale.autoscaler.decision import Decision, Environment, Headroom, OperatorExplanation, Parallelism
+from streamscale.autoscaler.estimate import restore_estimate, update_estimate
+from streamscale.autoscaler.explanation import describe_constraint, explain_operators
+from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.proposal import Proposal
-from streamscale.autoscaler.reservations import build_group_decisions
+from streamscale.autoscaler.risk import Plan, add_freshness, add_plan, choose_headroom
+from streamscale.autoscaler.samples import create_observation, observe_sample
 from streamscale.autoscaler.saved_state import SavedState, decode_state
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.autoscaler.size import JobSize, size_job
 from streamscale.graph.spec import JobGraph
-
-REFUSAL_DESCRIPTIONS = {
-    "state_fit": "The state would not fit on fewer subtasks.",
-    "slot_quota": "The job needs more slots than its quota.",
-    "cluster_capacity": "The job needs more slots than the cluster has free.",
-}
 
 
 class JobAutoscaler:
-    """Folds a job's metrics into a model and decides from it. Deterministic; reads no clock."""
+    """Holds the latest value of each step. Deterministic; reads no clock."""
 
     def __init__(
         self, graph: JobGraph, settings: JobSettings, environment: Environment, saved_state: bytes | None = None
     ) -> None:
         """saved_state is a result of export_state, from any controller."""
-        if environment.timing:
-            environment = msgspec.structs.replace(environment, time_scale=environment.timing.time_scale)
-        self._state = decode_state(saved_state) if saved_state else SavedState()
-        self._model = JobModel(graph, settings, environment, self._state.models)
-        self._state.models = self._model.learned
-        self._default_policy = DefaultPolicy(self._model, self._state.damping, self._state.drain)
-        self._flink_policy = FlinkRulesPolicy(self._model)
+        saved = decode_state(saved_state) if saved_state else SavedState()
+        self._config = build_config(graph, settings, environment)
+        self._observation = create_observation(self._config)
+        self._estimate = restore_estimate(self._config, saved.estimate)
+        self._damping = saved.damping
+        self._risk = replace(saved.risk, time_s=None, recent_plan=None, plans=())
+        self._headroom = choose_headroom(self._config, self._risk)
+        self._flink_policy = FlinkRulesPolicy(self._config)
         self._parallelism: Parallelism = {}
-        self._measured_groups: dict[str, GroupDecision] = {}
+        self._measured_groups: Groups = {}
+        self._is_measured = False
 
     def update_settings(self, settings: JobSettings) -> None:
-        if settings.policy != self._model.settings.policy:
-            self._flink_policy = FlinkRulesPolicy(self._model)
-        self._model.update_settings(settings)
+        previous = self._config
+        self._config = build_config(previous.graph, settings, previous.environment)
+        self._headroom = choose_headroom(self._config, self._risk)
+        if settings.policy != previous.settings.policy:
+            self._flink_policy = FlinkRulesPolicy(self._config)
+        self._flink_policy.update_config(self._config)
 
     def observe_metrics(self, metrics: JobMetrics, parallelism: Parallelism) -> None:
         """Add a sample taken at parallelism. Any interval works. metrics is kept, so do not modify it afterwards."""
-        intervals = add_sample(self._model, metrics, parallelism)
-        if self._model.settings.policy == "flink-rules":
-            self._flink_policy.add_intervals(metrics.time_s, intervals, parallelism)
+        config = self._config
+        if observation := observe_sample(config, self._observation, metrics, parallelism):
+            self._observation = observation
+            self._estimate = update_estimate(config, self._estimate, observation, self._headroom)
+            lag_s = self._estimate.get_lag_s()
+            self._risk = add_freshness(config, self._risk, metrics.time_s, metrics.freshness_s, lag_s)
+            self._headroom = choose_headroom(config, self._risk)
+            if config.settings.policy == "flink-rules":
+                self._flink_policy.add_observation(observation, lag_s > config.slack_s)
 
     def make_decision(
         self, now_s: float, parallelism: Parallelism, is_rescaling: bool = False, slot_limit: float = math.inf
@@ -73,94 +78,105 @@ class JobAutoscaler:
 
         The action stays "rescale" until parallelism changes or the cause ends.
         """
-        model, settings = self._model, self._model.settings
+        config, estimate, settings = self._config, self._estimate, self._config.settings
         self._parallelism = parallelism
+        size = size_job(config, estimate, self._observation, self._headroom, now_s)
         if is_rescaling:
-            return self._build_decision(now_s, Proposal(parallelism, "A rescale is in flight."))
-        if proposal := clamp_to_bounds(model, parallelism):
-            return self._build_decision(now_s, proposal)
-        if settings.paused or settings.policy == "static":
+            decision = self._build_decision(now_s, size, Proposal(parallelism, "A rescale is in flight."))
+        elif proposal := clamp_to_bounds(config, parallelism):
+            decision = self._build_decision(now_s, size, proposal)
+        elif settings.paused or settings.policy == "static":
             reason = "Autoscaling is paused." if settings.paused else "The static policy never rescales."
-            return self._build_decision(now_s, Proposal(parallelism, reason, dict.fromkeys(parallelism, "policy")))
-        if not model.has_usable_metrics(now_s):
-            return self._defer_decision(now_s)
-
-        policy = self._flink_policy if settings.policy == "flink-rules" else self._default_policy
-        decision = self._apply_guards(now_s, policy.propose_parallelism(now_s, parallelism), slot_limit)
-        return self._convert_to_advice(decision) if settings.advisory else decision
+            decision = self._build_decision(
+                now_s, size, Proposal(parallelism, reason, dict.fromkeys(parallelism, "policy"))
+            )
+        elif not self._has_usable_metrics(now_s):
+            decision = self._defer_decision(now_s, size)
+        else:
+            if settings.policy == "flink-rules":
+                proposal = self._flink_policy.propose_parallelism(now_s, parallelism)
+            else:
+                proposal, self._damping = damp_sizes(config, estimate, size, self._damping, parallelism, now_s)
+            end_s = now_s + estimate.get_rescale_cost(config)[0]
+            decision = self._build_decision(
+                now_s, size, constrain_proposal(config, size, proposal, parallelism, now_s, end_s)
+            )
+            decision = limit_decision(config, size, self._measure_risk(size, decision), parallelism, slot_limit)
+            if settings.advisory:
+                decision = convert_to_advice(decision, reserve_slots(size, Proposal(parallelism, ""), parallelism, {}))
+        if decision.is_measured and not is_rescaling:
+            self._measured_groups = decision.groups
+        return self._measure_risk(size, decision) if is_rescaling and decision.is_measured else decision
 
     def get_headroom(self) -> Headroom:
-        return Headroom(self._model.band.target, "The job's settings state the target utilization.")
+        return self._headroom
 
     def explain_decision(self, decision: Decision) -> list[OperatorExplanation]:
         """Return one row per operator for the last result of make_decision."""
-        return explain_operators(self._model, decision, self._parallelism)
+        return explain_operators(self._config.graph, self._estimate, decision, self._parallelism)
 
     def record_rescale(self, duration_s: float, pause_s: float) -> None:
         """Report the measured cost of a completed rescale."""
-        self._model.record_rescale(duration_s, pause_s)
+        self._estimate = self._estimate.add_rescale(duration_s, pause_s)
 
     def export_state(self) -> bytes:
         """Return what has been learned, as a few KB of versioned JSON."""
-        return msgspec.json.encode(self._state)
+        return msgspec.json.encode(SavedState(estimate=self._estimate, damping=self._damping, risk=self._risk))
 
-    def _build_decision(self, now_s: float, proposal: Proposal) -> Decision:
-        model = self._model
-        decision = Decision(
+    def _has_usable_metrics(self, now_s: float) -> bool:
+        """Return whether the metrics are complete and recent, and every rate and cost has been measured once."""
+        if not self._is_measured:
+            costs, sources = self._estimate.operators.values(), self._estimate.sources.values()
+            # A job that was sized for traffic keeps that size for a while if its input starts later.
+            awaits_input = (
+                not any(source.trend.rate or source.backlog for source in sources)
+                and any(cost.parallelism > 1 for cost in costs)
+                and self._risk.observed_s < self._config.timing.reversal_window_s
+            )
+            has_samples = all(cost.parallelism for cost in costs) and all(each.trend.sample_count for each in sources)
+            self._is_measured = has_samples and not awaits_input
+        max_age_s = self._config.environment.max_metrics_age_s
+        return self._is_measured and self._observation.find_deferral(now_s, max_age_s) is None
+
+    def _build_decision(self, now_s: float, size: JobSize, proposal: Proposal) -> Decision:
+        groups = reserve_slots(size, proposal, self._parallelism, self._measured_groups)
+        for name, group in groups.items():
+            if group.constraint != "demand":
+                detail = describe_constraint(
+                    self._config.graph.groups[name],
+                    group.constraint,
+                    size.groups[name],
+                    self._estimate,
+                    self._observation,
+                )
+                groups[name] = replace(group, detail=detail)
+        return Decision(
             now_s,
             "rescale" if proposal.parallelism != self._parallelism or proposal.rebalance_groups else "hold",
             proposal.reason,
-            build_group_decisions(model, proposal, self._parallelism, now_s, self._measured_groups),
-            model.settings.policy != "static" and model.has_usable_metrics(now_s),
+            groups,
+            self._config.settings.policy != "static" and self._has_usable_metrics(now_s),
             proposal.is_urgent,
             proposal.rebalance_groups,
-            is_catching_up=model.is_lagging and self._state.drain.is_catching_up,
-            headroom=self.get_headroom(),
+            is_catching_up=size.is_catching_up,
+            headroom=self._headroom,
         )
-        if decision.is_measured:
-            self._measured_groups = decision.groups
-        return decision
 
-    def _defer_decision(self, now_s: float) -> Decision:
-        parallelism, samples = self._parallelism, self._model.samples
-        proposal = Proposal(
-            parallelism, "Waiting for the first records to be measured.", dict.fromkeys(parallelism, "missing_metrics")
-        )
-        decision = self._build_decision(now_s, proposal)
-        if defect := samples.find_defect(now_s):
-            decision.action, decision.deferral = "defer", defect[0]
-            decision.reason = f"Rescales are deferred: {defect[1]}."
-        return decision
+    def _measure_risk(self, size: JobSize, decision: Decision) -> Decision:
+        """A job with a stated utilization has its own headroom, and one that is not rescaled cannot use spare slots."""
+        settings = self._config.settings
+        if settings.target_utilization or settings.advisory or settings.paused or settings.policy == "flink-rules":
+            return decision
+        plan = Plan(decision.time_s, sum([group.reserved_slots for group in decision.groups.values()]))
+        self._risk = add_plan(self._config, self._estimate, size, self._risk, self._headroom, plan)
+        return replace(decision, unforecast_slots=self._risk.unforecast_slots)
 
-    def _apply_guards(self, now_s: float, proposal: Proposal, slot_limit: float) -> Decision:
-        model, parallelism, quota = self._model, self._parallelism, self._model.settings.slot_quota
-        enforce_state_fit(model, proposal, parallelism)
-        is_blocked = block_scale_down(model, proposal, parallelism, now_s)
-        decision = self._build_decision(now_s, proposal)
-        if "state_fit" in proposal.constraints.values():
-            decision.refusal = "state_fit"
-        if quota is not None:
-            minimums = get_quota_minimums(model, decision.groups, parallelism, quota)
-            if enforce_slot_limit(decision.groups, minimums, quota, "slot_quota"):
-                decision.refusal = "slot_quota"
-        if slot_limit < math.inf and enforce_slot_limit(decision.groups, parallelism, slot_limit, "cluster_capacity"):
-            decision.refusal = "cluster_capacity"
-        if decision.refusal:
-            cause = f"{decision.reason} " if decision.action == "rescale" else ""
-            decision.reason = cause + REFUSAL_DESCRIPTIONS[decision.refusal]
-            has_change = decision.get_parallelism() != parallelism or decision.rebalance_groups
-            decision.action = "rescale" if has_change else "refuse"
-        elif is_blocked and decision.action == "hold":
-            decision.action, decision.deferral = "defer", "no_scale_down_period"
-            decision.reason = "A scale-down is deferred until the period without scale-down ends."
+    def _defer_decision(self, now_s: float, size: JobSize) -> Decision:
+        reason = "Waiting for the first records to be measured."
+        proposal = Proposal(self._parallelism, reason, dict.fromkeys(self._parallelism, "missing_metrics"))
+        decision = self._build_decision(now_s, size, proposal)
+        if deferral := self._observation.find_deferral(now_s, self._config.environment.max_metrics_age_s):
+            return replace(
+                decision, action="defer", deferral=deferral[0], reason=f"Rescales are deferred: {deferral[1]}."
+            )
         return decision
-
-    def _convert_to_advice(self, decision: Decision) -> Decision:
-        advice = self._build_decision(decision.time_s, Proposal(self._parallelism, decision.reason))
-        advice.action = "recommend" if decision.action == "rescale" else decision.action
-        advice.deferral, advice.refusal = decision.deferral, decision.refusal
-        for name, group in advice.groups.items():
-            recommended = decision.groups[name]
-            group.recommended_parallelism = recommended.parallelism
-            group.constraint, group.detail = recommended.constraint, recommended.detail
-        return advice

@@ -1,47 +1,50 @@
 """Predicts a source's rate from the same time on the previous two days."""
 
+import math
+
 import msgspec
 
-from streamscale.autoscaler.settings import DAY_S
-from streamscale.autoscaler.timing import PATTERN_BIN_CURVE_S
-
-BINS_PER_DAY = round(DAY_S / PATTERN_BIN_CURVE_S)
-DAY_COUNT = 2
+BINS_PER_DAY = 144
 # A past day is comparable if, over the last COMPARED_BIN_COUNT bins, today's rate is a nearly constant multiple of it.
 COMPARED_BIN_COUNT = 12
-MAX_RATIO_SPREAD = 1.2
-MAX_FILLED_BIN_COUNT = 3
-# A rate far above that of a past day can be the lasting result of that day's rise, which will not repeat.
-MAX_GROWTH = 1.1
-MAX_BIN_COUNT = DAY_COUNT * BINS_PER_DAY + COMPARED_BIN_COUNT
+SIMILAR_LOAD_RATIO = 1.2  # traffic wanders by up to this factor without a cause
 
 
-class DailyPattern(msgspec.Struct):
-    peaks: list[float] = []  # the highest rate in each completed bin, oldest first; 0 if unknown
+class DailyPattern(msgspec.Struct, frozen=True):
+    """Times are in days."""
+
+    peaks: tuple[float, ...] = ()  # the highest rate in each completed bin, oldest first; 0 if unknown
     bin_index: int = 0
     bin_peak: float = 0.0
+    comparable_days: tuple[tuple[int, float], ...] = ()  # (index in peaks of this time of day, today's multiple)
 
-    def add_rate(self, bin_index: int, rate: float) -> None:
-        if bin_index > self.bin_index:
-            if self.peaks or self.bin_peak:
-                # Samples can be further apart than one bin. A longer gap is unknown.
-                bin_count = min(bin_index - self.bin_index, MAX_BIN_COUNT)
-                self.peaks += [float(f"{self.bin_peak:.3g}") if bin_count <= MAX_FILLED_BIN_COUNT else 0.0] * bin_count
-                del self.peaks[:-MAX_BIN_COUNT]
-            self.bin_index, self.bin_peak = bin_index, rate
-        elif rate > self.bin_peak:
-            self.bin_peak = rate
+    def add_rate(self, time_days: float, duration_days: float, rate: float) -> "DailyPattern":
+        bin_index, max_bin_count = int(time_days * BINS_PER_DAY), 2 * BINS_PER_DAY + COMPARED_BIN_COUNT
+        if bin_index <= self.bin_index:
+            return msgspec.structs.replace(self, bin_peak=max(rate, self.bin_peak))
+        bin_count = min(bin_index - self.bin_index, max_bin_count) if self.peaks or self.bin_peak else 0
+        # A sample can span several bins. Those of a gap between samples are unknown.
+        is_known = bin_count <= 2 * math.ceil(duration_days * BINS_PER_DAY)
+        peaks = (self.peaks + (float(f"{self.bin_peak:.3g}") * is_known,) * bin_count)[-max_bin_count:]
+        return DailyPattern(peaks, bin_index, rate, _find_comparable_days(peaks))
 
-    def predict_peak(self, last_bin_index: int) -> float:
-        """Return the highest rate up to last_bin_index that every comparable day predicts, or 0 without one."""
-        peaks, predictions = self.peaks, []
-        bin_count = max(last_bin_index - self.bin_index, 0) + 1
-        for start in range(len(peaks) - BINS_PER_DAY, COMPARED_BIN_COUNT - 1, -BINS_PER_DAY):
-            past = peaks[start - COMPARED_BIN_COUNT : start]
-            if min(past) > 0:
-                ratios = [peak / past_peak for peak, past_peak in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
-                if max(ratios) <= MAX_RATIO_SPREAD * min(ratios):
-                    predictions.append(
-                        min(ratios[-1], sum(ratios) / len(ratios), MAX_GROWTH) * max(peaks[start : start + bin_count])
-                    )
+    def predict_peak(self, until_days: float) -> float:
+        """Return the highest rate up to until_days that every comparable day predicts, or 0 without one."""
+        bin_count = max(int(until_days * BINS_PER_DAY) - self.bin_index, 0) + 1
+        predictions = [factor * max(self.peaks[start : start + bin_count]) for start, factor in self.comparable_days]
         return min(predictions, default=0.0)
+
+    def get_recent_peak(self, duration_days: float) -> float:
+        return max((self.bin_peak, *self.peaks[-math.ceil(duration_days * BINS_PER_DAY) :]))
+
+
+def _find_comparable_days(peaks: tuple[float, ...]) -> tuple[tuple[int, float], ...]:
+    days = []
+    for start in range(len(peaks) - BINS_PER_DAY, COMPARED_BIN_COUNT - 1, -BINS_PER_DAY):
+        past = peaks[start - COMPARED_BIN_COUNT : start]
+        if min(past) > 0:
+            ratios = [peak / past_peak for peak, past_peak in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
+            if max(ratios) <= SIMILAR_LOAD_RATIO * min(ratios):
+                # A rate above that of a past day can be the lasting result of that day's rise, which will not repeat.
+                days.append((start, min(ratios[-1], sum(ratios) / len(ratios), 1.0)))
+    return tuple(days)

@@ -8,6 +8,9 @@ import msgspec
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.timing import Timing
 
+# The share of its headroom that a job uses up before it is scaled up.
+BAND_SHARE = 0.4
+
 # Forward group name -> subtask count.
 Parallelism = dict[str, int]
 
@@ -20,6 +23,8 @@ Constraint = Literal[
     "backlog",
     "schedule",
     "window_burst",
+    "returning_load",
+    "daily_pattern",
     "damping",
     "min_parallelism",
     "max_parallelism",
@@ -40,7 +45,7 @@ Constraint = Literal[
 class Environment(msgspec.Struct, frozen=True):
     """Properties of the cluster that runs the job. Durations are wall-clock seconds."""
 
-    time_scale: float = 1.0  # curve seconds per wall-clock second
+    timing: Timing = Timing()
     node_startup_s: float = 0.0
     disk_per_node_bytes: float = math.inf
     # Assumed until JobAutoscaler.record_rescale reports a measurement.
@@ -49,7 +54,6 @@ class Environment(msgspec.Struct, frozen=True):
     max_metrics_age_s: float = 5.0  # measurements with a larger OperatorMetrics.age_s are stale
     has_partial_edges: bool = False  # an edge can carry a part or a multiple of its upstream operator's output
     can_rebalance: bool = True  # key groups can be reassigned by load
-    timing: Timing | None = None  # replaces time_scale
 
 
 class Headroom(msgspec.Struct, frozen=True):
@@ -60,8 +64,18 @@ class Headroom(msgspec.Struct, frozen=True):
     over_target_s: float = 0.0  # time over the freshness target in about the last day
     budget_s: float = 0.0  # the time over the freshness target that one day allows
 
+    @property
+    def max_utilization(self) -> float:
+        """A group whose mean utilization is forecast to exceed it is scaled up."""
+        return self.target_utilization + BAND_SHARE * min(1 - self.target_utilization, self.target_utilization / 2)
 
-class GroupDecision(msgspec.Struct):
+    @property
+    def max_busiest_utilization(self) -> float:
+        """The same limit for a group's busiest subtask."""
+        return (1 + self.max_utilization) / 2
+
+
+class GroupDecision(msgspec.Struct, frozen=True):
     """The size of one forward group. Loads are busy seconds per second, summed over its subtasks."""
 
     parallelism: int  # to run at; the current value unless Decision.action is "rescale"
@@ -77,7 +91,7 @@ class GroupDecision(msgspec.Struct):
     detail: str = ""  # names the key, the partition or the limit
 
 
-class Decision(msgspec.Struct):
+class Decision(msgspec.Struct, frozen=True):
     time_s: float
     action: Action
     reason: str  # one sentence for the history

@@ -1,53 +1,63 @@
 """Describes why each operator has its size."""
 
-from streamscale.autoscaler.decision import Decision, OperatorExplanation, Parallelism
-from streamscale.autoscaler.job_model import JobModel
-from streamscale.autoscaler.proposal import Proposal
+from streamscale.autoscaler.decision import Constraint, Decision, OperatorExplanation, Parallelism
+from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.loads import compute_flows
+from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.size import GroupSize
+from streamscale.graph.spec import ForwardGroup, JobGraph
 
 
-def describe_constraint(model: JobModel, group: str, proposal: Proposal) -> str:
+def describe_constraint(
+    group: ForwardGroup, constraint: Constraint, size: GroupSize, estimate: Estimate, observation: Observation
+) -> str:
     """Return the key, partition or limit behind the group's constraint, or "" if it has none."""
-    names, constraint = model.graph.groups[group].operators, proposal.constraints[group]
-    if constraint == "damping":
-        return f"the current demand needs a parallelism of {proposal.required_parallelism[group]}"
-    if constraint == "hot_key":
-        sample = max((model.samples.latest[name] for name in names), key=lambda s: s.max_key_group_busy_fraction)
-        return f"key {sample.hot_key} alone fills a subtask" if sample.hot_key else "one key group fills a subtask"
-    if constraint == "partition_backlog":
-        partitions = [model.sources[name].lagging_partition for name in names if name in model.sources]
-        return f"most of the backlog is in partition {', '.join(filter(None, partitions))}"
-    if constraint == "external_limit" and (limit := model.limits[group].limit):
-        return f"throughput is limited to {limit.rate:,.0f} records/s"
-    if constraint == "state_fit":
-        return f"{model.get_state_bytes(group) / 1e6:,.0f} MB of state would not fit on the disks of fewer subtasks"
+    match constraint:
+        case "damping":
+            return f"the current demand needs a parallelism of {size.parallelism}"
+        case "hot_key":
+            samples = [observation.latest[name] for name in group.operators]
+            key = max(samples, key=lambda sample: sample.max_key_group_busy_fraction).hot_key
+            return f"key {key} alone fills a subtask" if key else "one key group fills a subtask"
+        case "partition_backlog":
+            sources = [estimate.sources[name] for name in group.operators if name in estimate.sources]
+            partitions = [source.lagging_partition for source in sources if source.lagging_partition]
+            return f"most of the backlog is in partition {', '.join(partitions)}"
+        case "returning_load":
+            rate = sum(source.returning_rate for source in estimate.sources.values())
+            return f"traffic is likely to return to {rate:,.0f} records/s faster than nodes start"
+        case "external_limit" if limit := size.capacity.estimate.detector.limit:
+            return f"throughput is limited to {limit.rate:,.0f} records/s"
+        case "state_fit":
+            return f"{size.state_bytes / 1e6:,.0f} MB of state would not fit on the disks of fewer subtasks"
     return ""
 
 
-def explain_operators(model: JobModel, decision: Decision, current: Parallelism) -> list[OperatorExplanation]:
-    demands: dict[str, float] = {}
-    model.compute_loads(model.get_arrival_rates(), demands)
-    loads = {name: demands[name] * operator.cost_s for name, operator in model.operators.items()}
+def explain_operators(
+    graph: JobGraph, estimate: Estimate, decision: Decision, current: Parallelism
+) -> list[OperatorExplanation]:
+    flows = compute_flows(graph, estimate, {name: source.trend.rate for name, source in estimate.sources.items()})
     rows = []
-    for name, operator in model.operators.items():
-        group = model.graph.groups[model.graph.group_names[name]]
+    for name, cost in estimate.operators.items():
+        group, flow = graph.groups[graph.group_names[name]], flows[name]
         size = decision.groups[group.name]
         constraint, detail = size.constraint, size.detail
-        costliest = max(group.operators, key=loads.__getitem__)
+        costliest = max(group.operators, key=lambda operator: flows[operator].load)
         if constraint == "demand" and name != costliest:
             constraint, detail = "forward_group", f"shares subtasks with {costliest}"
-        is_measured = operator.parallelism > 0
+        is_measured, busy_slots = cost.parallelism > 0, cost.busy_fraction * cost.parallelism
         rows.append(
             OperatorExplanation(
                 name,
                 group.name,
-                demands[name] if is_measured else None,
-                operator.input_rate / operator.busy_slots if operator.busy_slots > 0 else None,
-                loads[name] / current[group.name] + operator.fixed_load if is_measured else None,
+                flow.input_rate if is_measured else None,
+                cost.input_rate / busy_slots if busy_slots > 0 and cost.input_rate > 0 else None,
+                flow.load / current[group.name] + cost.fixed_load if is_measured else None,
                 current[group.name],
                 size.recommended_parallelism,
                 constraint,
                 detail,
-                operator.busy_fraction if is_measured else None,
+                cost.busy_fraction if is_measured else None,
             )
         )
     return rows

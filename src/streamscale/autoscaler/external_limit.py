@@ -3,134 +3,102 @@
 import math
 
 import msgspec
+from msgspec.structs import replace
 
+from streamscale.autoscaler.costs import CONFIRMING_INTERVAL_COUNT
 from streamscale.autoscaler.timing import Timing
 
-# The gain of a rescale is log(rate ratio) / log(parallelism ratio): 1 for linear scaling, 0 at a limit.
-MAX_LIMITED_GAIN = 0.25
-MIN_UNLIMITED_GAIN = 0.5
-MIN_SIZE_RATIO = 1.15
-# Noise or a rising cost can cancel the gain of a smaller scale-up, so that one only confirms a known limit.
-NEW_LIMIT_SIZE_RATIO = 1.5
-# Epoch admission lowers the rate after a scale-down, so a fall ends a limit only if a subtask is this busy.
-MIN_LOSS_BUSY_FRACTION = 0.9
-LIFTED_RATE_RATIO = 1.35
-PROBE_SIZE_RATIO = 1.3
-THROUGHPUT_SMOOTHING_S = 4.0
-MIN_BOTTLENECK_S = 2.5
-# Throughput dips after any rescale, so a low rate counts only if it lasts this long.
+# The gain of a rescale is log(capacity ratio) / log(parallelism ratio): 1 for linear scaling, 0 at a limit.
+MIN_GAIN = 0.4
+# Noise can cancel the gain of a smaller change of the parallelism.
+PROBE_RATIO = 1.5
 CONFIRMATION_S = 5.0
-# The baseline is replaced once the group has not been the bottleneck, or has been smaller, for this long.
-COMPARISON_TIMEOUT_S = 8.0
+SATURATED_BUSY_FRACTION = 0.9
 
 
-class ExternalLimit(msgspec.Struct):
+def limit_evidence_s(duration_s: float) -> float:
+    """Return what an interval counts towards CONFIRMATION_S. However long it is, it can contain a stall."""
+    return min(duration_s, CONFIRMATION_S / CONFIRMING_INTERVAL_COUNT)
+
+
+class ExternalLimit(msgspec.Struct, frozen=True):
+    """One scale-up without a gain raises a suspicion, since a cost may have risen with it. A second confirms it."""
+
     rate: float  # input records/s of the group
     parallelism: int  # the fewest subtasks known to reach rate
-    probe_time_s: float
-    probe_interval_s: float
+    probe_parallelism: int
+    probe_time_s: float  # of the next probe, or at which an unconfirmed limit stops waiting for its probe
+    probe_interval_s: float = 0.0  # 0 until the limit is confirmed
 
     def get_max_parallelism(self, now_s: float) -> int:
-        return self.parallelism if now_s < self.probe_time_s else math.ceil(self.parallelism * PROBE_SIZE_RATIO)
+        return self.parallelism if self.probe_interval_s and now_s < self.probe_time_s else self.probe_parallelism
 
 
-class Throughput(msgspec.Struct, gc=False):
-    parallelism: int
-    rate: float  # input records/s of the group
-    busiest_fraction: float = 1.0  # the busy fraction of its busiest subtask
+class LimitDetector(msgspec.Struct, frozen=True):
+    """Compares the group's capacity, while it is the bottleneck, with a baseline at another parallelism.
 
-    def get_capacity(self) -> float:
-        """Return the rate at which the busiest subtask would be saturated."""
-        return self.rate / self.busiest_fraction if self.busiest_fraction else 0.0
-
-
-class LimitDetector(msgspec.Struct):
-    """Compares the group's throughput, while it is the bottleneck, with a baseline at another parallelism.
-
-    At a limit, a scale-up raises neither the rate nor the capacity of the busiest subtask. If epoch admission or an
-    overloaded machine holds the rate down, that subtask becomes less busy instead. The mean busy time cannot tell the
-    two apart: behind a lock or a rate limiter, most subtasks are idle.
+    The capacity is the rate at which the busiest subtask would be saturated. The mean busy time would not do: behind
+    a lock or a rate limiter, most subtasks are idle.
     """
 
     limit: ExternalLimit | None = None
-    current: Throughput = msgspec.field(default_factory=lambda: Throughput(0, 0.0))  # smoothed
-    # It stays until a comparison is conclusive, so several small scale-ups are compared as one.
-    baseline: Throughput | None = None
-    measured_s: float = 0.0  # at the current parallelism
-    bottleneck_s: float = 0.0
-    limited_s: float = 0.0  # for how long the comparison has shown a limit that is not confirmed yet
-    throughput_loss_s: float = 0.0  # for how long it has shown that a scale-down cost throughput
-    last_bottleneck_time_s: float = 0.0
+    parallelism: int = 0
+    capacity: float = 0.0  # smoothed
+    bottleneck_s: float = 0.0  # at this parallelism; negative for the time since the group was the bottleneck
+    # (parallelism, capacity). It stays until a comparison is conclusive, so several small scale-ups count as one.
+    baseline: tuple[int, float] | None = None
 
     @property
-    def is_confirming_limit(self) -> bool:
+    def is_comparing(self) -> bool:
         """Whether the last scale-up has gained nothing so far. Another rescale would restart the comparison."""
-        return self.limited_s > 0 and self.bottleneck_s > 0
+        if self.baseline is None or self.bottleneck_s <= 0 or self.parallelism < PROBE_RATIO * self.baseline[0]:
+            return False
+        return not self._has_gain(*self.baseline)
 
     def add_throughput(
-        self, time_s: float, duration_s: float, sample: Throughput, is_bottleneck: bool, timing: Timing
-    ) -> None:
-        previous = self.current
-        if sample.parallelism != previous.parallelism:
-            self.measured_s = self.bottleneck_s = self.limited_s = self.throughput_loss_s = 0.0
-        if is_bottleneck or not self.measured_s:
-            self.last_bottleneck_time_s = time_s
-        # Intervals from before the group became the bottleneck do not show its capacity.
-        history_s = min(self.bottleneck_s if is_bottleneck else self.measured_s, THROUGHPUT_SMOOTHING_S)
-        weight = duration_s / (history_s + duration_s)
-        self.current = current = Throughput(
-            sample.parallelism,
-            previous.rate + weight * (sample.rate - previous.rate),
-            previous.busiest_fraction + weight * (sample.busiest_fraction - previous.busiest_fraction),
-        )
-        self.measured_s += duration_s
-        self.bottleneck_s = self.bottleneck_s + duration_s if is_bottleneck else 0.0
-        baseline = self.baseline
-        if baseline and self.bottleneck_s >= MIN_BOTTLENECK_S:
-            self._compare_with_baseline(time_s, duration_s, baseline, timing)
-        if (
-            baseline is None
-            or current.parallelism == baseline.parallelism
-            or time_s - self.last_bottleneck_time_s > COMPARISON_TIMEOUT_S
-            or (current.parallelism < baseline.parallelism and self.measured_s > COMPARISON_TIMEOUT_S)
-        ):
-            self._replace_baseline()
-        if history_s >= MIN_BOTTLENECK_S:
-            self.clear_limit_if_exceeded(current.rate)
+        self, duration_s: float, parallelism: int, rate: float, busiest_fraction: float, is_bottleneck: bool
+    ) -> "LimitDetector":
+        if not (is_bottleneck or self.baseline or self.limit):
+            return self
+        step_s = limit_evidence_s(duration_s) * (1 if is_bottleneck else -1)
+        history_s = self.bottleneck_s if parallelism == self.parallelism and self.bottleneck_s * step_s > 0 else 0.0
+        weight = duration_s / (min(abs(history_s), CONFIRMATION_S) + duration_s)
+        capacity = self.capacity + weight * ((rate / busiest_fraction if busiest_fraction else 0.0) - self.capacity)
+        limit, baseline, bottleneck_s = self.limit, self.baseline, history_s + step_s
+        if is_bottleneck and (baseline is None or baseline[0] == parallelism):
+            baseline = (parallelism, capacity)
+        elif bottleneck_s <= -CONFIRMATION_S:
+            limit, baseline = limit if limit and limit.probe_interval_s else None, None
+        if limit and abs(bottleneck_s) >= CONFIRMATION_S and capacity > PROBE_RATIO * limit.rate:
+            limit = None
+        return LimitDetector(limit, parallelism, capacity, bottleneck_s, baseline)
 
-    def clear_limit_if_exceeded(self, capacity_rate: float) -> None:
-        """Forget the limit if capacity_rate clearly exceeds it."""
-        if self.limit and capacity_rate > LIFTED_RATE_RATIO * self.limit.rate:
-            self.limit = None
+    def conclude_comparison(
+        self, time_s: float, busiest_fraction: float, lead_s: float, timing: Timing
+    ) -> "LimitDetector":
+        if self.baseline is None or self.bottleneck_s < CONFIRMATION_S:
+            return self
+        limit, baseline_parallelism = self.limit, self.baseline[0]
+        if self.parallelism < baseline_parallelism:
+            if self.bottleneck_s < 2 * CONFIRMATION_S:
+                return self
+            # Epoch admission lowers the rate after a scale-down, so a loss must last, and saturate a subtask.
+            if self._has_gain(*self.baseline) and busiest_fraction >= SATURATED_BUSY_FRACTION:
+                limit = None
+        elif self.parallelism >= PROBE_RATIO * baseline_parallelism and not self.is_comparing:
+            limit = None
+        elif limit and (self.is_comparing or (not limit.probe_interval_s and time_s >= limit.probe_time_s)):
+            interval_s = min(max(2 * limit.probe_interval_s, timing.probe_interval_s), timing.memory_s)
+            probe_parallelism = math.ceil(PROBE_RATIO * limit.parallelism)
+            limit = ExternalLimit(limit.rate, limit.parallelism, probe_parallelism, time_s + interval_s, interval_s)
+        elif self.is_comparing:
+            probe_parallelism, rate = math.ceil(PROBE_RATIO * self.parallelism), max(self.capacity, self.baseline[1])
+            limit = ExternalLimit(rate, baseline_parallelism, probe_parallelism, time_s + 2 * (lead_s + CONFIRMATION_S))
+        else:
+            return self
+        return replace(self, limit=limit, baseline=(self.parallelism, self.capacity))
 
-    def _replace_baseline(self) -> None:
-        self.baseline, self.limited_s = self.current, 0.0
-
-    def _compare_with_baseline(self, time_s: float, duration_s: float, baseline: Throughput, timing: Timing) -> None:
-        current = self.current
-        size_change = math.log(current.parallelism / baseline.parallelism)
-        if abs(size_change) < math.log(MIN_SIZE_RATIO) or min(baseline.get_capacity(), current.get_capacity()) <= 0:
-            return
-        rate_gain = math.log(current.rate / baseline.rate) / size_change
-        gains = (rate_gain, math.log(current.get_capacity() / baseline.get_capacity()) / size_change)
-        is_conclusive = current.parallelism >= (1 if self.limit else NEW_LIMIT_SIZE_RATIO) * baseline.parallelism
-        is_limited = is_conclusive and min(gains) <= MAX_LIMITED_GAIN and max(gains) < MIN_UNLIMITED_GAIN
-        has_lost_throughput = (
-            size_change < 0 and rate_gain >= MIN_UNLIMITED_GAIN and current.busiest_fraction >= MIN_LOSS_BUSY_FRACTION
-        )
-        # One interval confirms nothing, however long it is: it can contain a stall.
-        step_s = min(duration_s, CONFIRMATION_S / 2)
-        self.limited_s = self.limited_s + step_s if is_limited else 0.0
-        self.throughput_loss_s = self.throughput_loss_s + step_s if has_lost_throughput else 0.0
-        if self.limited_s >= CONFIRMATION_S:
-            self._set_limit(time_s, baseline, timing)
-            self._replace_baseline()
-        elif self.throughput_loss_s >= CONFIRMATION_S or (size_change > 0 and rate_gain >= MIN_UNLIMITED_GAIN):
-            self.limit = None
-            self._replace_baseline()
-
-    def _set_limit(self, time_s: float, baseline: Throughput, timing: Timing) -> None:
-        interval_s = min(2 * self.limit.probe_interval_s, timing.memory_s) if self.limit else timing.probe_interval_s
-        rate_ratio = self.current.rate / baseline.rate
-        parallelism = math.ceil(baseline.parallelism * (rate_ratio if rate_ratio > MIN_SIZE_RATIO else 1))
-        self.limit = ExternalLimit(max(baseline.rate, self.current.rate), parallelism, time_s + interval_s, interval_s)
+    def _has_gain(self, parallelism: int, capacity: float) -> bool:
+        if min(capacity, self.capacity) <= 0:
+            return True
+        return math.log(self.capacity / capacity) / math.log(self.parallelism / parallelism) >= MIN_GAIN

@@ -9,13 +9,12 @@ from collections import deque
 
 import msgspec
 
+from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Parallelism
-from streamscale.autoscaler.job_model import JobModel
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.proposal import Proposal
-from streamscale.autoscaler.samples import Interval
+from streamscale.autoscaler.samples import Interval, Observation
 
-OBSERVED_RATE_LAG_CURVE_S = 30.0
 OBSERVED_RATE_SWITCH_THRESHOLD = 0.15
 OBSERVED_RATE_MIN_COUNT = 2
 
@@ -50,9 +49,9 @@ class _Rates(msgspec.Struct, gc=False):
 
 
 class FlinkRulesPolicy:
-    def __init__(self, model: JobModel) -> None:
-        self._model = model
-        self._time_scale = model.environment.time_scale
+    def __init__(self, config: JobConfig) -> None:
+        self._config = config
+        self._latest: dict[str, OperatorMetrics] = {}
         self._window: deque[_Sample] = deque()
         self._parallelism: Parallelism = {}
         self._attempt = -1
@@ -61,17 +60,22 @@ class FlinkRulesPolicy:
         # Vertex -> (the time of its first scale-down recommendation, the running maxima since then).
         self._delayed: dict[str, tuple[float, deque[_Recommendation]]] = {}
 
-    def add_intervals(self, time_s: float, intervals: dict[str, Interval], parallelism: Parallelism) -> None:
-        model, rules, window = self._model, self._model.settings.flink_rules, self._window
+    def update_config(self, config: JobConfig) -> None:
+        self._config = config
+
+    def add_observation(self, observation: Observation, is_lagging: bool) -> None:
+        rules, window, self._latest = self._config.settings.flink_rules, self._window, observation.latest
+        time_s, intervals, parallelism = observation.time_s, observation.intervals, observation.parallelism
+        attempt = observation.execution[0] if observation.execution else 0
         # A migration, which Flink does not have, resets the counters but does not count as a restart.
-        if parallelism != self._parallelism or model.samples.execution[0] != self._attempt:
+        if parallelism != self._parallelism or attempt != self._attempt:
             if parallelism != self._parallelism:
                 self._delayed.clear()
-            self._parallelism, self._attempt = dict(parallelism), model.samples.execution[0]
-            self._stable_time_s = time_s + rules.stabilization_s / self._time_scale
+            self._parallelism, self._attempt = dict(parallelism), attempt
+            self._stable_time_s = time_s + rules.stabilization_s
             self._is_window_full = False
             window.clear()
-        if time_s < self._stable_time_s or len(intervals) < len(model.operators):
+        if time_s < self._stable_time_s or len(intervals) < len(self._latest):
             return
         operators = {}
         for name, interval in intervals.items():
@@ -80,12 +84,14 @@ class FlinkRulesPolicy:
                 records_in=previous.records_in + int(interval.records_in),
                 records_out=previous.records_out + int(interval.records_out),
                 elapsed_s=previous.elapsed_s + interval.duration_s,
-                backlog=model.samples.latest[name].backlog,
+                backlog=self._latest[name].backlog,
             )
         window.append(
-            _Sample(time_s, operators, {name: self._sum_gauges(name, intervals[name]) for name in parallelism})
+            _Sample(
+                time_s, operators, {name: self._sum_gauges(name, intervals[name], is_lagging) for name in parallelism}
+            )
         )
-        start_s = time_s - rules.metrics_window_s / self._time_scale
+        start_s = time_s - rules.metrics_window_s
         self._is_window_full |= len(window) > 1 and window[0].time_s <= start_s
         while len(window) > 2 and window[0].time_s < start_s:
             window.popleft()
@@ -95,10 +101,10 @@ class FlinkRulesPolicy:
         if not self._is_window_full or parallelism != self._parallelism:
             return proposal
         rates = self._compute_rates()
-        lag_threshold_s = self._model.settings.flink_rules.lag_threshold_s / self._time_scale
+        lag_threshold_s = self._config.settings.flink_rules.lag_threshold_s
         has_backlog = any(
             self._window[-1].operators[name].backlog > lag_threshold_s * rates[name].measured
-            for name in self._model.sources
+            for name in self._config.graph.sources
         )
         changes = {}
         for name, count in parallelism.items():
@@ -110,32 +116,33 @@ class FlinkRulesPolicy:
             elif delayed := self._delay_scale_down(name, recommendation):
                 changes[name] = delayed
         if outside := [name for name, change in changes.items() if change.is_outside_band]:
-            proposal.parallelism |= {name: change.parallelism for name, change in changes.items()}
-            proposal.reason = f"The processing rate of {outside[0]} is outside the utilization band."
-        else:
-            proposal.reason = "No vertex that is due for a change is outside the utilization band."
-        return proposal
+            target = parallelism | {name: change.parallelism for name, change in changes.items()}
+            reason = f"The processing rate of {outside[0]} is outside the utilization band."
+            return Proposal(target, reason, proposal.constraints)
+        reason = "No vertex that is due for a change is outside the utilization band."
+        return Proposal(parallelism, reason, proposal.constraints)
 
-    def _sum_gauges(self, vertex: str, interval: Interval) -> _VertexSums:
-        model = self._model
+    def _sum_gauges(self, vertex: str, interval: Interval, is_lagging: bool) -> _VertexSums:
+        graph, rules = self._config.graph, self._config.settings.flink_rules
         sums = self._window[-1].sums[vertex] if self._window else _VertexSums()
         observed_rate = 0.0
-        if vertex in model.sources:
+        if vertex in graph.sources:
             rate = interval.records_in / interval.duration_s
             unblocked = 1 - interval.backpressured_s / (interval.duration_s * self._parallelism[vertex])
-            is_catching_up = model.samples.latest[vertex].backlog >= rate * OBSERVED_RATE_LAG_CURVE_S / self._time_scale
-            if is_catching_up and model.is_lagging and unblocked > 0:
+            is_catching_up = self._latest[vertex].backlog >= rate * rules.observed_rate_lag_s
+            if is_catching_up and is_lagging and unblocked > 0:
                 observed_rate = rate / unblocked
+        busiest_fraction = sum(self._latest[name].max_busy_fraction for name in graph.groups[vertex].operators)
         return _VertexSums(
-            sums.max_busy_fraction + model.get_busiest_fraction(vertex),
+            sums.max_busy_fraction + min(busiest_fraction, 1.0),
             sums.observed_rate + observed_rate,
             sums.observed_rate_count + (observed_rate > 0),
         )
 
     def _compute_rates(self) -> dict[str, _Rates]:
-        catch_up_s = self._model.settings.flink_rules.catch_up_duration_s / self._time_scale
+        catch_up_s = self._config.settings.flink_rules.catch_up_duration_s
         rates: dict[str, _Rates] = {}
-        for operator in self._model.graph.operators:
+        for operator in self._config.graph.operators:
             first, last = self._window[0].operators[operator.name], self._window[-1].operators[operator.name]
             duration_s, record_count = last.elapsed_s - first.elapsed_s, last.records_in - first.records_in
             target = catch_up = 0.0
@@ -162,7 +169,7 @@ class FlinkRulesPolicy:
         return true_rate
 
     def _compute_capacity(self, rates: _Rates, utilization: float, includes_restart: bool) -> float:
-        rules = self._model.settings.flink_rules
+        rules = self._config.settings.flink_rules
         if utilization <= 0:
             return math.inf
         capacity = rates.catch_up + rates.target / min(utilization, 1.0)
@@ -171,15 +178,15 @@ class FlinkRulesPolicy:
         return round(capacity)
 
     def _recommend_parallelism(self, now_s: float, vertex: str, rates: _Rates, has_backlog: bool) -> _Recommendation:
-        model, rules, current = self._model, self._model.settings.flink_rules, self._parallelism[vertex]
+        config, rules, current = self._config, self._config.settings.flink_rules, self._parallelism[vertex]
         true_rate = self._compute_true_rate(vertex, rates.measured)
         factor = self._compute_capacity(rates, rules.target_utilization, includes_restart=True) / true_rate
-        minimum, maximum = model.bounds[vertex]
+        minimum, maximum = config.bounds[vertex]
         count = min(max(math.ceil(max(factor, 1 - rules.max_scale_down_factor) * current), minimum), maximum)
-        partition_count = model.samples.latest[vertex].partition_count
-        is_keyed = any(edge.partitioning == "hash" for edge in model.graph.operators_by_name[vertex].inputs)
+        partition_count = self._latest[vertex].partition_count
+        is_keyed = any(edge.partitioning == "hash" for edge in config.graph.operators_by_name[vertex].inputs)
         if rules.align_parallelism and count != current and (partition_count or is_keyed):
-            unit_count = partition_count or model.graph.key_group_count
+            unit_count = partition_count or config.graph.key_group_count
             count = max(align_parallelism(current, count, unit_count, maximum), minimum)
         boundary = 1.0 if has_backlog else rules.utilization_boundary
         lowest = self._compute_capacity(rates, rules.target_utilization + boundary, includes_restart=False)
@@ -192,7 +199,7 @@ class FlinkRulesPolicy:
         while maxima and maxima[-1].parallelism <= recommendation.parallelism:
             maxima.pop()
         maxima.append(recommendation)
-        start_s = recommendation.time_s - self._model.settings.flink_rules.scale_down_interval_s / self._time_scale
+        start_s = recommendation.time_s - self._config.settings.flink_rules.scale_down_interval_s
         if start_s < first_time_s:
             return None
         while maxima[0].time_s < start_s:

@@ -1,18 +1,13 @@
-"""What a policy asks for, before the guards and the user's controls apply."""
+"""What a policy asks for, before the limits and the user's controls apply."""
 
 import msgspec
 
 from streamscale.autoscaler.decision import Constraint, Parallelism
-from streamscale.autoscaler.job_model import GroupLoads
 
 
-class Proposal(msgspec.Struct):
+class Proposal(msgspec.Struct, frozen=True):
     parallelism: Parallelism
     reason: str
     constraints: dict[str, Constraint] = {}  # "demand" where absent
-    required_parallelism: Parallelism = {}  # of the groups that damping keeps larger
-    steady_parallelism: Parallelism = {}  # of the groups that have subtasks only to drain a backlog
-    drain_loads: GroupLoads = {}
-    planned_loads: GroupLoads = {}  # reserved for where they exceed the current loads
     is_urgent: bool = False
     rebalance_groups: tuple[str, ...] = ()

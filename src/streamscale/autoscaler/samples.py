@@ -1,85 +1,97 @@
-"""Turns cumulative counters into intervals, and tracks whether the metrics are complete and recent."""
+"""Turns cumulative counters into intervals, and finds out whether the metrics are complete and recent."""
 
 import msgspec
 
+from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import DeferralReason, Parallelism
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
-from streamscale.graph.spec import JobGraph
 
 MIN_INTERVAL_S = 0.6
 _ZERO_COUNTERS = OperatorMetrics()
 
+# The reason for which no rescale may rely on the metrics, and its description.
+Deferral = tuple[DeferralReason, str]
 
-class Interval(msgspec.Struct, gc=False):
+
+class Interval(msgspec.Struct, frozen=True, gc=False):
     """The growth of one operator's counters, summed over its subtasks, during duration_s."""
 
-    duration_s: float = 0.0
+    duration_s: float
     busy_s: float = 0.0
     records_in: float = 0.0
     records_out: float = 0.0
     records_arrived: float = 0.0
     backpressured_s: float = 0.0
+    fired_count: float = 0.0
+    firing_busy_s: float = 0.0
+    newly_due_count: float = 0.0  # windows and timers that became due, whether or not they have fired
     starts_generation: bool = False
 
-    def add_work(self, other: "Interval") -> None:
-        """Add the duration, busy time and processed records of other."""
-        self.duration_s += other.duration_s
-        self.busy_s += other.busy_s
-        self.records_in += other.records_in
-        self.records_out += other.records_out
+
+class Observation(msgspec.Struct, frozen=True):
+    latest: dict[str, OperatorMetrics]  # each operator's last complete sample, of any generation
+    time_s: float = 0.0
+    execution: tuple[int, int] | None = None  # (attempt, generation)
+    is_new_execution: bool = False
+    parallelism: Parallelism = {}
+    intervals: dict[str, Interval] = {}  # of the operators whose metrics are complete, recent and have advanced
+    baselines: dict[str, OperatorMetrics] = {}  # the counters at the start of each operator's next interval
+    deferral: Deferral | None = ("incomplete_metrics", "no subtask has reported")
+
+    def find_deferral(self, now_s: float, max_age_s: float) -> Deferral | None:
+        if self.execution and now_s - self.time_s > max_age_s:
+            return "stale_metrics", f"the job's metrics are over {max_age_s:g} s old"
+        return self.deferral
 
 
-class SampleTracker:
-    def __init__(self, graph: JobGraph, max_age_s: float) -> None:
-        self.latest: dict[str, OperatorMetrics] = {}  # each operator's last complete sample, of any generation
-        self.execution = (-1, -1)  # (attempt, generation)
-        self._group_names = graph.group_names
-        self._max_age_s = max_age_s
-        self._baselines: dict[str, OperatorMetrics] = {}
-        self._time_s: float | None = None
-        self._defect: tuple[DeferralReason, str] | None = ("incomplete_metrics", "no subtask has reported")
+def create_observation(config: JobConfig) -> Observation:
+    return Observation(dict.fromkeys(config.graph.group_names, _ZERO_COUNTERS))
 
-    def add_sample(self, metrics: JobMetrics, parallelism: Parallelism) -> dict[str, Interval]:
-        """Return the new interval of each operator whose metrics are complete, recent and have advanced."""
-        execution = (metrics.attempt, metrics.generation)
-        if execution != self.execution:
-            if execution < self.execution:
-                return {}
-            # The first sample of an attempt includes the restore, so it only serves as a baseline.
-            is_same_attempt = metrics.attempt == self.execution[0]
-            self._baselines = dict.fromkeys(self._group_names, _ZERO_COUNTERS) if is_same_attempt else {}
-            self.execution = execution
-        self._time_s, self._defect = metrics.time_s, None
-        intervals = {}
-        for name, group in self._group_names.items():
-            sample, subtask_count = metrics.operators.get(name, _ZERO_COUNTERS), parallelism[group]
-            if sample.subtask_count != subtask_count:
-                description = f"{sample.subtask_count} of {subtask_count} subtasks of {name} report"
-                self._defect = ("incomplete_metrics", description)
-                continue
-            if sample.age_s > self._max_age_s:
-                self._defect = ("stale_metrics", f"the metrics of {name} are over {self._max_age_s:g} s old")
-                continue
-            self.latest[name] = sample
-            baseline = self._baselines.setdefault(name, sample)
+
+def observe_sample(
+    config: JobConfig, previous: Observation, metrics: JobMetrics, parallelism: Parallelism
+) -> Observation | None:
+    """Return None if metrics belong to an earlier attempt or generation."""
+    execution, max_age_s = (metrics.attempt, metrics.generation), config.environment.max_metrics_age_s
+    latest, baselines = dict(previous.latest), dict(previous.baselines)
+    if previous.execution and execution != previous.execution:
+        if execution < previous.execution:
+            return None
+        # The first sample of an attempt includes the restore, so it only serves as a baseline.
+        baselines = dict.fromkeys(latest, _ZERO_COUNTERS) if metrics.attempt == previous.execution[0] else {}
+    intervals = {}
+    deferral: Deferral | None = None
+    for name, group in config.graph.group_names.items():
+        sample, subtask_count = metrics.operators.get(name, _ZERO_COUNTERS), parallelism[group]
+        if sample.subtask_count != subtask_count:
+            deferral = ("incomplete_metrics", f"{sample.subtask_count} of {subtask_count} subtasks of {name} report")
+        elif sample.age_s > max_age_s:
+            deferral = ("stale_metrics", f"the metrics of {name} are over {max_age_s:g} s old")
+        else:
+            latest[name], baseline = sample, baselines.setdefault(name, sample)
             duration_s = (sample.elapsed_s - baseline.elapsed_s) / subtask_count
             if duration_s < 0 or sample.records_in < baseline.records_in:
-                self._baselines[name] = sample
+                baselines[name] = sample
             elif duration_s >= MIN_INTERVAL_S:
-                self._baselines[name] = sample
-                intervals[name] = Interval(
-                    duration_s,
-                    max(sample.busy_s - baseline.busy_s, 0.0),
-                    sample.records_in - baseline.records_in,
-                    sample.records_out - baseline.records_out,
-                    sample.records_arrived - baseline.records_arrived,
-                    sample.backpressured_s - baseline.backpressured_s,
-                    baseline is _ZERO_COUNTERS,
-                )
-        return intervals
+                baselines[name] = sample
+                intervals[name] = _subtract_counters(sample, baseline, previous.latest[name], duration_s)
+    is_new = execution != previous.execution
+    return Observation(latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral)
 
-    def find_defect(self, now_s: float) -> tuple[DeferralReason, str] | None:
-        """Return the reason for which no rescale may rely on the metrics, and its description."""
-        if self._time_s is not None and now_s - self._time_s > self._max_age_s:
-            return "stale_metrics", f"the job's metrics are over {self._max_age_s:g} s old"
-        return self._defect
+
+def _subtract_counters(
+    sample: OperatorMetrics, baseline: OperatorMetrics, previous: OperatorMetrics, duration_s: float
+) -> Interval:
+    starts_generation, fired_count = baseline is _ZERO_COUNTERS, sample.fired_count - baseline.fired_count
+    return Interval(
+        duration_s,
+        max(sample.busy_s - baseline.busy_s, 0.0),
+        sample.records_in - baseline.records_in,
+        sample.records_out - baseline.records_out,
+        max(sample.records_arrived - baseline.records_arrived, 0),
+        sample.backpressured_s - baseline.backpressured_s,
+        fired_count,
+        sample.firing_busy_s - baseline.firing_busy_s,
+        max(fired_count + sample.due_count - (previous if starts_generation else baseline).due_count, 0),
+        starts_generation,
+    )

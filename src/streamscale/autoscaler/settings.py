@@ -11,7 +11,7 @@ from streamscale.graph.spec import JobGraph
 PolicyName = Literal["default", "static", "whole-job", "flink-rules"]
 POLICY_NAMES: tuple[PolicyName, ...] = get_args(PolicyName)
 DEFAULT_RESCALE_MODE: Final = "live"
-DEFAULT_TARGET_UTILIZATION = 0.75
+DEFAULT_TARGET_UTILIZATION = 0.75  # of the static size, and of a job that has not been measured yet
 DAY_S = 86400.0
 
 
@@ -70,7 +70,7 @@ class Schedule(Period, frozen=True, kw_only=True):
 
 
 class FlinkRulesSettings(_Settings, frozen=True):
-    """The options of the Flink autoscaler, with its defaults. Durations are in curve time."""
+    """The options of the Flink autoscaler, with its defaults."""
 
     metrics_window_s: float = 900.0
     stabilization_s: float = 300.0
@@ -81,6 +81,7 @@ class FlinkRulesSettings(_Settings, frozen=True):
     catch_up_duration_s: float = 1800.0
     restart_time_s: float = 300.0
     lag_threshold_s: float = 300.0
+    observed_rate_lag_s: float = 30.0
     align_parallelism: bool = True  # the alignment mode BALANCED; False is OFF
 
     def __post_init__(self) -> None:
@@ -93,7 +94,7 @@ class JobSettings(_Settings, frozen=True):
     """Construction and decoding validate the values; validate_settings checks them against a graph."""
 
     policy: PolicyName = "default"
-    target_utilization: float = DEFAULT_TARGET_UTILIZATION
+    target_utilization: float | None = None  # None lets the policy choose
     freshness_target_s: float = 5.0
     bounds: dict[str, Bounds] = {}  # by operator name
     slot_quota: float | None = None  # limits the sum of GroupDecision.reserved_slots
@@ -106,7 +107,8 @@ class JobSettings(_Settings, frozen=True):
     def __post_init__(self) -> None:
         if self.policy not in POLICY_NAMES:
             raise InvalidInputError(f"policy is {self.policy!r}; expected one of {', '.join(POLICY_NAMES)}")
-        _validate_range("target_utilization", self.target_utilization, 0.01, 1)
+        if self.target_utilization is not None:
+            _validate_range("target_utilization", self.target_utilization, 0.01, 1)
         _validate_range("freshness_target_s", self.freshness_target_s, 0.1)
         if self.slot_quota is not None:
             _validate_range("slot_quota", self.slot_quota, 0.01)

@@ -2,59 +2,22 @@
 
 import msgspec
 
+from streamscale.autoscaler.settings import DAY_S
+
+# The shortest time over which a rate or a cost is believed.
+MIN_MEASURED_S = 2.5
+
 
 class Timing(msgspec.Struct, frozen=True):
-    """Wall-clock durations."""
+    """Wall-clock durations. The defaults suit traffic in real time."""
 
-    trend_smoothing_s: float  # time constant of the sustained arrival rate
-    cost_smoothing_s: float  # time constant of operator costs
-    confirmation_s: float  # after a step in the arrival rate, until the new rate counts as sustained
-    outage_memory_s: float  # time constant with which the rate before an outage is forgotten
-    outage_hold_s: float  # capacity is kept for this long after a source stops
-    pattern_bin_s: float
-    max_window_s: float  # a window that has not fired for this long is measured without a firing
-    reversal_window_s: float  # a group changes direction within it only if its load has changed
-    burst_interval_s: float  # a scale-down that is undone within it was made between two bursts
-    rescale_cost_s: float  # the cost of a rescale without a pause, in seconds of the whole job's slots
-    rescale_history_s: float  # time constant with which past rescales are forgotten
-    probe_interval_s: float  # until an external limit is first probed
-    memory_s: float  # lifetime of findings that cannot be measured continuously
-    time_scale: float
-
-    @property
-    def smoothing_s(self) -> float:
-        return self.cost_smoothing_s
-
-    @property
-    def risk_memory_s(self) -> float:
-        return 2 * 86400 / self.time_scale
-
-
-PATTERN_BIN_CURVE_S = 600.0
-
-
-def compress_duration(curve_s: float, minimum_s: float, time_scale: float) -> float:
-    """Return curve_s in wall-clock seconds, but at least minimum_s."""
-    return max(curve_s / time_scale, minimum_s)
-
-
-def build_timing(time_scale: float) -> Timing:
-    """Compress durations that follow the traffic by time_scale, down to what a measurement needs."""
-    # The time constant that balances a trend filter's lag against noise falls with this power of time_scale.
-    min_smoothing_s = min(max(230 / time_scale**0.75, 1.5), 5)
-    return Timing(
-        trend_smoothing_s=compress_duration(400, min_smoothing_s, time_scale),
-        cost_smoothing_s=compress_duration(60, 6, time_scale),
-        confirmation_s=compress_duration(120, 4, time_scale),
-        outage_memory_s=compress_duration(1800, 20, time_scale),
-        outage_hold_s=compress_duration(5400, 20, time_scale),
-        pattern_bin_s=compress_duration(PATTERN_BIN_CURVE_S, 0, time_scale),
-        max_window_s=compress_duration(900, 75, time_scale),
-        reversal_window_s=compress_duration(720, 36, time_scale),
-        burst_interval_s=compress_duration(360, 0, time_scale),
-        rescale_cost_s=compress_duration(30, 0.1, time_scale),
-        rescale_history_s=compress_duration(21600, 30, time_scale),
-        probe_interval_s=compress_duration(900, 90, time_scale),
-        memory_s=compress_duration(21600, 300, time_scale),
-        time_scale=time_scale,
-    )
+    smoothing_s: float = 60.0  # time constant of operator costs
+    trend_s: float = 1800.0  # the longest history to which a trend is fitted
+    confirmation_s: float = 120.0  # a scale-down needs a trend that has lasted this long
+    reversal_window_s: float = 720.0  # a group changes direction within it only if its load has changed
+    hold_s: float = 5400.0  # capacity is kept this long for load that is likely to return
+    rescale_cost_s: float = 15.0  # the cost of a rescale without a pause, in seconds of the whole job's slots
+    probe_interval_s: float = 900.0  # until an external limit is first probed
+    memory_s: float = 21600.0  # lifetime of findings that cannot be measured continuously
+    evidence_s: float = 10800.0  # the shortest time in which a new job gives up its initial headroom
+    day_s: float = DAY_S  # the period of the daily pattern, and the time constant of measured risk

@@ -1,36 +1,128 @@
-"""A Kalman filter for the level and slope of a rate that is sampled at any interval."""
+"""Fits a line to the longest recent part of a rate's history that one line explains.
+
+The measured noise decides how long that is, so one estimator follows steps, ramps and steady traffic at any
+sampling interval.
+"""
 
 import math
 
 import msgspec
 
+from streamscale.autoscaler.timing import MIN_MEASURED_S
 
-class TrendFilter(msgspec.Struct, gc=False):
-    """Variances are in units of the variance of a sample that covers one second."""
+INITIAL_NOISE = 0.05
+NOISE_SAMPLE_COUNT = 50
+MODEL_ERROR = 0.01  # the relative standard deviation from a line that traffic has even without noise
+OUTLIER_DEVIATIONS = 3.0
+CONFIDENCE_DEVIATIONS = 2.0
+MIN_LINE_SAMPLE_COUNT = 4  # a step that spans one sample resembles a line through three
 
-    level: float = 0.0
-    slope: float = 0.0
-    level_variance: float = 1.0
-    covariance: float = 0.0
-    slope_variance: float = 0.0
+# (end time, duration_s, mean rate)
+Sample = tuple[float, float, float]
 
-    def reset_level(self, level: float, duration_s: float, smoothing_s: float) -> None:
-        """Restart from one sample, with a slope of 0 at its steady-state variance."""
-        self.level, self.slope = level, 0.0
-        self.level_variance, self.covariance = 1 / duration_s, 0.0
-        self.slope_variance = math.sqrt(2) / smoothing_s**3
 
-    def add_sample(self, value: float, duration_s: float, step_s: float, smoothing_s: float) -> None:
-        """Advance by step_s, and add value, a mean over duration_s."""
-        drift = step_s / smoothing_s**4
-        slope_variance = self.slope_variance
-        level_variance = self.level_variance + step_s * (2 * self.covariance + step_s * (slope_variance + drift / 3))
-        covariance = self.covariance + step_s * (slope_variance + drift / 2)
-        total_variance = level_variance + 1 / duration_s
-        level_gain, slope_gain = level_variance / total_variance, covariance / total_variance
-        predicted = self.level + self.slope * step_s
-        self.level = max(predicted + level_gain * (value - predicted), 0.0)
-        self.slope = self.slope + slope_gain * (value - predicted) if self.level else 0.0
-        self.level_variance = level_variance * (1 - level_gain)
-        self.covariance = covariance * (1 - level_gain)
-        self.slope_variance = slope_variance + drift - slope_gain * covariance
+class Trend(msgspec.Struct, frozen=True):
+    rate: float = 0.0
+    slope: float = 0.0  # shrunk towards 0 as far as noise could explain it
+    margin: float = 0.0  # half the width of the confidence interval of rate
+    slope_margin: float = 0.0
+    duration_s: float = 0.0  # of the history that the line explains
+    noise_variance: float = INITIAL_NOISE**2  # of a one-second sample, relative to the rate
+    sample_count: int = 0
+    samples: tuple[Sample, ...] = ()  # newest first; older ones are merged
+
+    def predict_rate(self, horizon_s: float, is_lower_bound: bool = False) -> float:
+        """Extrapolate a rise for at most twice as long as it has lasted, and by at most half the rate."""
+        slope = max(self.slope - self.slope_margin * is_lower_bound, 0.0)
+        return (
+            self.rate - self.margin * is_lower_bound + min(slope * min(horizon_s, 2 * self.duration_s), self.rate / 2)
+        )
+
+    def get_unexplained_peak(self, max_age_s: float) -> float:
+        """Return the highest rate within max_age_s that precedes the line, or 0."""
+        now_s = self.samples[0][0] if self.samples else 0.0
+        return max([rate for end_s, _, rate in self.samples if self.duration_s <= now_s - end_s < max_age_s], default=0)
+
+    def add_sample(self, sample: Sample, max_age_s: float) -> "Trend":
+        samples = _merge_samples((sample, *self.samples), max_age_s)
+        variance = self._estimate_noise(samples)
+        line = _fit_line(samples, variance) or self._follow_step(samples, variance)
+        return Trend(*line, variance, self.sample_count + 1, samples)
+
+    def _estimate_noise(self, samples: tuple[Sample, ...]) -> float:
+        """Use second differences, which a ramp does not affect. A step counts as one ordinary outlier."""
+        if len(samples) <= 2:
+            return self.noise_variance
+        (_, first_s, first), (_, second_s, second), (_, third_s, third), *_ = samples
+        expected = (first + third) / 2
+        if expected + second <= 0:
+            return self.noise_variance
+        error = 2 * (second - expected) / (second + expected)
+        variance = error**2 / (1 / second_s + 1 / (first_s + third_s))
+        variance = min(variance, OUTLIER_DEVIATIONS * CONFIDENCE_DEVIATIONS * (self.noise_variance + MODEL_ERROR**2))
+        count = min(self.sample_count + MIN_LINE_SAMPLE_COUNT, NOISE_SAMPLE_COUNT)
+        return self.noise_variance + (variance - self.noise_variance) / count
+
+    def _follow_step(self, samples: tuple[Sample, ...], variance: float) -> tuple[float, float, float, float, float]:
+        """Move the rate as far as all samples of the last MIN_MEASURED_S agree. Shorter peaks are backlog."""
+        rates = [rate for _, _, rate in samples]
+        recent = [duration_s for end_s, duration_s, _ in samples if samples[0][0] - end_s < MIN_MEASURED_S]
+        count = len(recent)
+        # A counter that is read late lowers one sample and raises the next.
+        deficit = max(self.rate - rates[1], 0.0) if count == 1 < len(rates) else 0.0
+        rate = min(max(self.rate, min(rates[:count]) - deficit), max(rates[: max(count, 2)]))
+        margin = CONFIDENCE_DEVIATIONS * rate * math.sqrt(variance / sum(recent))
+        is_step = len(samples) >= MIN_LINE_SAMPLE_COUNT  # otherwise the history has only begun
+        return rate, 0.0, margin, 0.0, 0.0 if is_step else sum(recent)
+
+
+def _merge_samples(samples: tuple[Sample, ...], max_age_s: float) -> tuple[Sample, ...]:
+    """Keep a number of samples that is logarithmic in max_age_s."""
+    now_s, merged = samples[0][0], [samples[0]]
+    for sample in samples[1:]:
+        (end_s, duration_s, rate), (newer_end_s, newer_s, newer_rate) = sample, merged[-1]
+        if not 0 <= now_s - end_s <= max_age_s:
+            break
+        total_s = duration_s + newer_s
+        if total_s * 2 < now_s - newer_end_s:
+            merged[-1] = (newer_end_s, total_s, (rate * duration_s + newer_rate * newer_s) / total_s)
+        else:
+            merged.append(sample)
+    return tuple(merged)
+
+
+def _fit_line(samples: tuple[Sample, ...], variance: float) -> tuple[float, float, float, float, float] | None:
+    """Extend a weighted regression into the past up to the first outlier. Return the first fields of Trend."""
+    now_s = samples[0][0]
+    total_s = mean_time_s = mean_rate = time_moment = joint_moment = slope = 0.0
+    count, model_variance, threshold = 0, MODEL_ERROR**2, OUTLIER_DEVIATIONS**2
+    for end_s, duration_s, rate in samples:
+        offset_s = end_s - duration_s / 2 - now_s - mean_time_s
+        if time_moment:
+            # An outlier must miss the mean too, or noise that tilts the newest samples would end the fit.
+            error, scale = rate - mean_rate, threshold * mean_rate * mean_rate
+            limit = scale * (variance * (1 / duration_s + 1 / total_s) + model_variance)
+            line_limit = limit + scale * variance * offset_s * offset_s / time_moment
+            if error * error > limit and (error - slope * offset_s) ** 2 > line_limit:
+                break
+        weight = duration_s / (total_s + duration_s)
+        time_moment += total_s * weight * offset_s * offset_s
+        joint_moment += total_s * weight * offset_s * (rate - mean_rate)
+        mean_time_s += weight * offset_s
+        mean_rate += weight * (rate - mean_rate)
+        total_s += duration_s
+        count += 1
+        slope = joint_moment / time_moment if time_moment else 0.0
+    if count < MIN_LINE_SAMPLE_COUNT or not time_moment:
+        return None
+    scale = CONFIDENCE_DEVIATIONS * mean_rate * math.sqrt(variance)
+    # The non-negative garrote: 0 within the confidence interval, and nearly 1 far outside it.
+    shrinkage = max(1 - scale * scale / (slope * joint_moment), 0.0) if slope * joint_moment else 0.0
+    margin = scale * math.sqrt(1 / total_s + (shrinkage * mean_time_s) ** 2 / time_moment)
+    return (
+        max(mean_rate - shrinkage * slope * mean_time_s, 0.0),
+        shrinkage * slope,
+        margin,
+        scale / math.sqrt(time_moment),
+        total_s,
+    )

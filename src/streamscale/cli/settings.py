@@ -33,7 +33,7 @@ def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
         "--target-utilization",
         type=parse_number,
         metavar="FRACTION",
-        help=f"the busy fraction to size subtasks for; initially {defaults.target_utilization:g}",
+        help="the busy fraction to size subtasks for; initially chosen by the autoscaler",
     )
     group.add_argument(
         "--freshness-target-s",

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Decision, Environment, Parallelism
 from streamscale.autoscaler.settings import JobSettings, get_group_bounds
+from streamscale.control.time_compression import build_timing, compress_flink_rules
 from streamscale.flink.diagnostics import Diagnosis, diagnose_job
 from streamscale.flink.fitting import Limits, fit_decision
 from streamscale.flink.metrics import MetricsConverter
@@ -35,10 +36,11 @@ class JobAdvisor:
         self.backlog: int | None = None
         self._has_source_intervals = False  # until then the policy does not know the backlog that a restart left
         self._converter = MetricsConverter()
+        self._time_scale = options.time_scale
         self._is_apply_enabled = options.apply
         self._disk_per_slot_bytes = options.taskmanager_disk_bytes / slots_per_taskmanager
         environment = Environment(
-            time_scale=options.time_scale,
+            timing=build_timing(options.time_scale),
             disk_per_node_bytes=self._disk_per_slot_bytes,
             rescale_duration_s=ASSUMED_RESCALE_DURATION_CURVE_S / options.time_scale + options.interval_s,
             rescale_pause_s=ASSUMED_RESTART_PAUSE_CURVE_S / options.time_scale,
@@ -59,7 +61,8 @@ class JobAdvisor:
         self.topology, self.settings, self.backlog = topology, _restrict_settings(settings, topology.graph), None
         if snapshot.is_running:
             self.diagnosis = diagnose_job(snapshot, topology, settings)
-        self.autoscaler.update_settings(replace(self.settings, advisory=self.is_advisory))
+        rules = compress_flink_rules(self.settings.flink_rules, self._time_scale)
+        self.autoscaler.update_settings(replace(self.settings, advisory=self.is_advisory, flink_rules=rules))
         if snapshot.is_running:
             metrics = self._converter.convert_snapshot(snapshot, topology, now_s)
             self.autoscaler.observe_metrics(metrics, topology.get_parallelism())

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Constraint, Decision, Parallelism, RefusalReason
 from streamscale.flink.topology import Topology
+from streamscale.graph.fitting import iterate_bottleneck_first
 
 
 @dataclass(frozen=True)
@@ -98,11 +99,8 @@ def _fit_slots(topology: Topology, decision: Decision, target: Parallelism, slot
     if topology.count_slots(target) <= slot_limit:
         return dict(target)
     fitted = {name: min(value, target[name]) for name, value in topology.get_parallelism().items()}
-    candidates = [name for name in target if fitted[name] < target[name]]
-    while candidates:
-        name = max(candidates, key=lambda name: decision.groups[name].load_slots / fitted[name])
-        if fitted[name] < target[name] and topology.count_slots({**fitted, name: fitted[name] + 1}) <= slot_limit:
+    loads = {name: group.load_slots for name, group in decision.groups.items()}
+    for name in iterate_bottleneck_first(dict(fitted), target, loads):
+        if topology.count_slots({**fitted, name: fitted[name] + 1}) <= slot_limit:
             fitted[name] += 1
-        else:
-            candidates.remove(name)
     return fitted

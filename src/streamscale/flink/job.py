@@ -74,12 +74,10 @@ class JobController:
             manual_parallelism, self._manual_parallelism = self._manual_parallelism, None
         decision = advisor.make_decision(snapshot, free_slot_count, is_rescaling, manual_parallelism, now_s)
         if decision.action == "rescale" and not can_write:
-            decision.action = "recommend"
+            decision = replace(decision, action="recommend")
         elif decision.action == "rescale" and now_s < self._rescaler.retry_time_s and not manual_parallelism:
-            decision.action, decision.reason = (
-                "defer",
-                f"{decision.reason} The last rescale failed; it is retried later.",
-            )
+            reason = f"{decision.reason} The last rescale failed; it is retried later."
+            decision = replace(decision, action="defer", reason=reason)
         explanation = advisor.autoscaler.explain_decision(decision)
         await self._execute_decision(snapshot, advisor, decision, explanation)
         if can_write and not advisor.is_advisory and not self._rescaler.pending and is_settled(snapshot):

@@ -182,4 +182,6 @@ class MetricsConverter:
                 metrics.partition_count = snapshot.samples[vertex.id].partition_count
                 if name not in sources:
                     metrics.records_arrived = 0
+                if topology.graph.operators_by_name[name].kind == "window":
+                    metrics.fired_count = metrics.records_out
         return JobMetrics(now_s, self._attempt, self._attempt, operators)

@@ -32,6 +32,7 @@ class Dataflow:
         self.loads = np.zeros(operator_count)  # smoothed busy seconds per second
         self.input_rates = np.zeros(operator_count)
         self.hot_key_shares = np.zeros(job_count)  # by job
+        self.freshness_s = np.zeros(job_count)  # by job, in the last step
         self.paused_until_s = np.zeros(job_count)  # by job
         self._ages_s = np.zeros(job_count)  # by job: the age of the oldest unread event
         self._epoch_rates = np.full(job_count, 1 / table.checkpoint_interval_s)  # by job
@@ -51,6 +52,10 @@ class Dataflow:
 
     def update_state_bytes(self) -> None:
         self.state_bytes = self.workload.get_state_bytes(self._retained)
+
+    def count_open_windows(self) -> Floats:
+        """Return the keys that each window operator has in state, as of the last update_state_bytes."""
+        return np.asarray(self.state_bytes / np.maximum(self.workload.key_bytes, 1))
 
     def get_record_shares(self) -> Floats:
         """Return each subtask's share of its forward group's records."""
@@ -107,6 +112,7 @@ class Dataflow:
         freshness_s += self._get_latencies_s(busiest_work_s * fractions / step_s) * (busiest_work_s > 0)
         if len(topology.windows):
             freshness_s += self._close_windows(step, costs_s, shares)
+        self.freshness_s = freshness_s
         return freshness_s, float(arrivals.sum()), float(busy_s.sum())
 
     def _admit_input(self, worker_work_s: Floats, busiest_work_s: Floats, running_s: Floats) -> Floats:

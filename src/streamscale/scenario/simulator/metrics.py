@@ -46,6 +46,7 @@ class MetricsCollector:
                 dataflow.counters,
                 dataflow.state_bytes,
                 dataflow.queued,
+                dataflow.count_open_windows(),
                 dataflow.loads,
                 by_group[:, topology.operator_groups],
             )
@@ -60,7 +61,7 @@ class MetricsCollector:
             job.graph.operators, self._table[topology.operator_slices[job_index]].tolist(), strict=True
         ):
             elapsed_s, busy_s, backpressured_s, records_in, records_out, records_arrived = row[:6]
-            state_bytes, queued, load, parallelism, subtask_share, key_group_share, hot_share = row[6:]
+            state_bytes, queued, open_count, load, parallelism, subtask_share, key_group_share, hot_share = row[6:]
             metrics = OperatorMetrics(
                 subtask_count=int(parallelism),
                 elapsed_s=elapsed_s,
@@ -76,11 +77,16 @@ class MetricsCollector:
                 metrics.backpressured_s, metrics.records_arrived = backpressured_s, int(records_arrived)
                 metrics.backlog, metrics.partition_count = int(queued), job.sources[spec.name].table.partitions
                 metrics.max_partition_backlog, metrics.max_backlog_partition = int(queued * key_group_share), "0"
+            elif spec.kind == "window":
+                metrics.due_count = int(queued)
+                metrics.fired_count = round(records_out + queued) - metrics.due_count
+                metrics.window_s = window_s = job.operators[spec.name].window_s
+                metrics.next_firing_in_s, metrics.next_firing_count = window_s - now_s % window_s, int(open_count)
             if (job.name, spec.name) not in self._histories:
                 operators[spec.name] = metrics
             elif impaired := self._impair_metrics(job, spec.name, metrics, version, now_s):
                 operators[spec.name] = impaired
-        return JobMetrics(now_s, *version, operators)
+        return JobMetrics(now_s, *version, operators, freshness_s=float(self._dataflow.freshness_s[job_index]))
 
     def _impair_metrics(
         self, job: ScenarioJob, operator: str, metrics: OperatorMetrics, version: tuple[int, int], now_s: float

@@ -72,7 +72,7 @@ class Workload:
                 job.operators[name].is_stateful * (job.operators[name].state_update_bytes + KEY_OVERHEAD_BYTES)
             )
         )
-        self._key_bytes = topology.map_operators(
+        self.key_bytes = topology.map_operators(
             lambda job, name: (
                 job.operators[name].is_stateful * (job.operators[name].state_bytes_per_key + KEY_OVERHEAD_BYTES)
             )
@@ -99,7 +99,7 @@ class Workload:
         return key_counts
 
     def get_state_bytes(self, record_counts: Floats) -> Floats:
-        return np.maximum(self.count_keys(record_counts), self._preloaded_key_counts) * self._key_bytes
+        return np.maximum(self.count_keys(record_counts), self._preloaded_key_counts) * self.key_bytes
 
     def _build_values(self, action: str, get_values: Callable[[ScenarioJob, str, Floats], Floats]) -> StepValues:
         before_events_s = np.array([-math.inf])

@@ -1,0 +1,87 @@
+"""Converts between a forward group's load, parallelism and utilization."""
+
+import math
+
+import msgspec
+
+from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.decision import Constraint, Headroom
+from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.groups import GroupEstimate
+from streamscale.autoscaler.samples import Observation
+
+ROUNDING_TOLERANCE = 1e-3
+# More skew than this stems from a key whose load is not reported, which subtasks cannot divide.
+MAX_SKEW = 1.5
+
+
+class GroupCapacity(msgspec.Struct, frozen=True):
+    """Loads are those of compute_loads."""
+
+    estimate: GroupEstimate
+    headroom: Headroom
+    fixed_load: float
+    partition_count: int  # 0 unless only the subtasks that read a partition have work
+    minimum: int
+    maximum: int
+    upper_constraint: Constraint
+
+    def predict_busy_slots(self, load: float, parallelism: int) -> float:
+        estimate = self.estimate
+        if exponent := estimate.contention.exponent:
+            load *= (parallelism / (estimate.parallelism or parallelism)) ** exponent
+        return load / estimate.saturation.busy_fraction + self.fixed_load * parallelism
+
+    def predict_utilization(self, load: float, parallelism: int) -> float:
+        """Return the mean busy fraction, raised where skew would overload the busiest subtask first."""
+        estimate, headroom = self.estimate, self.headroom
+        # A key group that fills a subtask counts as one subtask, since no parallelism can split it.
+        load -= max(load * estimate.hot_share - headroom.target_utilization, 0.0)
+        utilization = self.predict_busy_slots(load, parallelism) / parallelism
+        if parallelism == 1:
+            return utilization
+        # Fewer subtasks have more key groups each, which evens out their loads.
+        size_ratio = parallelism / max(estimate.parallelism, parallelism)
+        skew = 1 + (min(estimate.skew.residual, MAX_SKEW) - 1) * size_ratio**2
+        if self.partition_count:
+            skew = max(skew, math.ceil(self.partition_count / parallelism) * parallelism / self.partition_count)
+        return utilization * max(skew * headroom.max_utilization / headroom.max_busiest_utilization, 1.0)
+
+    def find_parallelism(self, load: float) -> int:
+        """Return the fewest subtasks that stay within the target utilization. It exceeds maximum if that is too few."""
+        limit, measured = self.headroom.target_utilization + ROUNDING_TOLERANCE, self.estimate.parallelism or 1
+        if self.predict_utilization(load, 1) <= limit:
+            return 1
+        divisible_load = load - max(load * self.estimate.hot_share - limit, 0.0)
+        ratio = divisible_load / self.estimate.saturation.busy_fraction / (limit - self.fixed_load) / measured
+        parallelism = max(int(measured * math.pow(ratio, 1 / (1 - self.estimate.contention.exponent))), 1)
+        while parallelism <= self.maximum and self.predict_utilization(load, parallelism) > limit:
+            parallelism += 1
+        return parallelism
+
+    def get_max_load(self) -> float:
+        """Return the highest load that the bounds allow. An external limit may end, so it does not count."""
+        if self.upper_constraint == "external_limit":
+            return math.inf
+        variable_slots = self.predict_busy_slots(1.0, self.maximum) - self.fixed_load * self.maximum
+        return self.maximum * (1 - self.fixed_load) / variable_slots
+
+
+def build_capacity(
+    config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom, name: str, now_s: float
+) -> GroupCapacity:
+    graph, group, (minimum, maximum) = config.graph, estimate.groups[name], config.bounds[name]
+    fixed_load, partition_count, is_repartitioned = 0.0, 0, False
+    for operator in graph.groups[name].operators:
+        fixed_load += estimate.operators[operator].fixed_load
+        partition_count = max(partition_count, observation.latest[operator].partition_count)
+        for edge in graph.operators_by_name[operator].inputs:
+            is_repartitioned |= edge.partitioning != "forward"
+    partition_count = 0 if is_repartitioned else min(partition_count, graph.key_group_count)
+    constraint: Constraint = "max_parallelism"
+    if 0 < partition_count < maximum:
+        maximum, constraint = partition_count, "partition_count"
+    if group.detector.limit and (limit := group.detector.limit.get_max_parallelism(now_s)) < maximum:
+        maximum, constraint = limit, "external_limit"
+    fixed_load = min(fixed_load, headroom.target_utilization / 2)
+    return GroupCapacity(group, headroom, fixed_load, partition_count, minimum, max(maximum, minimum), constraint)

@@ -1,0 +1,79 @@
+"""Estimates one operator's cost per input record, fixed cost and output ratio."""
+
+import msgspec
+from msgspec.structs import replace
+
+from streamscale.autoscaler.samples import Interval
+from streamscale.autoscaler.timing import MIN_MEASURED_S
+
+# At this busy fraction, an error of the prediction is attributed equally to the fixed cost and the cost per record.
+TYPICAL_FIXED_LOAD = 0.03
+# An interval is an outlier if it misses the predicted busy time by both of these.
+COST_STEP_FRACTION = 0.25
+COST_STEP_BUSY_FRACTION = 0.1
+# Consecutive intervals that confirm a finding. A stall resembles several findings, and can span two intervals.
+CONFIRMING_INTERVAL_COUNT = 3
+
+
+class OperatorCost(msgspec.Struct, frozen=True, gc=False):
+    """Busy seconds per second = fixed_load * parallelism + cost_s * input rate, without the work of firings."""
+
+    cost_s: float = 0.0
+    fixed_load: float = 0.0
+    output_ratio: float = 0.0
+    input_rate: float = 0.0  # smoothed
+    busy_fraction: float = 0.0  # smoothed; includes the work of firings
+    parallelism: int = 0  # at which the values above were measured
+    measured_s: float = 0.0  # since the parallelism or the cost last changed
+    outlier_count: int = 0  # consecutive; negative if they were less busy than predicted
+    # Smoothed rates of the records received, and of those that the upstream operators emitted.
+    received_rate: float = 1.0
+    offered_rate: float = 1.0
+
+    def add_interval(self, interval: Interval, parallelism: int, smoothing_s: float) -> "OperatorCost":
+        duration_s, elapsed_s = interval.duration_s, interval.duration_s * parallelism
+        rate, load = interval.records_in / elapsed_s, max(interval.busy_s - interval.firing_busy_s, 0.0) / elapsed_s
+        predicted = self.fixed_load + self.cost_s * rate
+        measured_s, outlier_count = self.measured_s if parallelism == self.parallelism else 0.0, 0
+        tolerance = max(COST_STEP_BUSY_FRACTION, COST_STEP_FRACTION * predicted)
+        if abs(load - predicted) > tolerance and measured_s >= MIN_MEASURED_S and self.cost_s:
+            direction = 1 if load > predicted else -1
+            outlier_count = direction + self.outlier_count * (direction * self.outlier_count > 0)
+            if abs(outlier_count) == CONFIRMING_INTERVAL_COUNT:
+                measured_s, outlier_count = 0.0, 0
+            else:
+                load = min(load, predicted + tolerance)
+        weight = duration_s / (min(measured_s, smoothing_s) + duration_s)
+        fixed_share = 1 / (1 + (max(load, self.cost_s * rate) / TYPICAL_FIXED_LOAD) ** 2)
+        fixed_share *= self.cost_s > 0 or not rate
+        fixed_load = max(min(self.fixed_load + weight * fixed_share * (load - predicted), load), 0.0)
+        input_rate = self.input_rate + weight * (rate * parallelism - self.input_rate)
+        cost_s, output_ratio = self.cost_s, self.output_ratio
+        if rate:
+            # Intervals count by their records, so a nearly idle one says little.
+            record_weight = weight * rate * parallelism / input_rate
+            cost_s += record_weight * ((load - fixed_load) / rate - cost_s)
+            if not interval.fired_count:
+                output_ratio += record_weight * (interval.records_out / interval.records_in - output_ratio)
+        return OperatorCost(
+            cost_s,
+            fixed_load,
+            output_ratio,
+            input_rate,
+            self.busy_fraction + weight * (interval.busy_s / elapsed_s - self.busy_fraction),
+            parallelism,
+            measured_s + duration_s,
+            outlier_count,
+            self.received_rate,
+            self.offered_rate,
+        )
+
+    def add_edge_counts(self, interval: Interval, offered_count: float, smoothing_s: float) -> "OperatorCost":
+        if not offered_count:
+            return self
+        total_s = smoothing_s + interval.duration_s
+        return replace(
+            self,
+            received_rate=(smoothing_s * self.received_rate + interval.records_in) / total_s,
+            offered_rate=(smoothing_s * self.offered_rate + offered_count) / total_s,
+        )

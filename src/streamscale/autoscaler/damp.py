@@ -1,0 +1,194 @@
+"""The third step of the policy: decides whether the sizes that the groups need are worth a rescale."""
+
+import msgspec
+from msgspec.structs import replace
+
+from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO
+from streamscale.autoscaler.decision import Constraint, Parallelism
+from streamscale.autoscaler.demand import get_pause_cost_s
+from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.proposal import Proposal
+from streamscale.autoscaler.size import GroupSize, JobSize
+from streamscale.autoscaler.timing import MIN_MEASURED_S
+
+MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a scale-down
+SCALE_UP_REASONS: dict[Constraint, str] = {
+    "schedule": "A schedule requires more subtasks of {}.",
+    "backlog": "The backlog would drain too slowly through {}.",
+    "window_burst": "The results of one window keep {} busy for too long.",
+    "returning_load": "The load of {} is likely to return faster than nodes start.",
+    "daily_pattern": "The load of {} rose at this time on earlier days.",
+    "external_limit": "The external limit of {} is probed.",
+}
+
+
+class GroupChange(msgspec.Struct, frozen=True, gc=False):
+    """The last change of a group's parallelism."""
+
+    parallelism: int
+    direction: int = 0
+    time_s: float = 0.0
+    load: float = 0.0
+
+
+class Damping(msgspec.Struct, frozen=True):
+    changes: dict[str, GroupChange] = {}
+    pending: Parallelism = {}  # the scale-up that has been proposed and not yet applied
+    time_s: float = 0.0
+    saving_s: float = 0.0  # what a scale-down would have saved so far, in seconds of the whole job's slots
+
+
+def damp_sizes(
+    config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, current: Parallelism, now_s: float
+) -> tuple[Proposal, Damping]:
+    damping, groups = _track_changes(damping, size, current, now_s), size.groups
+    blocked = {name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s) for name in current}
+    small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
+    if not small:
+        # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
+        small = [
+            name
+            for name, count in current.items()
+            if count < min(damping.pending.get(name, 0), groups[name].parallelism)
+        ]
+    target, pending, saving_s, is_urgent = current, {}, damping.saving_s, False
+    if not all(estimate.groups[name].is_measured_at(count) for name, count in current.items()):
+        reason = "The cost per record is being measured."
+    elif small:
+        target = pending = _plan_scale_up(size, damping.pending, current, blocked)
+        reason = _describe_scale_up(small[0], groups[small[0]], current[small[0]])
+        is_urgent = size.is_catching_up or any(_is_urgent(groups[name], current[name]) for name in small)
+    else:
+        reduced = {
+            name: count if blocked[name] < 0 else min(count, groups[name].parallelism)
+            for name, count in current.items()
+        }
+        reduced = _apply_whole_job_policy(config, size, reduced)
+        saving_fraction = _compute_saving_fraction(size, current, reduced)
+        step_s = min(max(now_s - damping.time_s, 0.0), config.timing.smoothing_s)
+        saving_s = max(saving_s + saving_fraction * step_s, 0.0)
+        if all(groups[name].parallelism >= count for name, count in current.items()):
+            is_stuck = estimate.get_lag_s() > config.slack_s and not size.is_catching_up
+            reason = (
+                "The job lags, and no permitted scale-up would help."
+                if is_stuck
+                else "No forward group needs another size within its bounds."
+            )
+        elif not (reason := _find_scale_down_delay(config, estimate, size, saving_fraction, saving_s)):
+            target, reason = reduced, "The saving outweighs the cost of a rescale."
+    proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
+    return proposal, Damping(damping.changes, pending, now_s, saving_s)
+
+
+def _track_changes(damping: Damping, size: JobSize, current: Parallelism, now_s: float) -> Damping:
+    changes = {}
+    for name, count in current.items():
+        if (change := damping.changes.get(name)) is None:
+            changes[name] = GroupChange(count)
+        elif count != change.parallelism:
+            direction = 1 if count > change.parallelism else -1
+            changes[name] = GroupChange(count, direction, now_s, size.groups[name].known_load)
+    return Damping(damping.changes | changes, time_s=now_s) if changes else damping
+
+
+def _is_urgent(group: GroupSize, parallelism: int) -> bool:
+    """Return whether the group will be saturated before new nodes are ready. Announced load has time for them."""
+    is_announced = group.constraint in ("schedule", "window_burst", "daily_pattern")
+    return _is_overloaded(group, group.load if is_announced else max(group.load, group.required_load), parallelism)
+
+
+def _is_overloaded(group: GroupSize, load: float, parallelism: int) -> bool:
+    capacity = group.capacity
+    return capacity.predict_utilization(load, parallelism) > capacity.headroom.max_busiest_utilization
+
+
+def _get_blocked_direction(config: JobConfig, change: GroupChange, group: GroupSize, now_s: float) -> int:
+    """Return 1 if a scale-up would undo the group's last change too soon, -1 if a scale-down would, and otherwise 0."""
+    is_recent = now_s - change.time_s < config.timing.reversal_window_s
+    is_similar = change.load / SIMILAR_LOAD_RATIO <= group.known_load <= change.load * SIMILAR_LOAD_RATIO
+    return -change.direction if is_recent and is_similar and not _is_urgent(group, change.parallelism) else 0
+
+
+def _plan_scale_up(size: JobSize, pending: Parallelism, current: Parallelism, blocked: dict[str, int]) -> Parallelism:
+    # A size that followed a rising forecast would never be applied: it would always wait for its newest nodes.
+    if pending.keys() == current.keys() and not any(size.groups[name].is_too_small(pending[name]) for name in pending):
+        return {name: max(min(pending[name], size.groups[name].parallelism), count) for name, count in current.items()}
+    target = dict(current)
+    for name, group in size.groups.items():
+        headroom, count = group.capacity.headroom, current[name]
+        utilization = group.capacity.predict_utilization(
+            max(group.planned_load + group.drain_load, group.required_load), count
+        )
+        # A group joins another's scale-up if it is halfway to needing its own.
+        if blocked[name] <= 0 and 2 * utilization > headroom.target_utilization + headroom.max_utilization:
+            target[name] = max(group.parallelism, count)
+    return target
+
+
+def _describe_scale_up(name: str, group: GroupSize, parallelism: int) -> str:
+    if group.constraint in SCALE_UP_REASONS:
+        return SCALE_UP_REASONS[group.constraint].format(name)
+    utilization = group.capacity.predict_utilization(max(group.required_load, group.load), parallelism)
+    return f"The utilization of {name} is forecast to reach {utilization:.2f}."
+
+
+def _compute_saving_fraction(size: JobSize, current: Parallelism, reduced: Parallelism) -> float:
+    saved_count, slot_count = 0, 0.0
+    for name, group in size.groups.items():
+        count = current[name]
+        saved_count += max(count - max(reduced[name], group.state_parallelism), 0)
+        # Nearly idle subtasks share slots, so the groups that keep their size count by their load.
+        used_slots = min(count, group.load / size.headroom.target_utilization)
+        slot_count += count if reduced[name] < count else used_slots
+    # The band extends half as far below the target as above it.
+    ignored_fraction = (size.headroom.max_utilization / size.headroom.target_utilization - 1) / 2
+    return saved_count / max(slot_count, 1) - ignored_fraction
+
+
+def _find_scale_down_delay(
+    config: JobConfig, estimate: Estimate, size: JobSize, saving_fraction: float, saving_s: float
+) -> str:
+    """Return why a scale-down is not due, or "" if it is."""
+    if size.is_catching_up:
+        return "The job is catching up."
+    if any(group.skew.overloaded_s for group in estimate.groups.values()):
+        return "A scale-down waits for a rebalance."
+    trends = [source.trend for source in estimate.sources.values()]
+    min_rate = MIN_SOURCE_SHARE * sum([trend.rate for trend in trends])
+    confirmation_s = MIN_MEASURED_S if config.settings.advisory else config.timing.confirmation_s
+    if any(trend.duration_s < confirmation_s and trend.rate >= min_rate for trend in trends):
+        return "A scale-down waits for the arrival rate to settle."
+    cost_s = 0.0 if config.settings.advisory else config.timing.rescale_cost_s + get_pause_cost_s(config, estimate)
+    if saving_fraction <= 0 or saving_s < cost_s:
+        return "A scale-down does not outweigh the cost of a rescale yet, or would undo a recent scale-up."
+    return ""
+
+
+def _apply_whole_job_policy(config: JobConfig, size: JobSize, parallelism: Parallelism) -> Parallelism:
+    if config.settings.policy != "whole-job":
+        return parallelism
+    return {name: min(max(parallelism.values()), group.capacity.maximum) for name, group in size.groups.items()}
+
+
+def _complete_proposal(config: JobConfig, size: JobSize, proposal: Proposal, current: Parallelism) -> Proposal:
+    """Add the changes that are not damped, and each group's constraint."""
+    target, reason = dict(_apply_whole_job_policy(config, size, proposal.parallelism)), proposal.reason
+    if target != proposal.parallelism == current:
+        reason = "The whole-job policy runs all operators at one parallelism."
+    constraints: dict[str, Constraint] = {}
+    skewed = []
+    for name, group in size.groups.items():
+        capacity, constraints[name] = group.capacity, group.constraint
+        if capacity.upper_constraint == "external_limit" and target[name] > capacity.maximum:
+            target[name], constraints[name] = capacity.maximum, "external_limit"
+            reason = f"More subtasks did not raise the throughput of {name}."
+        elif target[name] > group.parallelism:
+            constraints[name] = "state_fit" if target[name] <= group.state_parallelism else "damping"
+            if config.settings.policy == "whole-job":
+                constraints[name] = "policy"
+        if config.environment.can_rebalance and capacity.estimate.skew.needs_rebalance:
+            skewed.append(name)
+    if skewed and target == current:
+        reason = f"One subtask of {skewed[0]} is overloaded while others are not."
+    return replace(proposal, parallelism=target, reason=reason, constraints=constraints, rebalance_groups=tuple(skewed))

@@ -1,0 +1,101 @@
+"""Estimates how a forward group's capacity departs from linear: contention, skew, and waits that busy time omits."""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+
+from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.costs import COST_STEP_BUSY_FRACTION
+from streamscale.autoscaler.decision import Headroom
+from streamscale.autoscaler.external_limit import CONFIRMATION_S, LimitDetector, limit_evidence_s
+from streamscale.autoscaler.timing import MIN_MEASURED_S
+
+MAX_COST_EXPONENT = 0.6  # a larger one means an external limit or a change of the cost
+# The weight of the earlier estimate of the exponent, as a squared logarithm of a parallelism ratio.
+EXPONENT_PRIOR_WEIGHT = 0.1
+
+
+class Gauges(NamedTuple):
+    """The busy fractions of a group's mean subtask, busiest subtask and busiest key group."""
+
+    mean: float
+    busiest: float
+    hottest: float
+
+
+class Contention(msgspec.Struct, frozen=True, gc=False):
+    """The cost per record is proportional to parallelism ** exponent."""
+
+    exponent: float = 0.0
+    # Of the last measurement in which the fixed cost did not hide the cost per input record.
+    parallelism: int = 0
+    cost_s: float = 0.0
+
+    def add_cost(self, parallelism: int, load: float, input_rate: float) -> "Contention":
+        if load <= COST_STEP_BUSY_FRACTION * parallelism or input_rate <= 0:
+            return Contention(self.exponent)
+        exponent, cost_s = self.exponent, load / input_rate
+        if self.parallelism not in (0, parallelism):
+            size_change = math.log(parallelism / self.parallelism)
+            measured = math.log(cost_s / self.cost_s) / size_change
+            if abs(measured) < MAX_COST_EXPONENT:
+                exponent += (measured - exponent) / (1 + EXPONENT_PRIOR_WEIGHT / size_change**2)
+        return Contention(max(exponent, 0.0), parallelism, cost_s)
+
+
+class Skew(msgspec.Struct, frozen=True):
+    gauges: Gauges = Gauges(0.0, 0.0, 0.0)  # smoothed, in this generation
+    residual: float = 1.0  # the busiest subtask's load over the mean, as far as rebalancing leaves it
+    overloaded_s: float = 0.0  # for how long more skew than that has overloaded one subtask
+
+    @property
+    def needs_rebalance(self) -> bool:
+        return self.overloaded_s >= CONFIRMATION_S
+
+    def add_gauges(
+        self, config: JobConfig, headroom: Headroom, sample: Gauges, duration_s: float, is_reassigned: bool
+    ) -> "Skew":
+        weight, (mean, busiest, hottest) = duration_s / (duration_s + MIN_MEASURED_S * (not is_reassigned)), self.gauges
+        mean += weight * (sample.mean - mean)
+        busiest += weight * (sample.busiest - busiest)
+        hottest += weight * (sample.hottest - hottest)
+        skew = max(busiest / max(mean, hottest, COST_STEP_BUSY_FRACTION), 1.0) if sample.mean else self.residual
+        if self.needs_rebalance and (is_reassigned or not config.environment.can_rebalance):
+            # Key-group loads are averages, so the first rebalance after a change sees only a part of it.
+            accepted_share = 1 / 2 if config.environment.can_rebalance else 1.0
+        else:
+            accepted_share = duration_s / (duration_s + config.timing.reversal_window_s)
+        residual = min(self.residual + accepted_share * (skew - self.residual), skew)
+        limit = headroom.max_busiest_utilization
+        is_overloaded = (
+            busiest > limit and skew * min(headroom.target_utilization, headroom.max_utilization / residual) > limit
+        )
+        overloaded_s = self.overloaded_s + limit_evidence_s(duration_s) if is_overloaded and not is_reassigned else 0.0
+        return Skew(Gauges(mean, busiest, hottest), residual, overloaded_s)
+
+
+class Saturation(msgspec.Struct, frozen=True, gc=False):
+    """The busy fraction at which the group's subtasks are saturated, as when they wait for fetches or a core."""
+
+    busy_fraction: float = 1.0
+    expiry_time_s: float = 0.0
+
+
+class GroupEstimate(msgspec.Struct, frozen=True):
+    parallelism: int = 0
+    measured_s: float = 0.0  # at this parallelism
+    contention: Contention = Contention()
+    skew: Skew = Skew()
+    saturation: Saturation = Saturation()
+    detector: LimitDetector = LimitDetector()
+
+    @property
+    def hot_share(self) -> float:
+        """The share of the group's load that is in its busiest key group."""
+        mean, _, hottest = self.skew.gauges
+        return min(hottest / mean / self.parallelism, 1.0) if mean else 0.0
+
+    def is_measured_at(self, parallelism: int) -> bool:
+        """Return whether a rescale may rely on the group's costs."""
+        return self.parallelism == parallelism and self.measured_s >= MIN_MEASURED_S and not self.detector.is_comparing

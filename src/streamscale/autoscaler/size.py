@@ -1,0 +1,162 @@
+"""The second step of the policy: the size that each forward group needs, whatever it has now."""
+
+import msgspec
+
+from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, build_capacity
+from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.decision import Constraint, Headroom
+from streamscale.autoscaler.demand import forecast_demand, get_notice_s
+from streamscale.autoscaler.estimate import SHORTFALL_SHARE, Estimate
+from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
+from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
+from streamscale.autoscaler.samples import Observation
+from streamscale.graph.fitting import count_subtasks_for_state
+
+# A backlog should be gone this many times the slack, or the pause of a rescale, after its capacity is ready.
+DRAIN_FACTOR = 10.0
+
+
+class GroupSize(msgspec.Struct, frozen=True):
+    """Loads are those of compute_loads."""
+
+    capacity: GroupCapacity
+    load: float  # at the current arrival rates
+    known_load: float  # with the schedules, windows and returning load that are due; without extrapolation
+    required_load: float  # the group is too small if this exceeds Headroom.max_utilization
+    planned_load: float  # what a rescale sizes for, at the target utilization
+    drain_load: float  # what a backlog adds to planned_load
+    reserved_load: float  # what the group reserves slots for while its size stays
+    parallelism: int  # for planned_load and drain_load, within the bounds
+    steady_parallelism: int  # for planned_load alone
+    constraint: Constraint
+    state_bytes: int
+    state_parallelism: int  # the fewest subtasks whose disks hold the state
+
+    def is_too_small(self, parallelism: int) -> bool:
+        capacity = self.capacity
+        limit = capacity.headroom.max_utilization + ROUNDING_TOLERANCE
+        return parallelism < self.parallelism and capacity.predict_utilization(self.required_load, parallelism) > limit
+
+
+class JobSize(msgspec.Struct, frozen=True):
+    groups: dict[str, GroupSize]
+    headroom: Headroom
+    is_catching_up: bool  # a backlog exists, and every group can outrun the arrivals
+
+
+def size_job(
+    config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom, now_s: float
+) -> JobSize:
+    graph, target = config.graph, headroom.target_utilization
+    capacities = {name: build_capacity(config, estimate, observation, headroom, name, now_s) for name in graph.groups}
+    max_loads = {name: capacity.get_max_load() for name, capacity in capacities.items()}
+    demands = {name: forecast_demand(config, estimate, headroom, name, now_s) for name in graph.sources}
+    rates = {name: source.trend.rate for name, source in estimate.sources.items()}
+    current = compute_reachable_loads(graph, estimate, rates, max_loads)
+    known, required, planned = (
+        current if each == rates else compute_reachable_loads(graph, estimate, each, max_loads)
+        for each in (
+            {name: demand.known for name, demand in demands.items()},
+            {name: demand.required for name, demand in demands.items()},
+            {name: demand.planned for name, demand in demands.items()},
+        )
+    )
+    frequent_bursts, scheduled_bursts = _compute_burst_loads(config, estimate, observation, target, now_s)
+    drain_loads, late_share = _compute_drain_loads(config, estimate, observation, capacities, current)
+    demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
+    groups = {}
+    for name, capacity in capacities.items():
+        burst_load = frequent_bursts.get(name, 0.0) + scheduled_bursts.get(name, 0.0)
+        required_load, planned_load = max(required[name], burst_load), max(planned[name], burst_load)
+        constraint = "window_burst" if burst_load > planned[name] else demand_constraint
+        count = steady_count = capacity.find_parallelism(planned_load)
+        drain_load = 0.0
+        if drain_loads and drain_loads[name]:
+            # Catching up uses the headroom too.
+            drain_load = max((current[name] + drain_loads[name]) * target / SHORTFALL_SHARE - planned_load, 0.0)
+            late_load = current[name] + late_share * drain_loads[name]
+            required_load = max(required_load, late_load * headroom.max_utilization / SHORTFALL_SHARE)
+            count = capacity.find_parallelism(planned_load + drain_load)
+            constraint = "backlog" if count > steady_count else constraint
+        if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:
+            # Its subtasks can be idle behind a lock, so its load does not show that a probe is needed.
+            count, required_load = capacity.maximum + 1, 2 * capacity.maximum
+        if count > capacity.maximum:
+            constraint = capacity.upper_constraint
+        elif count < capacity.minimum:
+            constraint = "min_parallelism"
+        elif current[name] * capacity.estimate.hot_share > target:
+            constraint = "hot_key"
+        operators = graph.groups[name].operators
+        if any(source.lagging_partition is not None and key in operators for key, source in estimate.sources.items()):
+            constraint = "partition_backlog"
+        state_bytes = sum([observation.latest[operator].state_bytes for operator in operators])
+        groups[name] = GroupSize(
+            capacity,
+            current[name],
+            max(known[name], burst_load),
+            required_load,
+            planned_load,
+            drain_load,
+            max(known[name], min(required[name], planned[name]), scheduled_bursts.get(name, 0.0)),
+            min(max(count, capacity.minimum), capacity.maximum),
+            min(max(steady_count, capacity.minimum), capacity.maximum),
+            constraint,
+            state_bytes,
+            count_subtasks_for_state(state_bytes, config.environment.disk_per_node_bytes),
+        )
+    return JobSize(groups, headroom, drain_loads is not None)
+
+
+def _compute_burst_loads(
+    config: JobConfig, estimate: Estimate, observation: Observation, target_utilization: float, now_s: float
+) -> tuple[GroupLoads, GroupLoads]:
+    """Return the loads that process bursts of firings within the slack: of frequent ones, and of those due soon."""
+    frequent, scheduled = {}, {}
+    for name, firings in estimate.firings.items():
+        notice_s, due_count = get_notice_s(estimate.get_lead_s(config)), observation.latest[name].due_count
+        interval_s = 2 * (notice_s + config.timing.reversal_window_s)
+        # The time for a burst is already limited by the slack, so it gets no more headroom than catching up needs.
+        rate = max(firings.burst_count, due_count / 2) / config.slack_s * target_utilization / SATURATED_BUSY_FRACTION
+        if max(firings.period_s, now_s - firings.open_cycle.start_s) <= interval_s:
+            frequent[name] = rate
+        elif due_count or abs(firings.next_time_s - now_s) <= notice_s:
+            scheduled[name] = rate
+    frequent_loads, scheduled_loads = (
+        compute_loads(config.graph, estimate, {}, rates) if rates else {} for rates in (frequent, scheduled)
+    )
+    return frequent_loads, scheduled_loads
+
+
+def _compute_drain_loads(
+    config: JobConfig,
+    estimate: Estimate,
+    observation: Observation,
+    capacities: dict[str, GroupCapacity],
+    loads: GroupLoads,
+) -> tuple[GroupLoads | None, float]:
+    """Return the loads that drain the backlog, or None if none can, and the share of them that is worth a rescale."""
+    lag_s = estimate.get_lag_s()
+    if lag_s <= config.slack_s:
+        return None, 0.0
+    is_stalled = any(
+        not observation.intervals[name].records_in and source.lag_s == lag_s
+        for name, source in estimate.sources.items()
+        if name in observation.intervals
+    )
+    if is_stalled or any(capacity.estimate.detector.limit for capacity in capacities.values()):
+        return dict.fromkeys(loads, 0.0) if is_stalled else None, 0.0
+    planned_s = drain_s = DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1])
+    rates = {name: source.trend.rate + source.backlog / planned_s for name, source in estimate.sources.items()}
+    work_s = {
+        name: max(load - loads[name], 0.0) * planned_s
+        for name, load in compute_loads(config.graph, estimate, rates).items()
+    }
+    for name, capacity in capacities.items():
+        # A group gets at most twice its steady capacity, or four subtasks.
+        max_load = min(capacity.get_max_load(), 2 * max(loads[name] / capacity.headroom.target_utilization, 2))
+        spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
+        if work_s[name] and spare_load <= 0:
+            return None, 0.0
+        drain_s = max(drain_s, work_s[name] / spare_load if work_s[name] else 0.0)
+    return {name: each_s / drain_s for name, each_s in work_s.items()}, (1 - config.slack_s / lag_s) / 2

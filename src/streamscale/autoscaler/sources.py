@@ -1,0 +1,59 @@
+"""Estimates one source's arrival rate and backlog."""
+
+import msgspec
+from msgspec.structs import replace
+
+from streamscale.autoscaler.bursts import Bursts
+from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
+from streamscale.autoscaler.daily_pattern import DailyPattern
+from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.autoscaler.samples import Interval
+from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.trend import Trend
+
+OUTAGE_FRACTION = 0.05  # of the recent peak rate
+# One of more than two partitions that has this share of the backlog is reported instead of drained.
+CONCENTRATED_BACKLOG_SHARE = 0.8
+
+
+class SourceEstimate(msgspec.Struct, frozen=True):
+    trend: Trend = Trend()
+    pattern: DailyPattern = DailyPattern()
+    bursts: Bursts = Bursts()
+    outage_time_s: float | None = None  # when the rate was last below OUTAGE_FRACTION of its recent peak
+    # The rate that is likely to return faster than nodes start: that of recurring bursts, or from before an outage.
+    returning_rate: float = 0.0
+    unsampled: tuple[float, float] = (0.0, 0.0)  # (duration_s, record count) of the arrivals since the last sample
+    backlog: int = 0  # without that of lagging_partition
+    lag_s: float = 0.0  # backlog in seconds of arrivals
+    lagging_partition: str | None = None
+
+    def add_arrivals(self, config: JobConfig, time_s: float, interval: Interval, lead_s: float) -> "SourceEstimate":
+        # The first epoch of a generation counts arrivals from before the generation started.
+        if interval.starts_generation and interval.duration_s <= 2 * MIN_MEASURED_S:
+            return self
+        duration_s, count = self.unsampled[0] + interval.duration_s, self.unsampled[1] + interval.records_arrived
+        # A backlog absorbs variation within the slack, so a longer freshness target allows longer samples.
+        sample_s = min(config.slack_s - STEADY_LAG_S, config.timing.smoothing_s / 2)
+        if self.trend.sample_count and duration_s + interval.duration_s / 2 < sample_s:
+            return replace(self, unsampled=(duration_s, count))
+        timing = config.timing
+        trend = self.trend.add_sample((time_s, duration_s, count / duration_s), timing.trend_s)
+        pattern = self.pattern.add_rate(time_s / timing.day_s, duration_s / timing.day_s, trend.rate)
+        bursts = self.bursts.add_rate(time_s, duration_s, trend.rate, trend.margin, lead_s, timing.hold_s)
+        recent_peak = pattern.get_recent_peak(timing.hold_s / timing.day_s)
+        outage_time_s = time_s if trend.rate < OUTAGE_FRACTION * recent_peak else self.outage_time_s
+        is_outage = outage_time_s is not None and time_s - outage_time_s < timing.reversal_window_s
+        returning_rate = max(bursts.get_recurring_rate(), recent_peak * is_outage)
+        return SourceEstimate(trend, pattern, bursts, outage_time_s, returning_rate)
+
+    def add_backlog(self, sample: OperatorMetrics, interval: Interval, slack_s: float) -> "SourceEstimate":
+        # Without arrivals, a backlog is as long as it takes to read.
+        rate = max(self.trend.rate or interval.records_in / interval.duration_s, 1.0)
+        is_concentrated = (
+            sample.max_partition_backlog > max(slack_s * rate, CONCENTRATED_BACKLOG_SHARE * sample.backlog)
+            and sample.partition_count > 2
+        )
+        backlog = sample.backlog - sample.max_partition_backlog * is_concentrated
+        partition = sample.max_backlog_partition if is_concentrated else None
+        return replace(self, backlog=backlog, lag_s=backlog / rate, lagging_partition=partition)
