@@ -27,7 +27,7 @@ def recover_placement(current, demand, nodes):
     return recovery.place_lost_subtasks(current, lost_slots, demand, nodes)
 
 
-@pytest.mark.parametrize(("scale", "max_imbalance"), [(1, 1.1), (6, 1.08), (200, 1.04)])
+@pytest.mark.parametrize(("scale", "max_imbalance"), [(1, 1.16), (6, 1.13), (200, 1.04)])
 def test_busiest_survivor_stays_near_the_mean(scale, max_imbalance):
     _, reserved, current = create_deep_job(scale)
     demand = {name: GroupDemand(group.parallelism, 0.75 * group.reserved_slots) for name, group in reserved.items()}

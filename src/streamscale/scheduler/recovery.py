@@ -63,5 +63,7 @@ def place_lost_subtasks(
     ]
     own_slots = {node_id: each.reserved_slots for node_id, each in get_footprints(current, current, demand).items()}
     nodes = {key: replace(node, free_slots=node.free_slots + own_slots.get(key, 0.0)) for key, node in nodes.items()}
-    result = level_job(current, demand, nodes, LevellingOptions(limit, lost_slots, absorbing_groups))
+    # Moving a surviving subtask prolongs the restore, so a worker may lose a third of its idle time first.
+    options = LevellingOptions(limit, lost_slots, absorbing_groups, move_limit=limit + (1 - limit) / 3)
+    result = level_job(current, demand, nodes, options)
     return result.weighted if result else None
