@@ -8,12 +8,6 @@ from streamscale.control.views import ClusterSettings
 from streamscale.scheduler.ledger import LedgerNode
 
 MAX_FAILURES_PER_CYCLE = 8
-# (curve seconds, minimum in wall-clock seconds)
-INTERVAL_S = (60.0, 1.0)
-SMALL_JOB_COOLDOWN_S = (300.0, 5.0)
-LARGE_JOB_COOLDOWN_S = (1800.0, 30.0)  # its own rescales consolidate it
-RETRY_DELAY_S = (600.0, 3.0)  # for a job whose subtasks found no room
-GROWTH_COOLDOWN_S = (600.0, 10.0)
 
 
 class Consolidator:
@@ -26,7 +20,7 @@ class Consolidator:
 
     def record_growth(self, now_s: float) -> None:
         """Postpone consolidation: capacity that is free while nodes are being requested will soon be needed."""
-        self._next_run_s = now_s + self._settings.compress_duration(*GROWTH_COOLDOWN_S)
+        self._next_run_s = now_s + self._settings.timing.growth_cooldown_s
 
     def consolidate_nodes(self, cycle: Cycle, releasable_node_ids: set[str]) -> None:
         now_s = cycle.now_s
@@ -35,7 +29,7 @@ class Consolidator:
             return
         if now_s < self._next_run_s:
             return
-        self._next_run_s = now_s + self._settings.compress_duration(*INTERVAL_S)
+        self._next_run_s = now_s + self._settings.timing.consolidation_interval_s
         nodes = [node for node in cycle.ledger.nodes.values() if node.is_in_use and node.is_ready]
         free_slots = sum(max(0.0, node.free_slots) for node in nodes)
         surplus_count, failure_count = len(nodes) - self._settings.min_nodes, 0
@@ -57,7 +51,8 @@ class Consolidator:
         accepted = cycle.accepted.get(job.view.name)
         if accepted and accepted[1] != job.current:  # it moves anyway
             return bool(job.view.placement)
-        cooldown_s = SMALL_JOB_COOLDOWN_S if job.fits_one_slot else LARGE_JOB_COOLDOWN_S
+        timing = self._settings.timing
+        cooldown_s = timing.small_job_cooldown_s if job.fits_one_slot else timing.large_job_cooldown_s
         return (
             cycle.is_movable(job)
             and job.is_measured
@@ -65,7 +60,7 @@ class Consolidator:
             and job.decision.deferral is None
             and not job.decision.is_catching_up
             and not job.view.restarts_to_rescale
-            and cycle.now_s - job.moved_at_s >= self._settings.compress_duration(*cooldown_s)
+            and cycle.now_s - job.moved_at_s >= cooldown_s
         )
 
     def _empty_node(self, cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:
@@ -79,7 +74,7 @@ class Consolidator:
                 if cycle.try_move(job, move, use_empty_nodes=False):
                     moved.append((job, previous))
                     continue
-            self._retry_at_s[job] = cycle.now_s + cycle.settings.compress_duration(*RETRY_DELAY_S)
+            self._retry_at_s[job] = cycle.now_s + cycle.settings.timing.consolidation_retry_s
             for moved_job, previous in moved:
                 cycle.restore_move(moved_job, previous)
             return False

@@ -157,7 +157,7 @@ class Cycle:
     def estimate_deferred_node_count(self) -> int:
         """Return the new nodes that deferred_starts need, by their slots alone. Needs the pending moves."""
         if not self.deferred_starts or all(self.jobs[name].view.placement for name in self.pending_jobs):
-            return 0  # the ready nodes may still have room for them
+            return 0  # the ready nodes may still have capacity for them
         needed_slots = sum(get_total_slots(job.demand) for job in self.deferred_starts)
         needed_slots -= sum(node.capacity.slot_count for node in self.ledger.nodes.values() if not node.footprints)
         node_count = int(needed_slots / self.settings.node_capacity.slot_count)

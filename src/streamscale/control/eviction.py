@@ -4,13 +4,10 @@ from collections.abc import Collection, Mapping
 
 from streamscale.control.cycle import Cycle, Move, isolate_errors
 from streamscale.control.job import ManagedJob
-from streamscale.control.migration import MIGRATION_DELAY_S, MIGRATION_FILL_LIMIT, try_migration
+from streamscale.control.migration import MIGRATION_FILL_LIMIT, try_migration
 from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
 
-# A slow node is replaced after this time, or after a node's start-up time if that is longer: a slowdown that has not
-# lasted as long will probably end before the replacement arrives. See ClusterSettings.compress_duration.
-SLOW_NODE_TIMEOUT_S = (60.0, 15.0)
 RELAPSE_WINDOW_S = 300.0  # a node that is slow again within this time counts as slow throughout
 MAX_REPLACED_NODE_FRACTION = 0.05  # at one time, but at least one node
 
@@ -24,7 +21,7 @@ class SlowNodeReplacer:
         slow_ids = [node_id for node_id, speed in measured_speeds.items() if speed < SLOW_NODE_SPEED]
         periods = {key: period for key, period in self._slow_periods.items() if now_s - period[1] < RELAPSE_WINDOW_S}
         self._slow_periods = periods | {key: (periods.get(key, (now_s, now_s))[0], now_s) for key in slow_ids}
-        timeout_s = max(settings.node_startup_s, settings.compress_duration(*SLOW_NODE_TIMEOUT_S))
+        timeout_s = max(settings.node_startup_s, settings.timing.slow_node_timeout_s)
         due_ids = [node_id for node_id in slow_ids if now_s - self._slow_periods[node_id][0] > timeout_s]
         max_count = max(1, int(MAX_REPLACED_NODE_FRACTION * len(ledger.nodes))) if settings.can_replace_nodes else 0
         for node_id in sorted(due_ids, key=ledger.speeds.__getitem__)[:max_count]:
@@ -71,7 +68,7 @@ def _accept_or_reserve(cycle: Cycle, job: ManagedJob, move: Move) -> bool:
 
 def _awaits_first_scale_up(cycle: Cycle, job: ManagedJob) -> bool:
     """A reservation follows the first sample, but the policy rescales only after a few more."""
-    is_new = cycle.now_s - job.first_measured_at_s < cycle.settings.compress_duration(*MIGRATION_DELAY_S)
+    is_new = cycle.now_s - job.first_measured_at_s < cycle.settings.timing.migration_delay_s
     return is_new and job.decision is not None and any(group.utilization > 1 for group in job.decision.groups.values())
 
 

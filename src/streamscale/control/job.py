@@ -29,9 +29,6 @@ SMALL_JOB_SLOTS = 0.2
 # A smaller relative change of load or state leaves the job's footprints as they are.
 DEMAND_RESOLUTION = 0.01
 MAX_RETRY_DELAY_S = 60.0
-# Reservations do not fall while a job is paused, nor for this long after it is started or resumed: its input may
-# not have begun yet. The exception is release_unused_slots. See ClusterSettings.compress_duration.
-RESERVATION_HOLD_S = (600.0, 15.0)
 
 
 class ManagedJob:
@@ -143,7 +140,7 @@ class ManagedJob:
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
         if self.view.settings.paused or not self.is_measured:
-            self._held_until_s = now_s + cluster.compress_duration(*RESERVATION_HOLD_S)
+            self._held_until_s = now_s + cluster.timing.reservation_hold_s
         if not decision.is_measured or is_rescaling:
             return False
         if not self.is_measured:

@@ -21,8 +21,6 @@ from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, Ledger
 
-# For this long after a shortage of capacity, no job gets subtasks for its backlog.
-SHORTAGE_HOLD_S = (1800.0, 15.0)  # see ClusterSettings.compress_duration
 # Assumed for a job in the restart mode until one of its rescales has been measured.
 RESTART_PAUSE_S = 3.0
 
@@ -242,7 +240,7 @@ class ControlLoop:
         plan_evictions(cycle, self._terminating_node_ids)
         self._replacer.plan_replacements(cycle, self._node_speeds.speeds)
         resize_jobs(is_catching_up=True)
-        end_s = cycle.now_s + self.settings.compress_duration(*SHORTAGE_HOLD_S)
+        end_s = cycle.now_s + self.settings.timing.shortage_hold_s
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)
         return refusals
 

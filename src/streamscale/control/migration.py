@@ -12,8 +12,6 @@ from streamscale.scheduler.ledger import Ledger
 
 # An overloaded node is lowered to this reserved fraction, and moved subtasks fill other nodes up to it.
 MIGRATION_FILL_LIMIT = 0.97
-# After a step in traffic the policy scales up within this time. A migration in flight would delay that.
-MIGRATION_DELAY_S = (10.0, 4.0)  # see ClusterSettings.compress_duration
 # A worker that is busier than this cannot catch up after a stall. Its load moves at once, to the nodes that are ready.
 URGENT_BUSY_FRACTION = 0.9
 # A migration that leaves workers overloaded must lower the load of the busiest one by this fraction.
@@ -112,7 +110,7 @@ class OverloadMigrator:
                 cycle.request_nodes(job, move)
             return
         is_urgent = self._is_urgent(job)
-        is_due = now_s - since_s >= cycle.settings.compress_duration(*MIGRATION_DELAY_S)
+        is_due = now_s - since_s >= cycle.settings.timing.migration_delay_s
         if not (is_due or is_urgent or node_count or name in self._interim_jobs):
             return
         if name not in cycle.pending_jobs:

@@ -19,8 +19,6 @@ from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_tot
 PARTIAL_STEP_COUNT = 64
 # Nodes that are due within this time are awaited: an additional rescale would still be in flight when they arrive.
 NODE_ARRIVAL_WINDOW_S = 3.0
-# Limits how often a job that does not fit is placed again. See ClusterSettings.compress_duration.
-REFUSAL_BACK_OFF_S = (60.0, 2.0)
 # GroupDecision.steady_parallelism is not damped, so a job this close to it is left alone.
 RECLAIM_TOLERANCE = 0.1
 
@@ -89,7 +87,7 @@ class Resizer:
             return refusal
         partial = _find_partial_move(job, move, cycle.find_future_placement)
         if partial is None or cycle.try_move(job, partial):
-            self._refusals[job] = refusal, cycle.now_s + cycle.settings.compress_duration(*REFUSAL_BACK_OFF_S)
+            self._refusals[job] = refusal, cycle.now_s + cycle.settings.timing.refusal_back_off_s
         else:
             cycle.reserve_move(job, partial)
         demand, groups = partial.demand if partial else job.demand, job.decision.groups

@@ -4,7 +4,7 @@ import msgspec
 
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings
-from streamscale.control.time_compression import compress_duration
+from streamscale.control.timing import ControlTiming, build_control_timing
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
@@ -22,8 +22,9 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     min_spare_slots: int = 0
     can_replace_nodes: bool = True  # False if a new node is unlikely to be better than a slow one
 
-    def compress_duration(self, curve_s: float, minimum_s: float) -> float:
-        return compress_duration(curve_s, minimum_s, self.time_scale)
+    @property
+    def timing(self) -> ControlTiming:
+        return build_control_timing(self.time_scale)
 
 
 class NodeView(msgspec.Struct, frozen=True):

@@ -47,7 +47,7 @@ class NodeDraft:
     def find_slot_index(
         self, reserved_slots: float, state_bytes: int, fill_limit: float, group: str = ""
     ) -> int | None:
-        """Return the fullest slot that has room and does not run group yet, or None."""
+        """Return the fullest slot that has capacity and does not run group yet, or None."""
         slot_count, reserved_slots = len(self.worker_slots), self.scale_slots(reserved_slots)
         # The margin below a full node applies only to pooled slots: a job can always use one thread per slot.
         node_limit = slot_count * fill_limit if self.is_shared else slot_count

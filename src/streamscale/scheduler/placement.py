@@ -28,7 +28,7 @@ class PlacementOptions(msgspec.Struct, frozen=True):
     packs_by_shares: bool = False  # unequal shares may save nodes
     degraded_limit: float = math.inf  # but not so many that the mean load exceeds this after the loss of a node
     min_node_count: int = 0
-    # Adds a node to the ledger when no other has room, or returns None if the cluster cannot grow.
+    # Adds a node to the ledger when no other has capacity, or returns None if the cluster cannot grow.
     add_node: Callable[[], LedgerNode | None] | None = None
 
 
@@ -100,7 +100,7 @@ class _PlacementDraft:
                     self._remove_subtasks(draft, [subtask])
 
     def add_missing(self) -> bool:
-        """Place every missing subtask. A job that fits one slot gets one worker, if any node has room for it."""
+        """Place every missing subtask. A job that fits one slot gets one worker, if any node can hold it."""
         if not any(self._missing.values()):
             return True
         own_drafts = self._get_open_drafts(self._drafts.values())
@@ -167,7 +167,7 @@ class _PlacementDraft:
         return is_usable and node.accepts_subtasks and node.node_id not in self._options.node_limits
 
     def _get_open_drafts(self, drafts: Iterable[NodeDraft]) -> list[NodeDraft]:
-        """Return the job's own nodes that have room for its smallest subtask, fullest first."""
+        """Return the job's own nodes that have capacity for its smallest subtask, fullest first."""
         smallest_slots = min(self._subtask_slots.values())
         return self._sort_emptiest_first(
             draft
@@ -195,7 +195,7 @@ class _PlacementDraft:
     ) -> Iterator[NodeDraft]:
         """Yield own_drafts, other jobs' nodes, empty nodes and new nodes, in that order."""
         yield from own_drafts
-        # The index counts this job's present footprints, so it understates the room on their nodes.
+        # The index counts this job's present footprints, so it understates the capacity on their nodes.
         nodes = self._ledger.nodes
         vacated = (nodes[node_id] for node_id in self._ledger.get_footprints(self._job) if node_id in nodes)
         empty_nodes = []

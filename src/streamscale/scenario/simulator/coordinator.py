@@ -27,7 +27,15 @@ from streamscale.scenario.simulator.dataflow import Dataflow
 from streamscale.scenario.simulator.nodes import NodePool
 from streamscale.scenario.simulator.skew import get_key_group_weights
 from streamscale.scenario.simulator.topology import sum_by_index
-from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, GroupDemand, NodeCapacity, NodeHeadroom, WeightedPlacement
+from streamscale.scheduler.admission import Reservation, find_refusal
+from streamscale.scheduler.demand import (
+    WORKER_MEMORY_BYTES,
+    GroupDemand,
+    NodeCapacity,
+    NodeHeadroom,
+    WeightedPlacement,
+    get_worker_slots,
+)
 from streamscale.scheduler.recovery import find_state_overflow, place_lost_subtasks
 
 RECOVERY_RETRY_S = 1.0
@@ -87,13 +95,9 @@ class Coordinator:
         self._deploy_assignment(job, job.assignment)
 
     def begin_rescale(self, action: PlacementAction) -> None:
-        """Start a rescale, unless the coordinator's admission check refuses it."""
+        """Start a rescale, unless an admission check refuses it."""
         name, job, now_s = action.job, self.jobs[action.job], self._clock.now_s
-        current, state_bytes = job.assignment, self._sum_state_bytes(job)
-        free_bytes = {node_id: headroom.free_disk_bytes for node_id, headroom in self._measure_headroom().items()}
-        if find_state_overflow(
-            current.placement, action.placement, state_bytes, free_bytes, current.shares, action.shares
-        ):
+        if self._is_refused(job, action):
             self.rescales.append(
                 RescaleMeasurement(
                     name, now_s, now_s, False, job.get_operator_parallelism(), 0, 0.0, reason=action.reason
@@ -104,7 +108,7 @@ class Coordinator:
         job.last_generation += 1
         key_group_count, stats = job.spec.table.key_groups, self._get_key_group_stats(job)
         assignment = build_assignment(
-            job.last_generation, action.placement, key_group_count, current, stats, action.shares
+            job.last_generation, action.placement, key_group_count, job.assignment, stats, action.shares
         )
         assignment = msgspec.structs.replace(assignment, node_speeds=action.node_speeds)
         previous = None if self._restarts_to_rescale else job.assignment
@@ -250,6 +254,33 @@ class Coordinator:
         remaining_s = load_s * max(0.0, 1 - round_count * (1 - round_ratio))
         handover_s = min(load_s, remaining_s + change_ratio * self._interval_s)
         return round_count * load_s / constants.PREFETCH_NETWORK_SHARE, constants.SWITCH_PAUSE_S + handover_s
+
+    def _is_refused(self, job: RunningJob, action: PlacementAction) -> bool:
+        """Apply the coordinator's check of the disks, and the agents' checks of their slots."""
+        current, headroom = WeightedPlacement(job.assignment.placement, job.assignment.shares), self._measure_headroom()
+        free_bytes = {node_id: node.free_disk_bytes for node_id, node in headroom.items()}
+        if find_state_overflow(
+            current.placement, action.placement, self._sum_state_bytes(job), free_bytes, current.shares, action.shares
+        ):
+            return True
+        dataflow, layout = self._dataflow, self._dataflow.layout
+        loads = layout.sum_by_worker(dataflow.topology.sum_by_group(dataflow.loads), dataflow.get_record_shares())
+        is_own = layout.worker_jobs == job.index
+        own, others = (
+            sum_by_index(layout.worker_nodes, loads * mask, len(self._nodes.intervals)) for mask in (is_own, ~is_own)
+        )
+        target = WeightedPlacement(action.placement, action.shares)
+        demand = {
+            name: GroupDemand(len(slots), action.subtask_loads[name] * len(slots))
+            for name, slots in action.placement.items()
+        }
+        requested: dict[int, float] = defaultdict(float)  # by node index
+        for slot, load in get_worker_slots(target, demand).items():
+            requested[self._nodes.indexes[slot.node_id]] += min(1.0, load)
+        return any(
+            find_refusal(self._capacity, Reservation(others[index]), Reservation(own[index]), Reservation(load), False)
+            for index, load in requested.items()
+        )
 
     def _measure_headroom(self) -> dict[str, NodeHeadroom]:
         capacity = self._capacity
