@@ -12,6 +12,7 @@ import msgspec
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.records import JobSummary, ProgramRef
 from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand, WorkerEvent
+from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
 PROTOCOL_VERSION = 4
@@ -27,14 +28,6 @@ ALL_SLOTS = -1
 UNKNOWN_ATTEMPT = -1
 
 _command_decoder: msgspec.msgpack.Decoder[Deploy | Prefetch] = msgspec.msgpack.Decoder(Deploy | Prefetch)
-
-
-class Reservation(msgspec.Struct, frozen=True, array_like=True):
-    """What one worker may use. cpu is a fraction of its slot, at most 1."""
-
-    cpu: float = 0.0
-    memory_bytes: int = 0
-    disk_bytes: int = 0
 
 
 class WorkerSpec(msgspec.Struct, frozen=True, array_like=True):

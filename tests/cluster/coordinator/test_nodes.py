@@ -1,5 +1,6 @@
 from streamscale.cluster.coordinator.nodes import NodeTable
-from streamscale.cluster.node_protocol import HostedJob, NodeStatus, Reservation
+from streamscale.cluster.node_protocol import HostedJob, NodeStatus
+from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
 

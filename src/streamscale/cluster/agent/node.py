@@ -11,7 +11,7 @@ from streamscale.cluster.agent.coordinator_links import CoordinatorLink
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
-from streamscale.cluster.agent.reservations import WorkerAccount, find_refusal, sum_reservations
+from streamscale.cluster.agent.reservations import WorkerAccount, sum_reservations
 from streamscale.cluster.agent.store_monitor import StoreMonitor
 from streamscale.cluster.agent.worker_process import WorkerProcess
 from streamscale.cluster.node_protocol import (
@@ -27,6 +27,7 @@ from streamscale.cluster.node_protocol import (
 )
 from streamscale.cluster.records import ProgramRef
 from streamscale.engine.protocol import Deploy, EpochDone, Failed, MetricsReport, Stalled, StartEpoch, WorkerEvent
+from streamscale.scheduler.admission import find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
 

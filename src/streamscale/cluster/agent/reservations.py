@@ -1,12 +1,9 @@
-"""Decides whether a job's workers fit on the node. No I/O."""
+"""Accounts for what the node's workers have reserved and use. No I/O."""
 
 from collections.abc import Iterable
 
-from streamscale.cluster.node_protocol import Reservation
 from streamscale.engine.protocol import MetricsReport
-from streamscale.scheduler.demand import NodeCapacity
-
-_ROUNDING_TOLERANCE = 1e-6
+from streamscale.scheduler.admission import Reservation
 
 
 class WorkerAccount:
@@ -51,17 +48,3 @@ def sum_reservations(reservations: Iterable[Reservation]) -> Reservation:
         sum(item.memory_bytes for item in items),
         sum(item.disk_bytes for item in items),
     )
-
-
-def find_refusal(
-    capacity: NodeCapacity, others: Reservation, held: Reservation, requested: Reservation, allow_cpu_overcommit: bool
-) -> str:
-    """Return why a job cannot replace held with requested while other jobs use others, or "" if it can."""
-    limits = {"memory_bytes": capacity.memory_bytes, "disk_bytes": capacity.disk_bytes}
-    if not allow_cpu_overcommit:
-        limits["cpu"] = capacity.slot_count
-    for resource, limit in limits.items():
-        amount, free = getattr(requested, resource), limit - getattr(others, resource)
-        if amount > max(getattr(held, resource), free) + _ROUNDING_TOLERANCE:
-            return f"{resource}: {round(amount, 2)} requested, {round(max(free, 0), 2)} of {limit} free"
-    return ""

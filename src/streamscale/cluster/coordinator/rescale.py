@@ -17,10 +17,10 @@ from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.requests import find_capacity_error
 from streamscale.cluster.coordinator.rescale_outcome import add_output_delay
 from streamscale.cluster.coordinator.workers import compute_reservations
-from streamscale.cluster.node_protocol import Reservation
 from streamscale.cluster.records import RescaleRequest, apply_bounds
 from streamscale.graph.assignment import Assignment, get_node_ids, get_parallelism
 from streamscale.graph.assignment_change import find_involved_slots
+from streamscale.scheduler.admission import Reservation
 
 # A controller can see a new node a moment before its agent has connected to this coordinator.
 NODE_CONNECT_TIMEOUT_S = 5.0

@@ -10,7 +10,6 @@ from streamscale.cluster.node_protocol import (
     NodeCommand,
     Relay,
     RelayWithSegments,
-    Reservation,
     SetWorkers,
     WorkerSpec,
     WorkersSet,
@@ -19,6 +18,7 @@ from streamscale.cluster.node_protocol import (
 from streamscale.cluster.records import ProgramRef
 from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand
 from streamscale.graph.assignment import Assignment, Slot, get_slot_shares
+from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 
 # Node ID -> slot index -> reservation.
