@@ -64,8 +64,9 @@ def encode_events(*events):
 
 async def test_repeated_events_are_kept_once_and_output_displaces_no_crash(object_store):
     archive = await load_archive(object_store, 1)
-    crashes = [(time_s, "crash", "KeyError\ntraceback") for time_s in (1.0, 2.0, 5.0)]
-    for count in (1, 2, 3, 3):
+    crashes = [(time_s, "crash", f"Attempt {time_s:.0f} ended: KeyError\ntraceback") for time_s in (1.0, 2.0, 5.0)]
+    crashes.insert(2, (4.0, "recovery", "running briefly"))
+    for count in (1, 3, 4, 4):
         archive.add_events("job", encode_events(*crashes[:count]))
     archive.add_events("job", encode_events((6.0, "recovery", "running")))
     archive.add_events("job", encode_events(*((7.0 + index, "output", "x" * 100) for index in range(5000))))

@@ -1,6 +1,8 @@
+from streamscale.autoscaler.spares import SpareSizer
 from streamscale.cluster.api import RescaleRequest
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
+from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.submission import SubmitRequest
@@ -34,3 +36,13 @@ async def test_new_leader_does_not_pace_its_first_evaluation_of_each_job(tmp_pat
         monkeypatch.setattr(AutoscalingDriver, "evaluate_job", lambda _, job, now_s: evaluated_names.add(job.name))
         async with start_leader(config, term, object_store, None):
             await wait_until_async(lambda: evaluated_names == names)
+
+
+async def test_new_leader_inherits_the_history_of_the_spare_pool(tmp_path, object_store):
+    config = ControllerConfig(access=None, controller_id="controller")
+    async with acquire_term(tmp_path) as term:
+        archive = Archive(object_store, 0)
+        archive.records[FLEET_NAME].spare_sizer = SpareSizer(peak_slots=100)
+        await archive.save_record(FLEET_NAME)
+        async with start_leader(config, term, object_store, None) as leader:
+            await wait_until_async(lambda: leader.driver.loop.provisioner.spare_pool.sizer.peak_slots > 90)

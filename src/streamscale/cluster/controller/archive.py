@@ -4,6 +4,7 @@ It is kept in the checkpoint store, one object per job, so that it adds no load 
 """
 
 import asyncio
+import re
 import time
 from collections import defaultdict
 from collections.abc import Iterable
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import structlog
 
+from streamscale.autoscaler.spares import SpareSizer
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
 from streamscale.cluster.api import HistoryEntry, LogLine
 from streamscale.cluster.controller.timeline import Timeline
@@ -24,6 +26,7 @@ ARCHIVE_FORMAT_VERSION = 1
 FLEET_NAME = "_fleet"  # not a valid job name
 MAX_HISTORY_LENGTH = 200
 MAX_LOG_BYTES = 64 << 10  # of each of ArchiveRecord.events and ArchiveRecord.output
+CRASH_LOOP_INTERVAL_S = 120.0  # a recovery that the same crash follows within this time did not succeed
 IO_THREAD_COUNT = 16
 LOAD_BATCH_SIZE = 500
 RETRY_INTERVAL_S = 1.0
@@ -43,6 +46,7 @@ class ArchiveRecord(msgspec.Struct):
     timeline: Timeline = msgspec.field(default_factory=Timeline)
     deferred: dict[str, int] = {}
     refused: dict[str, int] = {}
+    spare_sizer: SpareSizer | None = None
     # Ordered sets of encoded JobEvents. They are separate, so that much output cannot displace a crash.
     events: dict[bytes, None] = {}
     output: dict[bytes, None] = {}
@@ -131,14 +135,23 @@ class Archive:
         del self._paths[name]
 
     def _add_event_entry(self, job: str, event: JobEvent) -> None:
-        """A crash that repeats updates one entry, so that a failing job keeps the rest of its history."""
-        reason = event.text.partition("\n")[0]
+        """A crash loop updates one entry, so that a failing job keeps the rest of its history."""
+        reason = re.sub(r"^Attempt \d+ ended: ", "", event.text.partition("\n")[0])
         entry = HistoryEntry(
             entry_id=f"{event.kind}-{event.time_s}", time_s=event.time_s, action=event.kind, reason=reason
         )
-        latest = self.get_entry(job, next(reversed(self.records[job].history), ""))
-        if latest and (latest.action, latest.reason) == ("crash", reason):
-            entry = msgspec.structs.replace(latest, outcome_reason=f"repeated for {event.time_s - latest.time_s:.0f} s")
+        history, superseded_ids = self.records[job].history, list[str]()
+        for entry_id, encoded in reversed(history.items()):
+            earlier = msgspec.msgpack.decode(encoded, type=HistoryEntry)
+            if (earlier.action, earlier.reason) == ("crash", reason) and earlier.time_s < event.time_s:
+                entry = msgspec.structs.replace(
+                    earlier, outcome_reason=f"repeated for {event.time_s - earlier.time_s:.0f} s"
+                )
+                for superseded_id in superseded_ids:
+                    del history[superseded_id]
+            if earlier.action not in ("recovery", "defer") or event.time_s - earlier.time_s > CRASH_LOOP_INTERVAL_S:
+                break
+            superseded_ids.append(entry_id)
         self.add_entry(job, entry)
 
     async def _load_missing_records(self, loaded_names: set[str]) -> bool:

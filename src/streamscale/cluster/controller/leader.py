@@ -81,6 +81,8 @@ class Leader:
 
     async def run_loops(self) -> None:
         await self.archive.load_records()
+        if sizer := self.archive.records[FLEET_NAME].spare_sizer:
+            self.driver.loop.provisioner.spare_pool.sizer = sizer
         # Until a job's summary arrives, the nodes that it runs on look empty.
         deadline_s = time.monotonic() + SUMMARY_TIMEOUT_S
         jobs = [job for job in self.table.jobs.values() if job.is_active]
@@ -169,6 +171,7 @@ class Leader:
             ):
                 selected.update(sorted(candidates, key=lambda name: saved_at_s.get(name, 0.0))[:limit])
             async with self._loop_lock:
+                self.archive.records[FLEET_NAME].spare_sizer = self.driver.loop.provisioner.spare_pool.sizer
                 for name in selected:
                     saved_at_s[name] = now_s
                     self.driver.export_learned_state(name)
