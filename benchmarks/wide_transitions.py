@@ -24,11 +24,11 @@ from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.scheduler.demand import NodeCapacity
 
-NODE_COUNT, SLOT_COUNT, GROUP_COUNT, SEGMENTS_PER_SUBTASK = 750, 4, 20, 12
+AGENT_COUNT, SLOT_COUNT, GROUP_COUNT, SEGMENTS_PER_SUBTASK = 750, 4, 20, 12
 KEYED = [OperatorSpec(str(index), "keyed", (Edge(str(index - 1), "hash"),)) for index in range(1, GROUP_COUNT)]
 GRAPH = JobGraph((OperatorSpec("0", "source"), *KEYED), key_group_count=16384)
 RECORD = JobRecord("job", GRAPH, ProgramRef("program"), "shard")
-SLOTS = [Slot(f"node-{node}", index) for node in range(NODE_COUNT) for index in range(SLOT_COUNT)]
+SLOTS = [Slot(f"node-{node}", index) for node in range(AGENT_COUNT) for index in range(SLOT_COUNT)]
 PLACEMENT = {str(index): tuple(SLOTS[index::GROUP_COUNT]) for index in range(GROUP_COUNT)}
 
 
