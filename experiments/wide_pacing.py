@@ -10,6 +10,7 @@ from collections import deque
 import numpy as np
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.engine.protocol import EpochDone, OriginReport
 
 WORKER_COUNTS = (240, 250, 440, 310, 430, 480, 420, 300)
 RECORDS_PER_EVENT = (1, 1, 1, 1, 1.9, 1.14, 0.68, 0.2)
@@ -24,7 +25,7 @@ def simulate_job(capacity, utilization, source_skew=1.0, min_limit_fraction=0.85
     One source has source_skew times the mean traffic. With a min_limit_fraction of 1, all have the same record limit.
     """
     generator, pacer, recent_work_s = np.random.default_rng(1), EpochPacer(), np.zeros(sum(WORKER_COUNTS))
-    pacer.configure(1.0, len(WORKER_COUNTS), WORKER_COUNTS[0], sum(WORKER_COUNTS))
+    pacer.configure(1.0, len(WORKER_COUNTS), {"events": WORKER_COUNTS[0]}, sum(WORKER_COUNTS))
     shares = [generator.normal(1, 0.015, count) / count for count in WORKER_COUNTS]
     free_at_s = [np.zeros(count) for count in WORKER_COUNTS]
     running, source_reports, samples = deque(), deque(), []
@@ -32,7 +33,7 @@ def simulate_job(capacity, utilization, source_skew=1.0, min_limit_fraction=0.85
     source_rates, read_until_s = shares[0] * capacity * utilization, np.zeros(WORKER_COUNTS[0])
     now_s = started_s = committed_until_s = epoch = 0
     while now_s < DURATION_S:
-        start_s = pacer.get_next_start_s(len(running)) if pacer.has_room(len(running), 0) else math.inf
+        start_s = pacer.get_next_start_s(len(running)) if pacer.can_admit_epoch(len(running), 0) else math.inf
         if STALL_AT_S < max(start_s, now_s) < STALL_AT_S + STALL_S:
             start_s = STALL_AT_S + STALL_S
         if source_reports and source_reports[0][0] <= min(start_s, running[0][0]):
@@ -47,7 +48,7 @@ def simulate_job(capacity, utilization, source_skew=1.0, min_limit_fraction=0.85
                 committed_until_s = checkpoint_until_s
             continue
         now_s, epoch = max(now_s, start_s), epoch + 1
-        backlogs, limits = (now_s - read_until_s) * source_rates, pacer.get_record_limit(epoch)
+        backlogs, limits = (now_s - read_until_s) * source_rates, pacer.get_record_limits(epoch)["events"]
         if pacer.max_unread_count:
             limits *= np.clip((started_s - read_until_s) * source_rates / pacer.max_unread_count, min_limit_fraction, 1)
         read_counts = np.minimum(backlogs, limits)
@@ -62,7 +63,8 @@ def simulate_job(capacity, utilization, source_skew=1.0, min_limit_fraction=0.85
             end_s = free_at_s[stage].max() + HOP_S
         busiest_s = np.concatenate(work_s)[recent_work_s.argmax()]
         recent_work_s = 0.9 * recent_work_s + np.concatenate(work_s)
-        measurement = math.ceil(read_counts.max()), busiest_s, now_s - started_s, (read_counts < backlogs).any()
+        origin = OriginReport(busiest_s, math.ceil(read_counts.max()), event_count, (backlogs - read_counts).sum())
+        measurement = EpochDone(1, epoch, busiest_s, origins={"events": origin}), now_s - started_s
         source_reports.append((free_at_s[0].max() + HOP_S, backlogs - read_counts))
         running.append((end_s, pacer.start_epoch(now_s) and read_until_s.min(), measurement))
         started_s = now_s
