@@ -19,6 +19,7 @@ def build_report(*values):
         idle_watermarks_ms={"events": max(values)},
         partition_states={"events": dict.fromkeys(values, b"state")},
         unread_since_s=min(values),
+        download_wait_s=max(values),
         segments=list(values),
         outputs=list(values),
         handover_bytes=sum(values),

@@ -61,6 +61,7 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     total.segments += report.segments
     total.outputs += report.outputs
     total.handover_bytes += report.handover_bytes
+    total.download_wait_s = max(total.download_wait_s, report.download_wait_s)
     total.handover_wait_s = max(total.handover_wait_s, report.handover_wait_s)
     for source, offsets in report.offsets.items():
         total.offsets.setdefault(source, {}).update(offsets)

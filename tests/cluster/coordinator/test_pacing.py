@@ -160,3 +160,21 @@ def test_backlog_of_one_source_does_not_delay_another(worker_indexes, utilizatio
             max_lag_s = max(max_lag_s, backlogs[other_source] / rates[other_source] + max(free_at_s) - now_s)
     assert max_lag_s < 2
     assert backlogs[late_source] < 1
+
+
+def test_only_long_restore_reads_shrink_epochs_and_only_while_they_last():
+    pacer, limits = EpochPacer(), []
+    pacer.configure(1.0, 8, {"events": 1}, 20)
+    pacer.start_epoch(100.0)
+    for download_wait_s in (0.0, 0.2, 5.0, 0.0):
+        report = build_report(1000, work_s=0.1, is_limited=False)
+        report.download_wait_s = download_wait_s
+        pacer.record_epoch(report, span_s=0.1)
+        limits.append(pacer.get_record_limits(2)["events"])
+    assert limits == pytest.approx([1500, 1500, 100, 1500], abs=1)
+
+
+def test_slow_store_holds_admission_only_after_many_checkpoints():
+    pacer = EpochPacer()
+    pacer.configure(1.0, 2, {"events": 1}, 2)
+    assert (pacer.can_admit_epoch(0, 8), pacer.can_admit_epoch(0, 20)) == (True, False)

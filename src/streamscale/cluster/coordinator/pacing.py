@@ -36,6 +36,11 @@ _RECOVERY_RAMP_FACTORS = (1.0, 0.25, 0.5, 1.0, 1.0)
 _BACKLOG_WORK_FACTORS = (0.3, 1.1, 1.1, 1.1)
 _MIN_BACKLOG_WORK_S = 0.5
 _RARE_MEASUREMENT_INTERVAL = 8 * len(_BACKLOG_WORK_FACTORS)  # epochs
+# Processing continues while this many processed checkpoints wait for the store.
+_MAX_UNDURABLE_CHECKPOINT_COUNT = 8
+# During a lazy restore, epochs shrink until they wait this long for reads. A shorter wait is mostly the store's
+# latency, which a smaller epoch would pay as well.
+_MAX_DOWNLOAD_WAIT_S = 0.5
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -107,6 +112,7 @@ class EpochPacer:
         self._costs = defaultdict[str, OriginCost](OriginCost)  # by origin
         # The fraction of an epoch's work that each origin with a backlog gets: below 1 if others use its workers.
         self._backlog_share = 1.0
+        self._restore_limits: dict[str, float] = {}  # by origin, for all of its workers
 
     def configure(
         self,
@@ -150,7 +156,7 @@ class EpochPacer:
             return False
         transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
         max_epoch_count = transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
-        max_checkpoint_count = 3 + max_epoch_count // self._epochs_per_checkpoint
+        max_checkpoint_count = _MAX_UNDURABLE_CHECKPOINT_COUNT + max_epoch_count // self._epochs_per_checkpoint
         return running_epoch_count < max_epoch_count and uncommitted_checkpoint_count < max_checkpoint_count
 
     def get_next_start_s(self, running_epoch_count: int) -> float:
@@ -194,6 +200,7 @@ class EpochPacer:
         factor = self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
         length_s = max(self._get_min_length_s(cost), _TARGET_PIPELINE_LATENCY_S / self._depth)
         record_count = factor * (length_s - cost.fixed_cost_s) * cost.get_record_rate() / worker_count
+        record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
         return min(MAX_RECORD_LIMIT, math.ceil(record_count))
 
     def record_backlog(self, limited_source_count: int, max_unread_count: int) -> None:
@@ -213,11 +220,14 @@ class EpochPacer:
         self._utilization += weight * (utilization - self._utilization)
         for removed_origin in self._costs.keys() - origins.keys():
             del self._costs[removed_origin]
+        self._restore_limits.clear()
         for name, origin in origins.items():
             # A firing is not limited in each worker, but by a watermark for all of them.
             record_count = origin.record_count if name in self._reader_counts else origin.total_count
             reader_count = self._reader_counts.get(name, 1)
             self._costs[name].record_epoch(record_count, reader_count, origin.work_s, origin.backlog_count > 0)
+            if total.download_wait_s and record_count:
+                self._restore_limits[name] = record_count * reader_count * _MAX_DOWNLOAD_WAIT_S / total.download_wait_s
         if limited_times_s := [each.work_s for each in origins.values() if each.backlog_count]:
             equal_share = 1 / sum(each.total_count + each.backlog_count > 0 for each in origins.values())
             self._backlog_share = min(1.0, max(equal_share, max(limited_times_s) / max(work_s, 1e-6)))

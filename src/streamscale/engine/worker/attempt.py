@@ -243,6 +243,7 @@ class Attempt:
         else:
             firing_s = self._executor.process_task(task)
             work_s = self._timer.finish_task() if is_measured else 0.0
+            epoch.done.download_wait_s += self._timer.download_wait_s
             if firing_fraction := firing_s and firing_s / (time.monotonic() - start_s):
                 counters.firing_busy_s += firing_fraction * (counters.busy_s - previous_busy_s)
                 epoch.add_work(firing_fraction * work_s, {plan.name: 1.0})

@@ -19,16 +19,16 @@ class WorkTimer:
         self.started_at_s = start_s
         self._counters = counters
         self._times = self._clock.read_times()
-        self._busy_s = self._download_wait_s = 0.0
+        self._busy_s = self.download_wait_s = 0.0
 
     def update_counters(self) -> None:
         """Add the task's time since the previous call to its operator's counters."""
         previous, self._times = self._times, self._clock.read_times()
-        # A lazy restore's reads must shrink the next epochs, but are no cost for which to size the operator.
+        # A lazy restore's reads are no cost for which to size the operator, or the epochs after the restore.
         download_wait_s = sum([store.take_download_wait_s() for store in self._stores.values()])
         busy_s = max(0.0, self._times.busy_s - previous.busy_s - download_wait_s)
         self._busy_s += busy_s
-        self._download_wait_s += download_wait_s
+        self.download_wait_s += download_wait_s
         self._counters.busy_s += busy_s
         self._counters.cpu_s += min(busy_s, self._times.cpu_s - previous.cpu_s)
         self._counters.core_wait_s += self._times.core_wait_s - previous.core_wait_s
@@ -40,4 +40,4 @@ class WorkTimer:
         budget_wait_s = self._budget.charge_busy_time(self._busy_s + other_thread_cpu_s, now_s)
         self.resume_at_s = now_s + budget_wait_s
         # Most of the wait for a contended core does not shrink with the epoch, so it must not shrink the epoch.
-        return min(now_s - self.started_at_s, 2 * self._busy_s + self._download_wait_s) + budget_wait_s
+        return min(max(0.0, now_s - self.started_at_s - self.download_wait_s), 2 * self._busy_s) + budget_wait_s
