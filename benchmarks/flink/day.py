@@ -1,6 +1,7 @@
 """Plays one compressed day on real Flink under `streamscale flink --apply`, with one job per policy.
 
-Usage: python -m benchmarks.flink.day [--time-scale 120]. Prints one JSON line per policy.
+Usage: python -m benchmarks.flink.day [--time-scale 120]. Prints one JSON line per policy, with the saving that
+`streamscale flink --report` predicts from the same day in Prometheus.
 """
 
 import argparse
@@ -14,8 +15,10 @@ from pathlib import Path
 import numpy as np
 
 from streamscale.autoscaler.settings import DAY_S, DEFAULT_TARGET_UTILIZATION
+from tests.support.cluster import run_command
 from tests.support.flink.autoscaler import run_autoscaler
 from tests.support.flink.cluster import PIPELINE_CONFIG, FlinkCluster, Traffic
+from tests.support.flink.prometheus import run_prometheus
 
 # The curve, its start and the noise of scenarios/day.toml.
 CURVE_PATH = Path(__file__).resolve().parents[2] / "scenarios/curves/video-evening.csv"
@@ -52,12 +55,22 @@ class MeasuredJob:
         self.read_counts.append(read_count if read_count and read_count > 0 else (self.read_counts or [0])[-1])
 
 
+def predict_saving(flink_url: str, prometheus_url: str, directory: Path, arguments: list) -> dict:
+    arguments = [*arguments, "--duration-s", 10, "--interval-s", 1, "--step-s", 3, "--directory", directory]
+    run_command(
+        "flink", flink_url, "--report", directory, "--prometheus", prometheus_url, *arguments
+    ).check_returncode()
+    return json.loads((directory / "report.json").read_text())["jobs"][0]
+
+
 def play_day(directory: Path, policies: list[str], time_scale: float, seed: int) -> None:
     curve_times_s, curve_values = np.loadtxt(CURVE_PATH, delimiter=",", skiprows=1, unpack=True)
     random = np.random.default_rng(seed)
     slot_count = 2 * STATIC_SLOT_COUNT * len(policies)
     config = {**PIPELINE_CONFIG, "taskmanager.numberOfTaskSlots": slot_count}
-    with FlinkCluster(directory, 1, config) as cluster, contextlib.ExitStack() as stack:
+    with contextlib.ExitStack() as stack:
+        prometheus_url, reporter_config = stack.enter_context(run_prometheus(directory / "prometheus"))
+        cluster = stack.enter_context(FlinkCluster(directory, 1, config | reporter_config))
         traffic = Traffic(directory / "traffic")
         jobs = {policy: MeasuredJob(cluster, policy, traffic) for policy in policies}
         readers = {}
@@ -83,9 +96,13 @@ def play_day(directory: Path, policies: list[str], time_scale: float, seed: int)
             lags_s = (times_s - np.interp(job.read_counts, arrived_counts, times_s))[is_measured]
             mean_slot_count = np.array(job.slot_counts)[is_measured].mean()
             rescales = readers[policy].get_rescales(policy)
+            arguments = ["--job", policy, "--policy", policy, "--time-scale", time_scale, "--history-s", duration_s]
+            prediction = predict_saving(cluster.url, prometheus_url, directory / f"{policy}-report", arguments)
             result = {
                 "slot_seconds": mean_slot_count * DAY_S / time_scale,
                 "slot_saving": 1 - mean_slot_count / STATIC_SLOT_COUNT,
+                "predicted_slot_saving": 1 - prediction["mean_slot_count"] / STATIC_SLOT_COUNT,
+                "predicted_rescale_count": prediction["rescales_per_day"],
                 "rescale_count": len(rescales),
                 "median_pause_s": np.median([entry["pause_s"] for entry in rescales if entry["pause_s"]] or [0]),
                 "lag_p99_s": np.percentile(lags_s, 99),

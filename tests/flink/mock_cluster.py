@@ -36,6 +36,7 @@ class MockCluster:
         self.vertices = vertices
         self.rate = rate
         self.slot_count = slot_count
+        self.job_id = JOB_ID
         self.job_name = "orders"
         self.state = "RUNNING"
         self.scheduler_type = "Adaptive"
@@ -49,6 +50,9 @@ class MockCluster:
         self.checkpoints_cached_until_s = 0.0
         self.restored_checkpoint_age_s = 0.0
         self.silent_subtask_count = 0
+        self.config = {}
+        self.checkpoint_interval_s = 1
+        self.checkpoint_count = 0
         self.put_error = None  # (status, whether the write applies)
         self.now_s = START_TIME_S
         self.backlog = 0.0
@@ -67,7 +71,8 @@ class MockCluster:
 
     def advance_time(self, duration_s):
         for _ in range(duration_s):
-            self._schedule_job()
+            if self.now_s % self.checkpoint_interval_s == 0:
+                self._take_checkpoint()
             self.backlog += self.rate
             if self.now_s >= self._running_s and self.state == "RUNNING":
                 self._process_second()
@@ -86,6 +91,10 @@ class MockCluster:
         groups = {vertex.sharing_group for vertex in self.vertices}
         pairs = list(zip(self.vertices, parallelism, strict=True))
         return sum(max(count for vertex, count in pairs if vertex.sharing_group == group) for group in groups)
+
+    def _take_checkpoint(self):
+        self.checkpoint_count += 1
+        self._schedule_job()
 
     def _schedule_job(self):
         """Run at the upper bounds, or between the bounds if slots are short."""
@@ -203,18 +212,23 @@ class MockCluster:
             return web.Response(status=401)
         if request.method == "PUT":
             return self._put_requirements(await request.json())
-        match request.path.replace(f"/jobs/{JOB_ID}", "/job").strip("/").split("/"):
+        match request.path.replace(f"/jobs/{self.job_id}", "/job").strip("/").split("/"):
             case ["overview"]:
                 free_count = self.slot_count - self._count_slots(self.get_parallelism())
                 body = {"taskmanagers": self.slot_count, "slots-total": self.slot_count, "slots-available": free_count}
+            case ["jobmanager", "config"]:
+                body = [{"key": key, "value": value} for key, value in self.config.items()]
+            case ["job", "checkpoints"] if request.method == "POST":
+                self._take_checkpoint()
+                return web.json_response({}, status=202)
             case ["jobs", "overview"]:
-                body = {"jobs": [{"jid": JOB_ID, "name": self.job_name, "state": self.state}]}
+                body = {"jobs": [{"jid": self.job_id, "name": self.job_name, "state": self.state}]}
             case ["job"]:
                 body = self._get_details()
             case ["job", "plan"]:
                 body = self._get_plan()
             case ["job", "checkpoints"] if self.has_checkpoints:
-                body = self._get_checkpoints()
+                body = self._get_checkpoints() | {"counts": {"total": self.checkpoint_count}}
             case ["job", "checkpoints", "details", _]:
                 body = {"tasks": {vertex.id: {"state_size": vertex.state_bytes} for vertex in self.vertices}}
             case ["job", "resource-requirements"] if self.scheduler_type != "Adaptive":

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import json
 import ssl
 
 import pytest
@@ -49,6 +50,25 @@ async def test_advice_is_printed_as_a_table(tmp_path):
     assert "Source-events" in result.stdout
     assert "Slots: 12 held, 4 recommended, which saves 8." in result.stdout
     assert "\x1b" not in result.stdout
+
+
+async def test_report_replays_a_traffic_file_and_only_reads(tmp_path):
+    cluster = build_cluster()
+    (tmp_path / "traffic.csv").write_text("time_s,value\n0,3000\n3600,3000\n5400,500\n14400,500\n")
+    async with serve_cluster(cluster) as url:
+        arguments = [url, "--duration-s", 8, "--interval-s", 1, "--directory", tmp_path]
+        arguments += ["--report", tmp_path / "report", "--traffic", tmp_path / "traffic.csv"]
+        result = await asyncio.to_thread(run_command, "flink", *arguments)
+    assert (result.returncode, {method for method, _ in cluster.requests}) == (0, {"GET"}), result
+    report = json.loads((tmp_path / "report/report.json").read_text())
+    (job,) = report["jobs"]
+    # The mean load is 3.6 slots.
+    assert job["slot_count"] == 12
+    assert 3.6 < job["mean_slot_count"] < 9
+    assert job["rescales_per_day"] * 10 <= job["over_target_s_per_day"]
+    (scenario_path,) = (tmp_path / "report").glob("*.toml")
+    assert main(["simulate", str(scenario_path), "--output", str(tmp_path / "replay")]) == 0
+    assert json.loads((tmp_path / "replay/report.json").read_text()) == report
 
 
 async def test_mutual_tls_and_authorization_header(tmp_path):

@@ -4,6 +4,7 @@ import math
 from types import SimpleNamespace
 
 import pytest
+import xxhash
 from aiohttp.test_utils import TestServer
 
 from streamscale.autoscaler.settings import Bounds, JobSettings
@@ -15,6 +16,7 @@ from streamscale.flink.options import FlinkOptions
 from streamscale.flink.responses import JobSummary
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
 from streamscale.flink.slots import SlotLedger
+from streamscale.flink.store import JobStore, name_job
 from tests.flink.mock_cluster import JOB_ID, MockCluster, MockVertex
 
 INTERVAL_S = 10
@@ -28,7 +30,7 @@ class AttachedJob:
         self.restart_controller()
 
     def restart_controller(self):
-        summary = JobSummary(JOB_ID, self.cluster.job_name, "RUNNING")
+        summary = JobSummary(self.cluster.job_id, self.cluster.job_name, "RUNNING")
         self.controller = JobController(self.client, summary, self.options, SlotLedger(self.options.max_slot_count))
 
     async def run_for(self, duration_s, until=lambda: False):
@@ -322,7 +324,7 @@ async def test_request_count_is_independent_of_the_subtask_count(attach_job):
     for cluster in clusters:
         async with attach_job(cluster, apply=False) as job:
             await job.run_for(30)
-    assert len(clusters[0].requests) == len(clusters[1].requests) == 3 * 10
+    assert len(clusters[0].requests) == len(clusters[1].requests) == 1 + 3 * 10
 
 
 async def test_controls_pause_rescale_manually_and_change_bounds(attach_job):
@@ -338,6 +340,62 @@ async def test_controls_pause_rescale_manually_and_change_bounds(attach_job):
         await job.run_for(30)
     assert cluster.restarts == [[1, 9], [1, 7]]
     assert cluster.bounds[cluster.vertices[1].id] == (3, 7)
+
+
+async def test_rescale_does_not_wait_for_the_next_periodic_checkpoint(attach_job):
+    cluster = build_cluster()
+    cluster.checkpoint_interval_s, cluster.cooldown_until_s = 86_399, cluster.now_s + 60
+    async with attach_job(cluster) as job:
+        await job.run_for(150, until=lambda: len(job.get_outcomes()) == 2)
+    assert job.get_outcomes() == ["requested", "committed"]
+    assert cluster.checkpoint_count <= 4
+
+
+async def test_learned_state_survives_a_new_job_id_and_files_named_by_the_id(attach_job, tmp_path):
+    cluster = build_cluster(parallelism=4)
+    async with attach_job(cluster) as job:
+        await job.run_for(100)
+        (path,) = tmp_path.glob("*.state.json")
+        learned_state = JobStore(tmp_path, path.name.removesuffix(".state.json"), JOB_ID).saved.autoscaler_state
+        path.rename(tmp_path / f"orders-{xxhash.xxh32_hexdigest(f'{job.client.url}/{JOB_ID}'.encode())}.state.json")
+        job.restart_controller()
+    name = name_job(tmp_path, job.client.url, JobSummary("b" * 32, "orders", "RUNNING"), is_name_shared=False)
+    assert learned_state
+    assert JobStore(tmp_path, name, "b" * 32).saved.autoscaler_state == learned_state
+
+
+@pytest.mark.parametrize("slot_count", [32, 8])
+async def test_override_of_another_client_is_neither_undone_nor_withdrawn(attach_job, slot_count):
+    cluster = build_cluster(parallelism=4, slot_count=slot_count)
+    async with attach_job(cluster, time_scale=240, rescale_timeout_s=50) as job:
+        await job.run_for(20)
+        cluster.bounds[cluster.vertices[1].id] = (12, 12)
+        report = await job.run_for(400)
+    assert cluster.bounds[cluster.vertices[1].id] == (12, 12)
+    assert report.messages == ["Another client overrides the parallelism of work, so it is kept."]
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        {"job.autoscaler.enabled": "true"},
+        {"pipeline.jobvertex-parallelism-overrides": f"{{{MockVertex('work', 1, 1).id}: '12'}}"},
+    ],
+)
+async def test_job_that_the_operator_sizes_is_not_rescaled(attach_job, config):
+    cluster = build_cluster(parallelism=12)
+    cluster.config = config
+    async with attach_job(cluster, time_scale=240) as job:
+        await job.run_for(400)
+    assert cluster.restarts == []
+
+
+async def test_source_without_records_does_not_make_the_job_advisory(attach_job):
+    cluster = build_cluster(rate=0)
+    cluster.has_backlog_metric = False
+    async with attach_job(cluster) as job:
+        report = await job.run_for(30)
+    assert (report.detail.status.autoscaling, report.messages) == ("on", [])
 
 
 async def test_unknown_state_version_is_an_error(attach_job, tmp_path):

@@ -53,6 +53,8 @@ def run_bench(arguments: argparse.Namespace) -> int:
 
     validate_cluster_arguments(arguments)
     scenario = read_scenario(arguments.scenario)
+    if scenario.jobs[0].table.flink:
+        raise InvalidInputError(f"{arguments.scenario}: jobs.flink applies only to `streamscale simulate`")
     create_output_directory(arguments.output)
     interrupt_on_termination()
     options = BenchOptions(

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from streamscale.cli.arguments import Subparsers, parse_positive_count, parse_positive_number
 from streamscale.cli.connection import add_connection_arguments, create_client
+from streamscale.cli.flink_report import add_report_arguments, prepare_report, write_report
 from streamscale.cli.settings import add_settings_arguments, build_settings
 from streamscale.errors import InvalidInputError
 from streamscale.flink.options import FlinkOptions
@@ -42,6 +43,7 @@ def add_parser(subparsers: Subparsers) -> None:
         ("--client-certificate", "a certificate and its unencrypted key for mutual TLS, as PEM"),
     ):
         access.add_argument(name, type=Path, metavar="FILE", help=help_text)
+    add_report_arguments(parser)
     add_settings_arguments(parser)
     parser.add_argument(
         "--publish",
@@ -60,6 +62,7 @@ def run_flink(arguments: argparse.Namespace) -> int:
     from streamscale.flink.monitor import monitor_clusters
     from streamscale.logs import configure_logging
 
+    prepare_report(arguments)
     urls = list(dict.fromkeys(map(normalize_url, arguments.urls)))
     access = load_access(arguments.authorization_file, arguments.ca_file, arguments.client_certificate)
     options = FlinkOptions(
@@ -81,5 +84,8 @@ def run_flink(arguments: argparse.Namespace) -> int:
     configure_logging("flink")
     printer = ReportPrinter(urls, arguments.json, is_deferred=arguments.duration_s is not None)
     asyncio.run(monitor_clusters(urls, access, options, printer, controller, arguments.duration_s))
-    printer.print_last_reports()
+    if not arguments.report:
+        printer.print_last_reports()
+    elif not asyncio.run(write_report(arguments, printer.get_last_reports(), options)):
+        return 1
     return 1 if printer.has_failures else 0

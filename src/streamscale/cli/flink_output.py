@@ -54,10 +54,13 @@ class ReportPrinter:
         if is_new:
             print(f"streamscale: {f'job {job_id}: ' if job_id else ''}{message}; retrying", file=sys.stderr)
 
+    def get_last_reports(self) -> list[JobReport]:
+        return sorted(self._reports.values(), key=lambda report: (report.url, report.job_name))
+
     def print_last_reports(self) -> None:
         for url in self._urls - self._job_ids.keys():
             print(f"streamscale: {url} never listed its jobs", file=sys.stderr)
-        reports = sorted(self._reports.values(), key=lambda report: (report.url, report.job_name))
+        reports = self.get_last_reports()
         for report in reports:
             self._print_report(report)
         if len(reports) > 1 and not self._as_json:

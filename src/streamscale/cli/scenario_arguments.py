@@ -22,7 +22,7 @@ def create_output_directory(output_directory: Path) -> None:
     try:
         output_directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:
-        raise InvalidInputError(f"cannot create --output {output_directory}: {error.strerror}") from None
+        raise InvalidInputError(f"cannot create the output directory {output_directory}: {error.strerror}") from None
 
 
 def interrupt_on_termination() -> None:

@@ -38,6 +38,13 @@ def run_simulate(arguments: argparse.Namespace) -> int:
     if arguments.traffic:
         scenario = apply_recorded_traffic(scenario, arguments.traffic, arguments.traffic_column)
     create_output_directory(arguments.output)
+    if scenario.jobs[0].table.flink:
+        from streamscale.flink_report.fleet import write_fleet_report
+        from streamscale.flink_report.replay import FlinkReplay
+
+        prediction = FlinkReplay(scenario, arguments.policy).run_to_end()
+        print(write_fleet_report([prediction], arguments.output).format_summary())
+        return 0
     simulation = Simulation(scenario, arguments.policy, arguments.rescale_mode)
     console = Console(stderr=True)
     steps = range(simulation.step_count)

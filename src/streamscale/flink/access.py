@@ -14,13 +14,13 @@ class FlinkAccess:
     authorization: str | None = field(default=None, repr=False)
 
 
-def normalize_url(url: str) -> str:
+def normalize_url(url: str, server: str = "Flink") -> str:
     """Return url without a trailing slash or the web UI's fragment. Raise InvalidInputError if it is invalid."""
     if "@" in url:
-        raise InvalidInputError("a Flink URL must not contain credentials; use --authorization-file")
+        raise InvalidInputError(f"a {server} URL must not contain credentials; put the header in an authorization file")
     parts = parse_http_url(url)
     if parts is None:
-        raise InvalidInputError(f"the Flink URL is {url!r}; expected http://HOST:PORT or https://HOST:PORT")
+        raise InvalidInputError(f"the {server} URL is {url!r}; expected http://HOST:PORT or https://HOST:PORT")
     return parts._replace(fragment="").geturl().rstrip("/")
 
 

@@ -1,5 +1,8 @@
 """Runs the shared policy on snapshots of one Flink job. No I/O."""
 
+import math
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
@@ -10,6 +13,7 @@ from streamscale.flink.diagnostics import Diagnosis, diagnose_job
 from streamscale.flink.fitting import Limits, fit_decision
 from streamscale.flink.metrics import MetricsConverter
 from streamscale.flink.options import FlinkOptions
+from streamscale.flink.overrides import parse_overrides, pin_overrides
 from streamscale.flink.snapshot import JobSnapshot
 from streamscale.flink.topology import Topology
 from streamscale.graph.spec import JobGraph
@@ -21,6 +25,18 @@ ASSUMED_RESCALE_DURATION_CURVE_S = 45.0
 MAX_METRICS_AGE_S = 30.0
 
 
+def build_environment(time_scale: float, interval_s: float, disk_per_slot_bytes: float = math.inf) -> Environment:
+    return Environment(
+        timing=build_timing(time_scale),
+        disk_per_node_bytes=disk_per_slot_bytes,
+        rescale_duration_s=ASSUMED_RESCALE_DURATION_CURVE_S / time_scale + interval_s,
+        rescale_pause_s=ASSUMED_RESTART_PAUSE_CURVE_S / time_scale,
+        max_metrics_age_s=max(MAX_METRICS_AGE_S, 3 * interval_s),
+        has_partial_edges=True,
+        can_rebalance=False,
+    )
+
+
 class JobAdvisor:
     def __init__(
         self,
@@ -29,7 +45,9 @@ class JobAdvisor:
         options: FlinkOptions,
         slots_per_taskmanager: int,
         saved_state: bytes | None,
+        flink_config: Mapping[str, str],
     ) -> None:
+        self._flink_config = flink_config
         self.topology = topology
         self.settings = _restrict_settings(settings, topology.graph)
         self.diagnosis = Diagnosis()
@@ -39,15 +57,7 @@ class JobAdvisor:
         self._time_scale = options.time_scale
         self._is_apply_enabled = options.apply
         self._disk_per_slot_bytes = options.taskmanager_disk_bytes / slots_per_taskmanager
-        environment = Environment(
-            timing=build_timing(options.time_scale),
-            disk_per_node_bytes=self._disk_per_slot_bytes,
-            rescale_duration_s=ASSUMED_RESCALE_DURATION_CURVE_S / options.time_scale + options.interval_s,
-            rescale_pause_s=ASSUMED_RESTART_PAUSE_CURVE_S / options.time_scale,
-            max_metrics_age_s=max(MAX_METRICS_AGE_S, 3 * options.interval_s),
-            has_partial_edges=True,
-            can_rebalance=False,
-        )
+        environment = build_environment(options.time_scale, options.interval_s, self._disk_per_slot_bytes)
         self.autoscaler = JobAutoscaler(topology.graph, self.settings, environment, saved_state)
 
     @property
@@ -57,10 +67,14 @@ class JobAdvisor:
     def get_min_parallelism(self) -> Parallelism:
         return {name: bounds[0] for name, bounds in get_group_bounds(self.topology.graph, self.settings).items()}
 
-    def observe_snapshot(self, snapshot: JobSnapshot, topology: Topology, settings: JobSettings, now_s: float) -> None:
+    def observe_snapshot(
+        self, snapshot: JobSnapshot, topology: Topology, settings: JobSettings, overrides: dict[str, int], now_s: float
+    ) -> None:
+        overrides = parse_overrides(self._flink_config) | overrides
         self.topology, self.settings, self.backlog = topology, _restrict_settings(settings, topology.graph), None
+        self.settings = pin_overrides(self.settings, topology, overrides)
         if snapshot.is_running:
-            self.diagnosis = diagnose_job(snapshot, topology, settings)
+            self.diagnosis = diagnose_job(snapshot, topology, settings, self._flink_config, overrides)
         rules = compress_flink_rules(self.settings.flink_rules, self._time_scale)
         self.autoscaler.update_settings(replace(self.settings, advisory=self.is_advisory, flink_rules=rules))
         if snapshot.is_running:

@@ -1,10 +1,12 @@
 """Finds what a Flink job lacks for autoscaling, and describes it to the user."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.flink.metrics import BACKPRESSURE_THRESHOLD, lacks_busy_time
-from streamscale.flink.snapshot import BACKLOG, BACKPRESSURED_TIME, JobSnapshot
+from streamscale.flink.overrides import has_operator_autoscaler
+from streamscale.flink.snapshot import BACKLOG, BACKPRESSURED_TIME, RECORDS_OUT, JobSnapshot
 from streamscale.flink.topology import Topology
 
 
@@ -17,8 +19,23 @@ class Diagnosis:
     unmeasured_groups: set[str] = field(default_factory=set)
 
 
-def diagnose_job(snapshot: JobSnapshot, topology: Topology, settings: JobSettings) -> Diagnosis:
+def diagnose_job(
+    snapshot: JobSnapshot,
+    topology: Topology,
+    settings: JobSettings,
+    config: Mapping[str, str],
+    overrides: Mapping[str, int],
+) -> Diagnosis:
     diagnosis = Diagnosis()
+    if has_operator_autoscaler(config):
+        diagnosis.is_advisory = True
+        diagnosis.messages.append(
+            "Advice only: the operator's autoscaler rescales this job; set `job.autoscaler.scaling.enabled: false`."
+        )
+    if names := [name for name, vertex in topology.vertices.items() if vertex.id in overrides]:
+        diagnosis.messages.append(f"Another client overrides the parallelism of {', '.join(names)}, so it is kept.")
+    if any(vertex.slot_sharing_group_id is None for vertex in topology.vertices.values()):
+        diagnosis.messages.append("This Flink version reports no slot sharing groups, so slots are counted for one.")
     if snapshot.requirements is None:
         diagnosis.is_advisory = True
         diagnosis.messages.append(
@@ -39,7 +56,14 @@ def diagnose_job(snapshot: JobSnapshot, topology: Topology, settings: JobSetting
             diagnosis.unmeasured_groups.add(topology.graph.group_names[name])
             diagnosis.messages.append(f"{name} keeps its parallelism: a legacy SourceFunction reports no busy time.")
         backpressured = sample.metrics.get(BACKPRESSURED_TIME)
-        if name in topology.graph.sources and backpressured and sample.get_operator_sum(BACKLOG) is None:
+        # Kafka's source registers the metric at its first record.
+        has_records = sample.get_operator_sum(RECORDS_OUT) or (backpressured and sample.metrics[RECORDS_OUT].sum)
+        if (
+            name in topology.graph.sources
+            and backpressured
+            and has_records
+            and sample.get_operator_sum(BACKLOG) is None
+        ):
             diagnosis.is_advisory, diagnosis.has_backlog_metrics = True, False
             if backpressured.avg > BACKPRESSURE_THRESHOLD * (snapshot.now_ms - vertex.start_ms):
                 diagnosis.is_demand_known = False

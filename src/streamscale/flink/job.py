@@ -4,7 +4,6 @@ import math
 import operator
 import time
 
-import xxhash
 from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Decision, OperatorExplanation, Parallelism
@@ -14,27 +13,32 @@ from streamscale.flink.advisor import JobAdvisor
 from streamscale.flink.options import FlinkOptions
 from streamscale.flink.report import JobReport, build_job_detail
 from streamscale.flink.rescaler import Rescaler, is_settled
-from streamscale.flink.responses import ClusterOverview, JobSummary
+from streamscale.flink.responses import ClusterOverview, ConfigEntry, JobSummary
 from streamscale.flink.rest import FlinkClient
 from streamscale.flink.slots import SlotLedger
 from streamscale.flink.snapshot import JobSnapshot, fetch_restart_pause_s, fetch_snapshot
-from streamscale.flink.store import JobStore
-from streamscale.flink.topology import Topology, build_topology, find_forward_edges, sanitize_name
+from streamscale.flink.store import JobStore, name_job
+from streamscale.flink.topology import Topology, build_topology, find_forward_edges
 
 SAVE_INTERVAL_S = 60.0
 
 
 class JobController:
-    def __init__(self, client: FlinkClient, summary: JobSummary, options: FlinkOptions, slots: SlotLedger) -> None:
-        # Flink job names are not unique, and clusters in application mode can share one job ID.
-        suffix = xxhash.xxh32_hexdigest(f"{client.url}/{summary.job_id}".encode())
-        self._name = f"{sanitize_name(summary.name)}-{suffix}"
+    def __init__(
+        self,
+        client: FlinkClient,
+        summary: JobSummary,
+        options: FlinkOptions,
+        slots: SlotLedger,
+        is_name_shared: bool = False,
+    ) -> None:
+        self._name = name_job(options.state_directory, client.url, summary, is_name_shared)
         self._client = client
         self._summary = summary
         self._options = options
         self._slots = slots
         self._settings = options.settings
-        self._store = JobStore(options.state_directory, self._name)
+        self._store = JobStore(options.state_directory, self._name, summary.job_id)
         self._rescaler = Rescaler(client, summary.job_id, self._store, options.rescale_timeout_s)
         self._advisor: JobAdvisor | None = None
         self._manual_parallelism: Parallelism | None = None
@@ -61,9 +65,13 @@ class JobController:
         if self._advisor is None or self._advisor.topology.graph != topology.graph:
             # What was learned about one set of forward groups does not apply to another.
             state = None if self._advisor else self._store.saved.autoscaler_state
-            self._advisor = JobAdvisor(topology, self._settings, self._options, overview.slots_per_taskmanager, state)
+            entries = await self._client.get_optional("/jobmanager/config", list[ConfigEntry])
+            config = {entry.key: entry.value for entry in entries or ()}
+            self._advisor = JobAdvisor(
+                topology, self._settings, self._options, overview.slots_per_taskmanager, state, config
+            )
         advisor = self._advisor
-        advisor.observe_snapshot(snapshot, topology, self._settings, now_s)
+        advisor.observe_snapshot(snapshot, topology, self._settings, self._rescaler.track_overrides(snapshot), now_s)
         await self._measure_restart(snapshot, advisor, now_s)
 
         can_write = self._options.apply and snapshot.requirements is not None and snapshot.has_checkpoint
@@ -95,6 +103,13 @@ class JobController:
             is_conclusive=decision.is_measured and snapshot.is_running,
             slot_count=topology.count_held_slots(),
             recommended_slot_count=topology.count_slots(recommended),
+            slot_sharing_groups=topology.get_slot_sharing_groups(),
+            vertex_ids={name: vertex.id for name, vertex in topology.vertices.items()},
+            partition_counts={
+                name: sample.partition_count
+                for name in topology.graph.sources
+                if (sample := snapshot.samples.get(topology.vertices[name].id))
+            },
             restart_pause_s=self._restart_pause_s or None,
             messages=advisor.diagnosis.messages,
             history=self._store.take_new_entries(),

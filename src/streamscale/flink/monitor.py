@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Collection
 from typing import Protocol
 
@@ -81,8 +82,10 @@ class ClusterMonitor:
                     for job_id in tasks.keys() - jobs.keys():
                         tasks.pop(job_id).cancel()
                         self._slots.claims.pop(job_id, None)
+                    name_counts = Counter(job.name for job in jobs.values())
                     for job_id in jobs.keys() - tasks.keys():
-                        tasks[job_id] = asyncio.create_task(self._control_job(jobs[job_id]))
+                        is_name_shared = name_counts[jobs[job_id].name] > 1
+                        tasks[job_id] = asyncio.create_task(self._control_job(jobs[job_id], is_name_shared))
                     self._listener.handle_jobs(self._client.url, list(jobs))
                 await asyncio.sleep(self._options.interval_s)
         finally:
@@ -96,13 +99,13 @@ class ClusterMonitor:
             if job.state not in TERMINAL_JOB_STATES and (not filters or job.name in filters or job.job_id in filters)
         }
 
-    async def _control_job(self, summary: JobSummary) -> None:
+    async def _control_job(self, summary: JobSummary, is_name_shared: bool) -> None:
         job = None
         link = ControllerLink(self._controller) if self._controller else None
         while True:
             next_cycle_s = time.monotonic() + self._options.interval_s
             try:
-                job = job or JobController(self._client, summary, self._options, self._slots)
+                job = job or JobController(self._client, summary, self._options, self._slots, is_name_shared)
                 report = await job.run_cycle()
             except (FlinkRequestError, InvalidInputError, OSError) as error:
                 self._listener.handle_error(self._client.url, summary.job_id, str(error))

@@ -30,7 +30,20 @@ class Rescaler:
         self._store = store
         self._timeout_s = timeout_s
         self._path = f"/jobs/{job_id}/resource-requirements"
+        self._checkpoint_time_s = -math.inf
         self.retry_time_s = -math.inf  # after a failure, no new rescale is requested before this time
+
+    def track_overrides(self, snapshot: JobSnapshot) -> dict[str, int]:
+        """Return the upper bounds that another client has changed while this job ID was followed, by vertex ID."""
+        saved, upper_bounds = self._store.saved, get_upper_bounds(snapshot.requirements)
+        requested = self.pending.upper_bounds if self.pending else {}
+        for key, bound in upper_bounds.items() - saved.upper_bounds.items():
+            if bound == requested.get(key):
+                saved.overrides.pop(key, None)
+            elif key in saved.upper_bounds:
+                saved.overrides[key] = bound
+        saved.upper_bounds = upper_bounds
+        return saved.overrides
 
     @property
     def pending(self) -> PendingRescale | None:
@@ -39,7 +52,9 @@ class Rescaler:
     async def request_rescale(
         self, snapshot: JobSnapshot, previous: Parallelism, requirements: Requirements, entry: HistoryEntry
     ) -> None:
-        self._begin_rescale(entry, previous, requirements)
+        self._begin_rescale(
+            PendingRescale(entry, previous, get_upper_bounds(requirements), False, snapshot.checkpoints.counts.finished)
+        )
         try:
             if not await self.replace_requirements(snapshot, requirements):
                 self._abort_rescale(entry, "another client changed the resource requirements first")
@@ -67,7 +82,7 @@ class Rescaler:
             for name, vertex in topology.vertices.items():
                 if upper_bounds[vertex.id] != vertex.parallelism:
                     entry.changes[topology.graph.group_names[name]] = (vertex.parallelism, upper_bounds[vertex.id])
-            self._begin_rescale(entry, topology.get_parallelism(), snapshot.requirements)
+            self._begin_rescale(PendingRescale(entry, topology.get_parallelism(), upper_bounds, is_adopted=True))
 
     async def follow_rescale(
         self, snapshot: JobSnapshot, topology: Topology, minimums: Parallelism, pause_s: float | None, now_s: float
@@ -83,15 +98,30 @@ class Rescaler:
                 self._end_rescale(replace(pending.entry, outcome="committed", duration_s=duration_s, pause_s=pause_s))
         elif get_upper_bounds(snapshot.requirements) != pending.upper_bounds:
             self._abort_rescale(pending.entry, "the request did not reach Flink, or another client replaced it")
-        elif duration_s > self._timeout_s:
+        elif pending.is_adopted:
+            return
+        elif duration_s <= self._timeout_s or not self._has_passed_checkpoints(snapshot, pending):
+            await self._trigger_checkpoint(snapshot, duration_s, now_s)
+        else:
             previous_requirements = topology.build_requirements(pending.previous, minimums)
+            self._store.saved.upper_bounds = get_upper_bounds(previous_requirements)
             if await self.replace_requirements(snapshot, previous_requirements):
                 self._abort_rescale(pending.entry, f"withdrawn: Flink did not apply it within {self._timeout_s:g} s")
                 self.retry_time_s = now_s + self._timeout_s
 
-    def _begin_rescale(self, entry: HistoryEntry, previous: Parallelism, requirements: Requirements) -> None:
-        entry = replace(entry, outcome="requested")
-        self._store.saved.pending = PendingRescale(entry, previous, get_upper_bounds(requirements))
+    def _has_passed_checkpoints(self, snapshot: JobSnapshot, pending: PendingRescale) -> bool:
+        """Flink 2 rescales after a checkpoint, so a second one shows that it did not. A failover resets the count."""
+        return not snapshot.is_running or not 0 <= snapshot.checkpoints.counts.finished - pending.checkpoint_count < 2
+
+    async def _trigger_checkpoint(self, snapshot: JobSnapshot, duration_s: float, now_s: float) -> None:
+        """Flink may wait for its next periodic checkpoint. Its cooldown is unknown, so the intervals double."""
+        if now_s >= self._checkpoint_time_s and snapshot.is_running and not snapshot.checkpoints.counts.in_progress:
+            self._checkpoint_time_s = now_s + duration_s
+            await self._client.post(f"/jobs/{self._job_id}/checkpoints")
+
+    def _begin_rescale(self, pending: PendingRescale) -> None:
+        entry = replace(pending.entry, outcome="requested")
+        self._store.saved.pending, self._checkpoint_time_s = replace(pending, entry=entry), -math.inf
         self._store.write_state()
         self._store.append_history(entry)
 

@@ -108,7 +108,22 @@ class LatestCheckpoints(msgspec.Struct):
     restored: RestoredCheckpoint | None = None
 
 
+class CheckpointCounts(msgspec.Struct):
+    total: int = 0
+    in_progress: int = 0
+
+    @property
+    def finished(self) -> int:
+        return self.total - self.in_progress
+
+
+class ConfigEntry(msgspec.Struct):
+    key: str
+    value: str
+
+
 class CheckpointStatistics(msgspec.Struct):
+    counts: CheckpointCounts = field(default_factory=CheckpointCounts)
     latest: LatestCheckpoints = field(default_factory=LatestCheckpoints)
     history: list[Checkpoint] = []
 

@@ -67,6 +67,9 @@ class FlinkClient:
     async def put(self, path: str, body: object) -> None:
         await self._send_request("PUT", path, {}, msgspec.to_builtins(body))
 
+    async def post(self, path: str) -> None:
+        await self._send_request("POST", path, {}, {})
+
     async def _send_request(self, method: str, path: str, query: dict[str, str], body: object = None) -> bytearray:
         url = self.url + path
         content = bytearray()
@@ -80,7 +83,7 @@ class FlinkClient:
             raise FlinkRequestError(f"{method} {url} timed out after {REQUEST_TIMEOUT_S:g} s") from error
         except aiohttp.ClientError as error:
             raise FlinkRequestError(f"{method} {url} failed: {error}") from error
-        if response.status != HTTPStatus.OK:
+        if response.status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
             text = content.decode(errors="replace")
             # The first line of the Java stack trace in Flink's error body.
             match = re.search(r'\w+Exception: [^\\"\n]{1,300}', text)

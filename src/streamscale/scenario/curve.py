@@ -14,6 +14,7 @@ class Curve:
 
     times_s: Floats
     values: Floats
+    peak_value: float = 1.0  # the maximum before scaling
 
     @property
     def period_s(self) -> float:

@@ -113,6 +113,8 @@ def _select_value_column(header: list[str], value_column: str | None) -> int:
         matches = [name for name in names if _normalize_name(name) == "value"][:1] or names
     else:
         matches = [name for name in names if name == value_column]
+        if not matches:
+            raise ValueError(f"no column is named {value_column!r}; the value columns are {names}")
     if len(matches) != 1:
         raise ValueError(f"the value columns are {names}; name one 'value', or select one with --traffic-column")
     return header.index(matches[0])
@@ -130,4 +132,4 @@ def _build_curve(samples: list[tuple[Cell, Cell]], time_column: str, has_decimal
         raise ValueError("no row has a positive value")
     times_s, values = np.array(sorted(points.items())).T
     origin_s = 0.0 if time_column == "time_s" else times_s[0]
-    return Curve(times_s - origin_s, values / values.max())
+    return Curve(times_s - origin_s, values / values.max(), float(values.max()))

@@ -106,6 +106,13 @@ class ScheduleTable(Table, frozen=True, kw_only=True):
     min_rate: NonNegative
 
 
+class FlinkTable(Table, frozen=True, kw_only=True):
+    slot_count: Count
+    slot_sharing_groups: tuple[tuple[str, ...], ...] = ()
+    restart_pause_s: Positive | None = None
+    interval_s: Annotated[float, msgspec.Meta(ge=0.1, le=3600)] = 5
+
+
 class JobTable(Table, frozen=True, kw_only=True):
     name: str
     count: Count = 1
@@ -115,6 +122,7 @@ class JobTable(Table, frozen=True, kw_only=True):
     sources: Annotated[tuple[SourceTable, ...], msgspec.Meta(min_length=1)]
     operators: Annotated[tuple[OperatorTable, ...], msgspec.Meta(min_length=1)]
     schedules: tuple[ScheduleTable, ...] = ()
+    flink: FlinkTable | None = None
 
 
 class EventTable(Table, frozen=True, kw_only=True):

@@ -85,6 +85,7 @@ def _validate_scenario(table: ScenarioTable) -> ScenarioTable:
     )
     job_count = sum(job.count for job in table.jobs)
     _require(job_count <= MAX_JOB_COUNT, f"the sum of jobs.count is {job_count}; the limit is {MAX_JOB_COUNT}")
+    _require(job_count == 1 or not any(job.flink for job in table.jobs), "a job with jobs.flink must be the only one")
     _require_unique("jobs.name", [job.name for job in table.jobs])
     _require_unique("jobs.name", [name for job in table.jobs for name in get_copy_names(job)])
     jobs = []

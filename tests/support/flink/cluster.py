@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 from streamscale.cluster.server_process import allocate_port
-from tests.support.flink.installation import FLINK_HOME, JOB_SOURCE_DIRECTORY, compile_jobs, install_flink
+from tests.support.flink.installation import FLINK_VERSION, JOB_SOURCE_DIRECTORY, compile_jobs, install_flink
 from tests.support.waiting import wait_until
 
 BASE_CONFIG = {
@@ -75,7 +75,10 @@ class Traffic:
 class FlinkCluster:
     """A context manager. On exit it kills its processes and deletes their state; the logs stay in directory."""
 
-    def __init__(self, directory: Path, taskmanager_count: int, config: dict, source_directories=()):
+    def __init__(
+        self, directory: Path, taskmanager_count: int, config: dict, source_directories=(), version=FLINK_VERSION
+    ):
+        self._home = install_flink(version)
         self.directory = directory.resolve()
         self.processes: dict[str, subprocess.Popen] = {}
         self._taskmanager_count = taskmanager_count
@@ -95,13 +98,12 @@ class FlinkCluster:
         }
 
     def __enter__(self):
-        install_flink()
         self._write_config()
         try:
             self._start_process("jobmanager", "jobmanager.sh")
             for _ in range(self._taskmanager_count):
                 self.start_taskmanager()
-            compile_jobs(self._source_directories, self.directory / "data/flink-web-upload/jobs.jar")
+            compile_jobs(self._source_directories, self.directory / "data/flink-web-upload/jobs.jar", self._home)
             self.wait_for_taskmanagers()
         except BaseException:
             self.__exit__()
@@ -169,21 +171,22 @@ class FlinkCluster:
     def _write_config(self) -> None:
         for subdirectory in ("conf", "log", "data/flink-web-upload"):
             (self.directory / subdirectory).mkdir(parents=True)
-        for path in (FLINK_HOME / "conf").glob("log4j*"):
+        for path in (self._home / "conf").glob("log4j*"):
             shutil.copy(path, self.directory / "conf")
         # Java 17 requires the --add-opens and --add-exports options of the distributed config.yaml.
-        java_options = " ".join(re.findall(r"--add-\w+=\S+", (FLINK_HOME / "conf/config.yaml").read_text()))
+        java_options = " ".join(re.findall(r"--add-\w+=\S+", (self._home / "conf/config.yaml").read_text()))
         config = {"env.java.opts.all": java_options, **self._config}
         (self.directory / "conf/config.yaml").write_text("".join(f"{key}: {value}\n" for key, value in config.items()))
 
     def _start_process(self, name: str, script: str, *arguments: str) -> None:
         environment = {
             **os.environ,
-            "FLINK_HOME": str(FLINK_HOME),
+            "FLINK_HOME": str(self._home),
+            "FLINK_PLUGINS_DIR": str(self._home / "plugins"),
             "FLINK_CONF_DIR": str(self.directory / "conf"),
             "FLINK_LOG_DIR": str(self.directory / "log"),
         }
         # The script replaces itself with the JVM, so the process ID is the JVM's.
-        command = [FLINK_HOME / "bin" / script, "start-foreground", *arguments]
+        command = [self._home / "bin" / script, "start-foreground", *arguments]
         with open(self.directory / f"{name}.out", "w") as output:
             self.processes[name] = subprocess.Popen(command, env=environment, stdout=output, stderr=output)

@@ -1,0 +1,1 @@
+"""Predicts what autoscaling would save on Flink jobs, by replaying their past traffic in the simulator."""
