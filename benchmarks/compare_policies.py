@@ -15,6 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from streamscale.autoscaler.settings import FlinkRulesSettings, PolicyName
+from streamscale.control.time_compression import compress_flink_rules
 from streamscale.scenario.reader import read_scenario
 from streamscale.scenario.report import build_report
 from streamscale.scenario.settings import get_target_utilization
@@ -63,8 +64,8 @@ def simulate_run(run: Run) -> Result:
         scenario,
         run.policy,
         run.rescale_mode,
-        flink_rules=run.rules or FlinkRulesSettings(),
-        target_utilization=run.target_utilization or get_target_utilization(scenario),
+        flink_rules=compress_flink_rules(run.rules or FlinkRulesSettings(), scenario.table.time_scale),
+        target_utilization=run.target_utilization or scenario.table.target_utilization,
     )
     report = build_report(scenario, simulation.run_to_end())
     return Result(

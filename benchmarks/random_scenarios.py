@@ -107,7 +107,6 @@ def draw_events(generator, operators, duration_s):
 
 def create_random_scenario(seed, directory):
     generator = random.Random(seed)
-    directory.mkdir(parents=True, exist_ok=True)
     time_scale = generator.choices([1, 60, 120, 144, 240, 360, 480], [1, 1, 3, 3, 6, 3, 3])[0]
     warmup_s = max(30, 600 // time_scale)
     sources = [draw_source(generator, directory, f"source{index}") for index in range(generator.choice([1, 1, 1, 2]))]
@@ -134,10 +133,11 @@ def create_random_scenario(seed, directory):
     return create_scenario(directory, job=job, events=draw_events(generator, operators, table["duration_s"]), **table)
 
 
-def simulate_seed(output_directory, policy, seed):
-    directory = output_directory / str(seed)
-    scenario = create_random_scenario(seed, directory)
-    report = build_report(scenario, Simulation(scenario, policy).run_to_end())
+def simulate_seed(create, arguments, seed):
+    directory = arguments.output / str(seed)
+    directory.mkdir(parents=True, exist_ok=True)
+    scenario, overrides = create(seed, directory), {"target_utilization": None} if arguments.automatic else {}
+    report = build_report(scenario, Simulation(scenario, arguments.policy, **overrides).run_to_end())
     write_report(report, directory)
     return {
         "seed": seed,
@@ -165,17 +165,18 @@ def print_summary(results):
             print(", ".join(f"{name} {value:.4g}" for name, value in result.items()))
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def run_seeds(description, create):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 200), metavar=("START", "STOP"))
     parser.add_argument("--policy", choices=POLICY_NAMES, default="default")
     parser.add_argument("--processes", type=int, default=2)
+    parser.add_argument("--automatic", action="store_true", help="let the policy choose the utilization")
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as pool:
-        results = pool.map(partial(simulate_seed, arguments.output, arguments.policy), range(*arguments.seeds))
+        results = pool.map(partial(simulate_seed, create, arguments), range(*arguments.seeds))
         print_summary(list(results))
 
 
 if __name__ == "__main__":
-    main()
+    run_seeds(__doc__, create_random_scenario)

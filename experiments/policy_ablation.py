@@ -1,29 +1,49 @@
-"""Simulates scenarios with one mechanism of the default policy disabled at a time, and prints a Markdown table."""
+"""Simulates scenarios with one rule of the default policy disabled at a time, and prints a Markdown table.
+
+    python -m experiments.policy_ablation scenarios/ramp.toml:default,no-trend scenarios/day.toml:rule-based
+
+Without variants, a scenario runs with all of them.
+"""
 
 import argparse
+import math
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from unittest.mock import patch
 
+from experiments.rule_based_policy.autoscaler import RuleBasedAutoscaler
 from streamscale.scenario.reader import read_scenario
 from streamscale.scenario.report import build_report
 from streamscale.scenario.simulator.run import Simulation
 
-# Variant -> replacements for names in streamscale.autoscaler.
+
+def return_zero(*_arguments):
+    return 0
+
+
+# Variant -> replacements for names in streamscale.
 VARIANTS: dict[str, dict[str, object]] = {
     "default": {},
-    "no-upper-band": {"utilization_band.UPPER_HEADROOM_SHARE": 0.0},
-    "no-trend-lead": {"demand.TREND_HORIZON_CURVE_S": 0.0},
-    "no-forecast": {"demand.MAX_TREND_FACTOR": 1.0},
-    "no-daily-pattern": {"daily_pattern.MAX_GROWTH": 0.0},
-    "no-outage-hold": {"forecast.OUTAGE_START_FRACTION": 0.0},
-    "no-ignored-saving": {"default_policy.IGNORED_SAVING_SHARE": 0.0},
-    "no-frequency-cost": {"damping.MAX_FREQUENCY_FACTOR": 1.0},
-    "no-cost-exponent": {"group_model.MAX_COST_EXPONENT": 0.0},
-    "no-window-burst": {"window_cycles.WINDOW_BURST_RATIO": 1e9},
-    "no-drain": {"drain.REPLAN_RATIO": 1e9},
-    "no-external-limit": {"external_limit.MIN_SIZE_RATIO": 1e9},
+    "rule-based": {"control.job.JobAutoscaler": RuleBasedAutoscaler},
+    "no-trend": {"autoscaler.trend.Trend.predict_rate": lambda trend, *_, **__: trend.rate - trend.margin},
+    "no-confidence-bounds": {"autoscaler.trend.CONFIDENCE_DEVIATIONS": 1e-9},
+    "no-trend-lead": {"autoscaler.demand.MAX_TREND_LEAD": 0.0},
+    "no-wander-margin": {"autoscaler.trend.Trend.get_unexplained_peak": return_zero},
+    "no-daily-pattern": {"autoscaler.daily_pattern.DailyPattern.predict_peak": return_zero},
+    "no-recurring-bursts": {"autoscaler.bursts.Bursts.get_recurring_rate": return_zero},
+    "no-outage-hold": {"autoscaler.sources.OUTAGE_FRACTION": 0.0},
+    "no-fixed-cost": {"autoscaler.costs.TYPICAL_FIXED_LOAD": 1e-9},
+    "no-contention": {"autoscaler.groups.MAX_COST_EXPONENT": 0.0},
+    "no-skew": {"autoscaler.capacity.MAX_SKEW": 1.0, "autoscaler.groups.CONFIRMATION_S": math.inf},
+    "no-external-limit": {"autoscaler.external_limit.MIN_GAIN": -math.inf},
+    "no-window-bursts": {"autoscaler.size._compute_burst_loads": lambda *_: ({}, {})},
+    "no-drain": {"autoscaler.size.DRAIN_FACTOR": 1e9},
+    "no-band": {"autoscaler.decision.BAND_SHARE": 0.0},
+    "no-reversal-guard": {"autoscaler.damp._get_blocked_direction": return_zero},
+    "no-scale-down-delay": {"autoscaler.damp._find_scale_down_delay": lambda *_: ""},
+    "no-initial-caution": {"autoscaler.risk.DEFAULT_TARGET_UTILIZATION": 0.9},
+    "no-spare-pool": {"autoscaler.spares.SpareSizer.count_spike_slots": return_zero},
 }
 
 
@@ -31,26 +51,29 @@ def simulate_variant(path: Path, variant: str) -> str:
     scenario = read_scenario(path)
     with ExitStack() as patches:
         for name, value in VARIANTS[variant].items():
-            patches.enter_context(patch(f"streamscale.autoscaler.{name}", value))
+            patches.enter_context(patch(f"streamscale.{name}", value))
         report = build_report(scenario, Simulation(scenario).run_to_end())
-    freshness = report["freshness"]
+    freshness, rescales = report["freshness"], report["rescales"]
     return (
-        f"| {path.stem} | {variant} | {report['machine_saving']:.3f} | {report['ideal_saving']:.3f} "
-        f"| {report['utilization']['mean']:.3f} | {freshness['within_target']:.4f} | {freshness['max_s']:.1f} "
-        f"| {report['rescales']['count']} |"
+        f"| {path.stem} | {variant} | {report['node_seconds']:,.0f} | {freshness['worst_job_within_target']:.2%} "
+        f"| {freshness['max_s']:.1f} | {rescales['count']} | {rescales['reversals']} |"
     )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", type=Path)
-    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
+    parser.add_argument("runs", nargs="+", metavar="SCENARIO[:VARIANT,...]")
     parser.add_argument("--processes", type=int, default=2)
     arguments = parser.parse_args()
-    print("| Scenario | Variant | Saving | Ideal | Utilization | Within target | Max freshness (s) | Rescales |")
-    print("| --- " * 8 + "|")
+    runs = [
+        (Path(path), variant)
+        for path, _, variants in (run.partition(":") for run in arguments.runs)
+        for variant in (variants.split(",") if variants else VARIANTS)
+    ]
+    print("| Scenario | Variant | Node seconds | Within target | Max freshness (s) | Rescales | Reversals |")
+    print("| --- " * 7 + "|")
     with ProcessPoolExecutor(arguments.processes) as pool:
-        for row in pool.map(simulate_variant, [arguments.scenario] * len(arguments.variants), arguments.variants):
+        for row in pool.map(simulate_variant, *zip(*runs, strict=True)):
             print(row, flush=True)
 
 

@@ -8,6 +8,7 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from streamscale.autoscaler.coalescing import can_skip_sample
 from streamscale.autoscaler.config import build_config
 from streamscale.autoscaler.constrain import (
     Groups,
@@ -50,9 +51,11 @@ class JobAutoscaler:
         self._parallelism: Parallelism = {}
         self._measured_groups: Groups = {}
         self._is_measured = False
+        self._metrics: JobMetrics | None = None
+        self._hold: Decision | None = None  # the last decision, if it changed nothing and no sample was added since
 
     def update_settings(self, settings: JobSettings) -> None:
-        previous = self._config
+        previous, self._hold = self._config, None
         self._config = build_config(previous.graph, settings, previous.environment)
         self._headroom = choose_headroom(self._config, self._risk)
         if settings.policy != previous.settings.policy:
@@ -61,7 +64,11 @@ class JobAutoscaler:
 
     def observe_metrics(self, metrics: JobMetrics, parallelism: Parallelism) -> None:
         """Add a sample taken at parallelism. Any interval works. metrics is kept, so do not modify it afterwards."""
-        config = self._config
+        config, previous, self._metrics = self._config, self._metrics, metrics
+        if self._hold and previous and can_skip_sample(config, self._estimate, self._hold, previous, metrics):
+            self._observation = replace(self._observation, time_s=metrics.time_s)
+            return
+        self._hold = None
         if observation := observe_sample(config, self._observation, metrics, parallelism):
             self._observation = observation
             self._estimate = update_estimate(config, self._estimate, observation, self._headroom)
@@ -79,6 +86,15 @@ class JobAutoscaler:
         The action stays "rescale" until parallelism changes or the cause ends.
         """
         config, estimate, settings = self._config, self._estimate, self._config.settings
+        has_skipped_sample = self._hold is not None and self._hold.time_s < self._observation.time_s
+        if (
+            self._hold
+            and has_skipped_sample
+            and parallelism == self._parallelism
+            and not is_rescaling
+            and self._has_usable_metrics(now_s)
+        ):
+            return replace(self._hold, time_s=now_s)
         self._parallelism = parallelism
         size = size_job(config, estimate, self._observation, self._headroom, now_s)
         if is_rescaling:
@@ -106,6 +122,7 @@ class JobAutoscaler:
                 decision = convert_to_advice(decision, reserve_slots(size, Proposal(parallelism, ""), parallelism, {}))
         if decision.is_measured and not is_rescaling:
             self._measured_groups = decision.groups
+        self._hold = decision if decision.is_measured and decision.action == "hold" and not is_rescaling else None
         return self._measure_risk(size, decision) if is_rescaling and decision.is_measured else decision
 
     def get_headroom(self) -> Headroom:

@@ -1,0 +1,69 @@
+"""Kinds of traffic that a trend alone cannot follow."""
+
+import pytest
+
+from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.settings import Bounds, JobSettings
+from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob, build_settings
+
+SLOW_NODES = Environment(node_startup_s=90)
+
+
+def test_rise_of_8_percent_a_minute_causes_no_lag():
+    job = FluidJob(settings=JobSettings(), environment=SLOW_NODES, noise=0.05, step_s=5)
+    job.rates = {"events": lambda time_s: 10_000 * 1.08 ** (min(max(time_s - 600, 0), 900) / 60)}
+    assert job.run_for(1800).max_lag_s < 2.5
+
+
+def test_bursts_that_recur_faster_than_nodes_start_keep_their_capacity():
+    job = FluidJob(settings=JobSettings(), environment=SLOW_NODES, noise=0.03, step_s=5)
+    job.rates = {"events": lambda time_s: 10_000 if time_s % 300 < 60 else 1000}
+    job.run_for(590).max_lag_s = 0
+    assert job.run_for(1800).max_lag_s < 1
+    assert job.get_explanations()["sessions"].constraint == "returning_load"
+    job.rates, job.step_s = {"events": 1000}, 30
+    assert job.run_for(6000).parallelism["sessions"] == 1
+
+
+def test_single_spike_returns_its_capacity():
+    job = FluidJob(environment=SLOW_NODES, step_s=5)
+    job.rates = {"events": lambda time_s: 30_000 if 600 < time_s < 1200 else 10_000}
+    assert job.run_for(1800).parallelism == STEADY_PARALLELISM
+
+
+def test_traffic_that_fades_out_finds_its_capacity_when_it_returns():
+    job = FluidJob(environment=SLOW_NODES, fixed_loads={"sessions": 0.01}, noise=0.03, step_s=5)
+    job.rates = {"events": lambda time_s: 10_000 * min(max(1 - (time_s - 600) / 480, 0.005, (time_s - 3600) / 60), 1)}
+    assert 10 <= job.run_for(3600).parallelism["sessions"] <= 13
+    assert job.run_for(300).max_lag_s < 1
+
+
+def test_capacity_for_a_long_window_is_scheduled_and_returned():
+    job = FluidJob(WINDOW_PIPELINE, environment=SLOW_NODES, windows={"sessions": (3600, 100_000)}, step_s=20)
+    job.run_for(7200 + 1800)
+    sizes = [job.run_for(duration_s).parallelism["store"] for duration_s in (1500, 280, 600)]
+    assert sizes == [1, 18, 1]
+
+
+def test_stages_around_a_bounded_bottleneck_are_sized_for_what_it_passes():
+    job = FluidJob(settings=build_settings(bounds={"sessions": Bounds(max_parallelism=7)}), rates={"events": 50_000})
+    assert job.run_for(120).parallelism == {"events": 3, "sessions": 7, "store": 3}
+    assert job.decision.groups["sessions"].constraint == "max_parallelism"
+
+
+@pytest.mark.parametrize("delay_s", [0, 2, 4])
+def test_cost_that_rises_just_after_a_scale_up_is_no_external_limit(delay_s):
+    job = FluidJob().run_for(20)
+    job.costs_s["store"] *= 3
+    while not job.rescales:
+        job.run_for(1)
+    job.run_for(delay_s).costs_s["store"] *= 3
+    while job.run_for(1).backlogs["events"]:
+        assert job.time_s < 200
+    assert job.get_history("store") == sorted(job.get_history("store"))
+
+
+def test_small_steady_job_still_reacts_at_once():
+    job = FluidJob(environment=Environment(), rates={"events": 100}, parallelism=dict.fromkeys(PIPELINE.groups, 1))
+    job.run_for(200).rates = {"events": 10_000}
+    assert job.run_for(8).parallelism["sessions"] >= 10
