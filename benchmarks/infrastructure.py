@@ -15,10 +15,11 @@ import numpy as np
 import uvloop
 
 from examples.playback.generate import append_heartbeats
-from streamscale import Batch, OffsetRange, OutputPart
+from streamscale import Batch, OutputPart
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.connectors import JsonLinesSource, PostgresSink
+from streamscale.engine.operators.source import SourceReader
 from streamscale.storage import hedging
 from streamscale.storage.factory import open_store
 from streamscale.storage.write_log import WRITE_LOG_VARIABLE, read_write_totals
@@ -119,9 +120,9 @@ async def measure_connectors(directory):
     record_count = 200_000
     records = append_heartbeats(directory, random.Random(0), range(record_count), 10_000)
     source = JsonLinesSource(directory, key="viewer", time="time_ms", time_format="ms")
-    partitions, start_s = source.list_partitions(), time.process_time()
-    for partition, end in zip(partitions, source.get_end_offsets(partitions), strict=True):
-        source.read([OffsetRange(partition, 0, end)])
+    reader, start_s = SourceReader(source, 0, source.list_partitions(), {}, np.ones(1, bool)), time.process_time()
+    while reader.cut_epoch(10_000, 1).is_limited:
+        pass
     print(f"JsonLinesSource: {record_count / (time.process_time() - start_s):,.0f} records per CPU s")
     server = PostgresServer()
     server.start()

@@ -62,6 +62,14 @@ def test_daily_files_give_the_order_of_one_file_at_any_parallelism(tmp_path):
     assert received + job.read_records(10) == expected
 
 
+def test_file_that_waits_in_the_merge_does_not_hold_the_watermark(tmp_path):
+    for index in range(2):
+        append_times(tmp_path / f"{index}.jsonl", range(START_S + index * 100, START_S + index * 100 + 100))
+    job = start_job(tmp_path)
+    received = job.run_epoch(10) + job.run_epoch(10)
+    assert job.get_watermarks_ms() == [received[-1]["at"] * 1000, (START_S + 100) * 1000]
+
+
 def test_watermark_is_restored_without_new_records(tmp_path):
     append_times(tmp_path / "a.jsonl", [START_S + 9, START_S])
     job = start_job(tmp_path)

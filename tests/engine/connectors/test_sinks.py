@@ -262,3 +262,11 @@ def test_postgres_settings_apply_to_each_transaction_and_not_to_the_session(post
     sink.publish(build_part(1, [{"id": 1}]))
     assert run_sql(postgres_dsn, "TABLE events") == [(1, "40s on")]
     assert sink._session._connection.execute(f"SELECT {settings}").fetchone() == ("0 off",)
+
+
+def test_postgres_record_without_fields_gets_every_default(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (index serial)")
+    part = build_part(1, [{"id": 1}] * 2)
+    part.batch = part.batch.with_records([{}, {"index": 7}])
+    PostgresSink(postgres_dsn, "events").publish(part)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (7,)]

@@ -33,12 +33,12 @@ CASE WHEN num_nulls({values}) > 0 AND NOT EXISTS (
     AND {columns}::name[] @> ARRAY(
         SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])
     )
-) THEN part.index END
+) THEN part."streamscale.index" END
 """
 _INSERT_HEAD = "INSERT INTO {table} {columns} SELECT {distinct} {values} FROM ROWS FROM "
 _INSERT_TAIL = """
-WITH ORDINALITY AS part (key_group, record, index), json_to_record(part.record) AS typed ({definitions})
-WHERE part.key_group IN (SELECT unnest(current_setting({setting})::integer[]))
+AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
+WHERE part."streamscale.key_group" IN (SELECT unnest(current_setting({setting})::integer[]))
 ORDER BY {order} {conflict};
 """
 
@@ -71,7 +71,7 @@ class InsertBuilder:
             (head, tail), run = self._templates[columns], list(group)
             numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
             content = Literal(msgspec.json.encode(_convert_value(run)).decode()).as_bytes(self._connection)
-            statements += [head, b"(unnest('{%b}'::integer[]), json_array_elements(%b))" % (numbers, content), tail]
+            statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
             start += len(run)
         return b"".join(statements)
 
@@ -87,17 +87,17 @@ class InsertBuilder:
         self._verify_columns(column_set)
         columns = sorted(column_set)
         distinct: Composable = SQL("")
-        order: Composable = SQL("part.index")
+        order: Composable = SQL('part."streamscale.index"')
         conflict: Composable = SQL("")
         if self._conflict_columns:
             # A statement may update a row only once, so only the last record for each row is kept.
             unique_values = SQL("{values}, " + _NULL_DISCRIMINATOR).format(
-                values=_join_names(self._conflict_columns, "typed"),
+                values=_join_names(self._conflict_columns, "part"),
                 table=self._table.as_string(),
                 columns=self._conflict_columns,
             )
             distinct = SQL("DISTINCT ON ({})").format(unique_values)
-            order = SQL("{}, part.index DESC").format(unique_values)
+            order = SQL("{}, {} DESC").format(unique_values, order)
             conflict = SQL("ON CONFLICT ({}) DO UPDATE SET ({}) = ROW({})").format(
                 _join_names(self._conflict_columns), _join_names(columns), _join_names(columns, "excluded")
             )
@@ -105,11 +105,12 @@ class InsertBuilder:
             table=self._table,
             columns=SQL("({})").format(_join_names(columns)) if columns else SQL(""),
             distinct=distinct,
-            values=_join_names(columns, "typed"),
+            values=_join_names(columns, "part"),
         )
         definitions: list[Composable] = [Identifier(name) + SQL(f" {self._types[name]}") for name in columns]
         tail = SQL(_INSERT_TAIL).format(
             definitions=SQL(", ").join(definitions or [SQL("unused json")]),
+            names=_join_names(columns or ["unused"]),
             setting=KEY_GROUPS_SETTING,
             order=order,
             conflict=conflict,

@@ -1,6 +1,7 @@
 """Decodes records and extracts their keys and times. Each step runs over a whole block (journal/json-parsing.md)."""
 
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -113,6 +114,11 @@ def extract_times(block: RecordBlock, selector: FieldSelector, time_format: str,
             times_ms = numbers // (units // 1000) if units > 1000 else (numbers * 1000 + _ROUNDING_MARGIN) // units
             block.times_ms = times_ms.astype(np.int64).tolist()
             return
+    elif time_format == "iso":
+        with suppress(TypeError, ValueError):  # The same for times that all have an offset.
+            block.times_ms = [(each - _UNIX_EPOCH) // _MILLISECOND for each in map(datetime.fromisoformat, values)]
+            if 0 <= min(block.times_ms) <= max(block.times_ms) <= limit_ms:
+                return
     block.times_ms = block.map_values(partial(_parse_time_ms, time_format, limit_ms), values)
 
 

@@ -142,6 +142,8 @@ class SourceReader:
             for partition in self.partitions:
                 if partition.offset == partition.end_offset:
                     partition.watermark_ms, partition.idle_s = append_watermark_ms, 0.0
+        for partition, time_ms in self._merger.list_next_times():
+            self._raise_watermark(partition, time_ms)
         self._probe_successors(unread, has_read_times=append_watermark_ms is not None)
         return Cut(records, offsets, fraction < 1 and bool(unread), dead_letters)
 

@@ -72,6 +72,11 @@ class EventTimeMerger:
     def has_records(self) -> bool:
         return bool(self._series)
 
+    def list_next_times(self) -> list[tuple[Partition, int]]:
+        """Return the partition and a plausible time of each series' next record, if it was read ahead."""
+        heads = (series.chunks[0] for series in self._series.values())
+        return [(head.partition, int(min(head.merge_times_ms[0], head.batch.times_ms[0]))) for head in heads]
+
     def release_partitions(self, partitions: Sequence[Partition]) -> None:
         for partition in partitions:
             self._series.pop(partition.series, None)

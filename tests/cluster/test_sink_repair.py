@@ -1,0 +1,51 @@
+"""`repair-sink` on a real cluster, with the arguments that the job's status gives."""
+
+import argparse
+import json
+import re
+
+import duckdb
+
+from streamscale.cli import repair_sink
+from tests.support.cluster import OutputReader, start_cluster, submit_file
+from tests.support.waiting import wait_until
+
+JOB_SOURCE = """
+from streamscale import Job, get_context
+from streamscale.connectors import JsonLinesSource, ParquetSink
+
+root = get_context().parameters["root"]
+job = Job("copy")
+job.source("events", JsonLinesSource(root, key="id")).sink("table", ParquetSink(root + "/output", {"id": int}))
+"""
+
+
+def test_rejected_record_stalls_the_job_until_it_is_sent_to_dead_letters(tmp_path, monkeypatch):
+    def append_id(value):
+        with open(tmp_path / "events.jsonl", "a") as file:
+            file.write(json.dumps({"id": value}) + "\n")
+
+    def append_until_stale():
+        append_id(len(expected_rows))
+        expected_rows.append((len(expected_rows),))
+        status = client.get_job("copy").status
+        return status.state == "stalled" and "rejects" in status.reason and status.freshness_s > 6 and status.reason
+
+    expected_rows = []
+    (tmp_path / "job.py").write_text(JOB_SOURCE)
+    append_id("order-7731")
+    with start_cluster(tmp_path) as cluster:
+        client = cluster.create_client()
+        submit_file(client, tmp_path / "job.py", {"root": str(tmp_path)})
+        reason = wait_until(append_until_stale, interval_s=0.2)
+        assert "order-7731" in reason
+
+        parser = argparse.ArgumentParser()
+        repair_sink.add_parser(parser.add_subparsers())
+        monkeypatch.setattr(repair_sink, "create_client", lambda _: client)
+        repair_sink.run_repair_sink(parser.parse_args(re.search("`streamscale (.*?)`", reason)[1].split()))
+        wait_until(lambda: list(tmp_path.glob("output/*.parquet")))
+        query = f"FROM '{tmp_path}/output/*.parquet' ORDER BY id"
+        wait_until(lambda: duckdb.sql(query).fetchall() == expected_rows, interval_s=0.2)
+        letters = OutputReader(client, "copy", "dead-letters").read_records()
+        assert [(letter["operator"], letter["record"]) for letter in letters] == [("table", {"id": "order-7731"})]
