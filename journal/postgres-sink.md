@@ -1,4 +1,4 @@
-# The PostgreSQL sink is one statement
+# The PostgreSQL sink is one message
 
 ## Problem
 
@@ -16,6 +16,14 @@ that takes over.
 The figure is one measured run of `python -m benchmarks.infrastructure connectors` on an 8-core machine shared with
 other work. Records travel as one JSON parameter, and PostgreSQL casts them to the table's types. Cursors are locked in
 key-group order, so concurrent publishers cannot deadlock on them.
+
+## Several statements
+
+One statement has one column list, so it wrote NULL for a field that only other records of the checkpoint had. Each run of
+records with the same fields now has its own statement. All of them travel in one simple-query message, which is one
+transaction without a round trip in between, and which can also carry transaction-local settings for PgBouncer. That
+protocol has no parameters, so the client library quotes the JSON. The advanced key groups pass from the first statement
+to the others in a local setting. Pipeline mode was not used: a client can pause between its messages.
 
 ## Wrong guess
 

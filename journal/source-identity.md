@@ -29,6 +29,56 @@ A descriptor does not move with its partition. A rescale just after a rotation l
 a rollback failed the job. A new reader now looks for the file by its first line, but only under the old name plus a
 suffix, and only if one file matches. An end offset that the previous owner saw no longer proves that a file was finished.
 
+## Proofs instead of cases
+
+Black-box tests then failed on two rotations while stopped, equal first lines, `copytruncate` and a file that returns.
+The descriptor, the first line and the name each covered some cases. A position now carries a proof: the inode, a checksum
+of the first 4 KiB, and one of the 4 KiB before the offset. A partition continues in the file that matches.
+
+The difficulty is that only a partition's owner has its current proof, while one other worker discovered files.
+
+| Who decides that a file is new | Outcome |
+| --- | --- |
+| A stateless function of the partition names and the listing | Not built. With constant headers, the matching changes when an unrelated file is deleted |
+| Every worker votes, and the coordinator intersects | Not built. Each report would list every file of the other workers |
+| One partition per first line | Not built. Files with one header would have no parallelism |
+| The owner of the most closely related partition (same inode and prefix, first line, series), else the first worker | Chosen. No protocol change |
+
+Wrong guess: the first version proved only the bytes that were read, so an unread file had just its first line and inode.
+A seeded test of random rotations, copies, restarts and rescales, with a constant header, failed 15 of its first 17 seeds:
+ext4 reuses an inode at once, and files changed between discovery and admission. The prefix checksum now starts at
+discovery and is part of the name, and the discovering worker follows the file until it is admitted. Then 500 of 500 passed.
+
+Rotated files were never input, and reading them all would change existing jobs. One is read only if it is newer than the
+first file that the job read under that name, and is not a copy of a followed file.
+
+Tombstones are not pruned: no time bound is safe, and indexes are positions in an append-only list. The limit of 16,384
+came from the 14 bits of a record's position; beyond it, a second column holds the partition and offset.
+
+## Order across files
+
+| Option for partitions on different workers | Outcome |
+| --- | --- |
+| A common cut time per epoch, from the coordinator | Not built. It needs feedback from every worker before each epoch, which ends pipelining |
+| Admit a file once its predecessors are read | Not built. One file per round trip, and the autoscaler sees no backlog |
+| Files that succeed each other (a series) have one owner, and each worker merges its series exactly | Chosen. Different workers' backlogs still advance independently; the watermark keeps that correct for windows |
+
+The merge reads ahead in the series that is furthest behind. Its first version fixed the bytes per record for a whole
+epoch; the initial guess of 1 gave thousands of tiny chunks, and 37 µs per record instead of about 6 (measured, busy machine).
+
+## Implausible times
+
+A time over 10 minutes beyond its clock is ignored for the watermark. Ignoring smaller excesses would stop all windows of
+a producer that is 30 s ahead, so those are clamped to the time up to which the partition is read. File times and producer
+timestamps can themselves be wrong (1970 in some archives), so they are the clock only while the partition is not past them.
+
+## Truncated Kafka logs
+
+librdkafka validates a leader epoch after a seek, but with `auto.offset.reset=error` it gives the point of divergence only
+in the error's text. The source instead fetches its last message again at each assignment, and compares the leader epoch
+and a checksum. That also works for brokers without epochs. With `skip_deleted`, a bisection over leader epochs finds the
+divergence. Tested only against the scripted broker.
+
 ## Re-created Kafka topics
 
 | Option | Outcome |
@@ -55,3 +105,7 @@ No prefix of a JSON object is itself an object, so a last line that parses is no
 End offsets were first queried through the fetching consumer. Each query waited behind a long poll on the same
 connection: a median of 64 ms, which counted as the source's busy time in every epoch. A second client for queries takes
 0.8 ms (measured, 20 queries to the mock broker, an 8-core machine shared with other work).
+
+That client is now the admin client, whose queries are asynchronous, so a missing leader blocks only its own partitions.
+Together with the default `fetch.wait.max.ms` of 500 instead of 100, an idle source of 12 partitions on 12 mock brokers
+went from 1.66% of a core (an earlier run) to 0.48% (measured once each; the two changes were not measured apart).

@@ -99,6 +99,7 @@ MALFORMED_LINES = {
     "Expected `object`": b"[1]",
     "UTF-8": b'{"id": "\xff", "at": 1}',
     "key field 'id' is missing": b'{"at": 1}',
+    "no NaN": b'{"id": 1, "at": 1, "n": NaN}',
     "the key is None": b'{"id": null, "at": 1}',
     "signed 64-bit": b'{"id": 9223372036854775808, "at": 1}',
     "does not match time_format": b'{"id": 1, "at": true}',

@@ -89,6 +89,8 @@ def decode_json(block: RecordBlock) -> None:
                 letter.reason = "the record starts with NUL bytes, as a Schema Registry message does; expected JSON"
             elif "\0" in letter.record:
                 letter.reason = "the record has NUL bytes, as UTF-16 and binary formats do; expected JSON in UTF-8"
+            elif "invalid character" in letter.reason and ("NaN" in letter.record or "Infinity" in letter.record):
+                letter.reason += "; JSON has no NaN or Infinity"
     # Only a record with that many opening brackets can be too deep. "[" and "{" differ in one bit.
     bracket_offsets = np.flatnonzero(np.frombuffer(content, np.uint8) | 0x20 == ord("{"))
     if len(bracket_offsets) - len(block.records) >= MAX_NESTING_DEPTH:
