@@ -70,7 +70,7 @@ class InsertBuilder:
                 self._templates[columns] = self._build_template(columns)
             (head, tail), run = self._templates[columns], list(group)
             numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
-            content = Literal(msgspec.json.encode(_convert_value(run)).decode()).as_bytes(self._connection)
+            content = Literal(_encode_records(run).decode()).as_bytes(self._connection)
             statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
             start += len(run)
         return b"".join(statements)
@@ -120,6 +120,13 @@ class InsertBuilder:
 
 def _join_names(names: list[str], *qualifier: str) -> Composable:
     return SQL(", ").join(Identifier(*qualifier, name) for name in names)
+
+
+def _encode_records(records: list[Any]) -> bytes:
+    """Records that JSON preserves need no conversion, and decoding them is faster than inspecting each value."""
+    content = msgspec.json.encode(records)
+    is_preserved = rb"\u0000" not in content and msgspec.json.decode(content) == records
+    return content if is_preserved else msgspec.json.encode(_convert_value(records))
 
 
 def _convert_value(value: Any) -> Any:

@@ -44,8 +44,8 @@ class Publisher:
         key_group_count: int,
         sinks: Mapping[str, Sink],
         store: ObjectStore,
-        lineage: Lineage = Lineage(),  # noqa: B008
-        request_checkpoint: Callable[[], None] = lambda: None,
+        lineage: Lineage,
+        request_checkpoint: Callable[[], None],
     ) -> None:
         self.stall_reason = ""
         self._job_name = job_name
