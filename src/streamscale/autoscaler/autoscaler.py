@@ -117,13 +117,17 @@ class JobAutoscaler:
             decision = self._build_decision(
                 now_s, size, constrain_proposal(config, size, proposal, parallelism, now_s, end_s)
             )
-            decision = limit_decision(config, size, self._measure_risk(size, decision), parallelism, slot_limit)
+            decision = limit_decision(
+                config, size, self._measure_risk(size, decision, decision.groups), parallelism, slot_limit
+            )
             if settings.advisory:
                 decision = convert_to_advice(decision, reserve_slots(size, Proposal(parallelism, ""), parallelism, {}))
         if decision.is_measured and not is_rescaling:
             self._measured_groups = decision.groups
         self._hold = decision if decision.is_measured and decision.action == "hold" and not is_rescaling else None
-        return self._measure_risk(size, decision) if is_rescaling and decision.is_measured else decision
+        if is_rescaling and decision.is_measured:
+            return self._measure_risk(size, decision, self._measured_groups or decision.groups)
+        return decision
 
     def get_headroom(self) -> Headroom:
         return self._headroom
@@ -179,12 +183,12 @@ class JobAutoscaler:
             headroom=self._headroom,
         )
 
-    def _measure_risk(self, size: JobSize, decision: Decision) -> Decision:
+    def _measure_risk(self, size: JobSize, decision: Decision, planned: Groups) -> Decision:
         """A job with a stated utilization has its own headroom, and one that is not rescaled cannot use spare slots."""
         settings = self._config.settings
         if settings.target_utilization or settings.advisory or settings.paused or settings.policy == "flink-rules":
             return decision
-        plan = Plan(decision.time_s, sum([group.reserved_slots for group in decision.groups.values()]))
+        plan = Plan(decision.time_s, sum([group.reserved_slots for group in planned.values()]))
         self._risk = add_plan(self._config, self._estimate, size, self._risk, self._headroom, plan)
         return replace(decision, unforecast_slots=self._risk.unforecast_slots)
 
