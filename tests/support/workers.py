@@ -17,6 +17,7 @@ from streamscale.engine.encoding import decode_batch
 from streamscale.engine.exchange.messages import PeerMessage, Relayed
 from streamscale.engine.exchange.relay import Relay
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.worker.cycle_collection import resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.runtime import WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
@@ -179,6 +180,7 @@ class WorkerHarness:
             raise WorkerFailedError(failures[0].reason)
 
     def close(self):
+        resume_cycle_collection()
         for slot in list(self.workers):
             self.kill_worker(slot)
 

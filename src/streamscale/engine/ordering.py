@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike
 
 from streamscale.engine.batch import Array, Batch, concatenate_batches
 from streamscale.engine.grouping import group_identities, invert_permutation, scatter_rows
+from streamscale.engine.lazy_column import LazyColumn
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.spec import MAX_SOURCE_COUNT
 from streamscale.graph.watermark import compute_firing_order
@@ -47,7 +48,10 @@ class OrderedBatch:
         It scatters the records, which reads each cache line once. A gather would read it once per run.
         """
         scatter = partial(scatter_rows, destinations=invert_permutation(order))
-        columns = {name: scatter(column) for name, column in self.batch.columns.items()}
+        columns = {
+            name: column.take_rows(order) if isinstance(column, LazyColumn) else scatter(self.batch[name])
+            for name, column in self.batch.lazy_columns.items()
+        }
         paths = {level: scatter(column) for level, column in self.paths.items()}
         batch = Batch(scatter(self.batch.keys), scatter(self.batch.times_ms), columns)
         return OrderedBatch(batch, scatter(self.positions), paths)
@@ -61,7 +65,12 @@ class OrderedBatch:
             # The stable algorithm merges the sorted runs that senders deliver.
             order = np.argsort(self.positions, kind="stable")
         batch = self.batch
-        columns = {name: partial(_take_column, batch, name, order) for name in batch.lazy_columns}
+        columns = {
+            name: column.take_rows(order)
+            if isinstance(column, LazyColumn)
+            else partial(_take_column, batch, name, order)
+            for name, column in batch.lazy_columns.items()
+        }
         return self._attach_order(Batch(batch.keys.take(order), batch.times_ms.take(order), columns), order)
 
     def order_output(self, output: Batch, operator_index: int) -> "OrderedBatch":

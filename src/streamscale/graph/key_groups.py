@@ -1,5 +1,6 @@
 """Stable key hashing. Stored state depends on these functions, so their results must never change."""
 
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -28,6 +29,10 @@ def hash_keys(keys: NDArray[Any]) -> tuple[Hashes, Hashes]:
     """
     if keys.dtype != object:
         return mix_integers(keys), np.zeros(len(keys), np.uint64)
+    with suppress(TypeError):  # unless every key is a string
+        digests = b"".join(map(xxhash.xxh3_128_digest, map(str.encode, keys.tolist())))
+        hashes, tags = np.frombuffer(digests, "<u8").reshape(-1, 2).T.copy()
+        return hashes, tags
     is_text = np.array([isinstance(key, str) for key in keys.tolist()], bool)
     digests = b"".join([xxhash.xxh3_128_digest(key.encode()) for key in keys[is_text].tolist()])
     words = np.zeros((2, len(keys)), np.uint64)

@@ -61,3 +61,15 @@ def test_change_to_a_received_column_persists_and_does_not_reach_the_sender(reco
     batch["vector"][:] = -1
     assert (batch.take([0])["vector"] == -1).all()
     assert (records.batch["vector"] >= 0).all()
+
+
+@pytest.mark.parametrize("ranges", [[(0, ROW_COUNT)], [(0, 1000), (1000, ROW_COUNT)]])
+def test_derived_batches_behave_as_if_every_column_were_loaded(records, ranges):
+    (received,) = decode_chunks(encode_chunks(records, 0, ranges), operator_index=1)
+    batch, indexes = received.batch, np.array([5, 1500, 5, -1])
+    shared, copied = batch.with_columns(double=2 * batch.keys), batch.take(indexes)
+    indexes[:] = 0
+    batch["vector"][:] = -1
+    assert (shared["vector"] == -1).all()
+    np.testing.assert_equal(copied.take([3, 1, 0])["vector"], records.batch["vector"][[-1, 1500, 5]])
+    assert (records.batch["vector"] >= 0).all()

@@ -5,9 +5,10 @@ from collections.abc import Sequence
 from functools import lru_cache, partial
 
 import msgspec
+import numpy as np
 
 from streamscale.buffers import Buffer
-from streamscale.engine.batch import Batch
+from streamscale.engine.batch import Batch, ColumnLoader
 from streamscale.engine.encoding import (
     ColumnType,
     decode_column,
@@ -15,6 +16,7 @@ from streamscale.engine.encoding import (
     get_column_type,
     list_columns,
 )
+from streamscale.engine.lazy_column import LazyColumn
 from streamscale.engine.ordering import OrderedBatch
 
 # Copying a larger chunk costs more than another message or another buffer in a write.
@@ -130,9 +132,7 @@ def decode_chunks(chunks: Sequence[Chunk], operator_index: int) -> list[OrderedB
     batches = []
     for encoded_layout, buffers in buffers_by_layout.items():
         layout = _decode_layout(encoded_layout)
-        loaders = [
-            partial(decode_column, *column) for column in zip(layout.types, zip(*buffers, strict=True), strict=True)
-        ]
+        loaders = list(map(_create_loader, layout.types, zip(*buffers, strict=True)))
         first_named_index = len(loaders) - len(layout.names)
         positions, *paths, keys, times_ms = [load() for load in loaders[:first_named_index]]
         columns = dict(zip(layout.names, loaders[first_named_index:], strict=True))
@@ -141,6 +141,21 @@ def decode_chunks(chunks: Sequence[Chunk], operator_index: int) -> list[OrderedB
         )
         batches.append(records.mark_input(operator_index, layout.input_index))
     return batches
+
+
+def _create_loader(column_type: ColumnType, buffers: Sequence[memoryview]) -> ColumnLoader:
+    if not _has_fixed_width(column_type):
+        return partial(decode_column, column_type, buffers)
+    if len(buffers) > 1:
+        return LazyColumn(partial(decode_column, column_type, buffers))
+    return LazyColumn(
+        lambda: np.frombuffer(buffers[0].toreadonly(), column_type.dtype).reshape(-1, *column_type.row_shape)
+    )
+
+
+@lru_cache(maxsize=256)
+def _has_fixed_width(column_type: ColumnType) -> bool:
+    return not decode_column(column_type, []).dtype.hasobject
 
 
 @lru_cache(maxsize=256)

@@ -3,14 +3,16 @@
 import copy
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from types import GeneratorType
 from typing import Any, Generic, TypeVar
 
 import numpy as np
 
 from streamscale.engine.batch import Array, Batch, Key, build_keys
+from streamscale.engine.encoding import copy_value
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
-from streamscale.engine.operators.stateless import copy_emitted, order_emitted
+from streamscale.engine.operators.stateless import copy_emitted, order_emitted, validate_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
@@ -84,8 +86,10 @@ class RecordKeyedOperator(StatefulOperator):
                 context = contexts[key_index]
                 context.time_ms = time_ms
                 try:
-                    for output in copy_emitted(function(record, context)):
-                        emitted.append(output)
+                    if (outputs := function(record, context)) is None:
+                        continue
+                    for output in outputs if type(outputs) is GeneratorType else validate_emitted(outputs):
+                        emitted.append(copy_value(output))
                         indexes.append(index)
                 except Exception as error:
                     step.reject_record(error, self._on_error, records, index, record)

@@ -50,9 +50,13 @@ def call_per_record(
 
 def copy_emitted(emitted: Iterable[Any] | None) -> list[Any]:
     """Copy each record when it is emitted: a function may emit an object, such as its state, and then change it."""
+    return [] if emitted is None else [copy_value(record) for record in validate_emitted(emitted)]
+
+
+def validate_emitted(emitted: Iterable[Any]) -> Iterable[Any]:
     if isinstance(emitted, (dict, str, bytes)):
-        raise TypeError(f"the function returned the record {emitted!r}; yield it or return a list of records")
-    return [] if emitted is None else [*map(copy_value, emitted)]
+        raise TypeError(f"the function returned a {type(emitted).__name__}; yield it or return a list of records")
+    return emitted
 
 
 def build_output(

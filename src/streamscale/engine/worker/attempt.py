@@ -12,6 +12,7 @@ from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.protocol import CheckpointRequest, Commit, Deploy, EpochDone, Prefetch, Published, StartEpoch
+from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import FIRST_EPOCH, Executor
 from streamscale.engine.worker.meter import Meter
@@ -201,6 +202,7 @@ class Attempt:
         return self._uploader.stall_reason or self._publisher.stall_reason or max(store_reasons, default="")
 
     def close(self) -> None:
+        resume_cycle_collection()
         self._uploader.cancel()
         for task in self.tasks.list_call_tasks():
             if task.calls:
@@ -236,6 +238,7 @@ class Attempt:
         # Epochs of the previous generation can still be queued after a switch.
         if get_context().generation != epoch.plan.assignment.generation:
             self._update_context(epoch.plan)
+        defer_cycle_collection()
         if isinstance(task, FinishCallsTask):
             self._executor.finish_calls(task)
             calls_s = task.counted.get_busy_s(task.calls.concurrency) if task.calls else 0.0
@@ -249,6 +252,9 @@ class Attempt:
                 epoch.add_work(firing_fraction * work_s, {plan.name: 1.0})
             epoch.add_work((1 - firing_fraction) * work_s, plan.origin_shares)
         self._environment.marker.set_operator("")
+        # Records that were passed on without a copy stay alive until the next operator has run.
+        if all(edge.shuffle for edge in plan.outputs):
+            resume_cycle_collection()
         if epoch.unprocessed_count == 0:
             for each in epoch.plan.operators.values() if self._publishing_s else ():
                 epoch.add_work(self._publishing_s.get(each.name, 0.0), each.origin_shares)

@@ -30,7 +30,6 @@ from streamscale.engine.ordering import (
 )
 from streamscale.engine.protocol import EpochWatermark, PartitionNames
 from streamscale.engine.tagged_values import encode_tagged
-from streamscale.engine.worker.cycle_collection import defer_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.plan import OutputEdge
 from streamscale.engine.worker.publisher import Publisher
@@ -90,7 +89,6 @@ class Executor:
             done.handover_bytes += sum(map(len, chunks))
         done.handover_wait_s = max(done.handover_wait_s, time.monotonic() - wait_start_s)
 
-    @defer_cycle_collection()
     def process_task(self, task: ProcessTask) -> float:
         """Return the wall-clock time spent on firing windows or timers."""
         epoch, index = task.epoch, task.operator_index
@@ -309,7 +307,9 @@ def _replace_keys(records: OrderedBatch, edge: OutputEdge, step: OperatorStep) -
         keys = build_keys(edge.get_keys(records.batch))
     if keys.shape != (len(records),):
         raise ValueError(f"the key function returned keys of shape {keys.shape} for {len(records)} records")
-    return OrderedBatch(Batch(keys, records.batch.times_ms, records.batch.columns), records.positions, records.paths)
+    return OrderedBatch(
+        Batch(keys, records.batch.times_ms, records.batch.lazy_columns), records.positions, records.paths
+    )
 
 
 def _build_record_keys(function: RecordKeyFunction, records: OrderedBatch, step: OperatorStep) -> Array:
