@@ -178,3 +178,14 @@ def test_slow_store_holds_admission_only_after_many_checkpoints():
     pacer = EpochPacer()
     pacer.configure(1.0, 2, {"events": 1}, 2)
     assert (pacer.can_admit_epoch(0, 8), pacer.can_admit_epoch(0, 20)) == (True, False)
+
+
+def test_long_epoch_shrinks_the_limit_only_if_it_recurs():
+    pacer, limits = EpochPacer(), []
+    pacer.configure(1.0, 8, {"events": 1}, 20)
+    pacer.start_epoch(100.0)
+    for work_s in (0.1, 3.0, 0.1, 3.0):
+        pacer.record_epoch(build_report(1000, work_s, is_limited=False), span_s=work_s)
+        limits.append(pacer.get_record_limits(2)["events"])
+    assert limits[:3] == pytest.approx([1500] * 3, abs=1)
+    assert limits[3] < 150

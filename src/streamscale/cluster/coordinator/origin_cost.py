@@ -6,6 +6,10 @@ from collections import deque
 
 _RATE_HORIZON_S = 3.0
 _MIN_FIXED_COST_SAMPLE_COUNT = 5
+# An epoch with this much more work than predicted is ignored, unless another one came within the interval.
+_OUTLIER_FACTOR = 3.0
+_MIN_OUTLIER_WORK_S = 0.3
+_OUTLIER_INTERVAL = 50  # epochs
 _RETAINED_WEIGHT = 0.2  # of the measurements of earlier attempts and generations
 
 
@@ -20,6 +24,7 @@ class OriginCost:
         self._epoch_sum = 0.0
         self._record_sum = 0.0
         self._work_sum_s = 0.0
+        self._epochs_since_outlier = _OUTLIER_INTERVAL
         self._fixed_cost_samples_s: deque[float] = deque(maxlen=21)
         self._previous_limited_epoch: tuple[int, float] | None = None
 
@@ -47,7 +52,7 @@ class OriginCost:
         self.is_limited = is_limited
         self.limited_work_s = self.limited_work_s + work_s if is_limited else 0.0
         previous, self._previous_limited_epoch = self._previous_limited_epoch, None
-        if not record_count:
+        if not record_count or self._detect_isolated_outlier(record_count * worker_count, work_s):
             return
         if is_limited:
             self._previous_limited_epoch = record_count, work_s
@@ -58,6 +63,16 @@ class OriginCost:
         self._epoch_sum = self._epoch_sum * decay + 1
         self._record_sum = self._record_sum * decay + record_count * worker_count
         self._work_sum_s = self._work_sum_s * decay + max(work_s, 1e-4)
+
+    def _detect_isolated_outlier(self, total_count: int, work_s: float) -> bool:
+        """A pause or a cold cache is over when it is reported, and would shrink the epochs that must catch up."""
+        self._epochs_since_outlier += 1
+        if not self.is_measured or work_s < _MIN_OUTLIER_WORK_S:
+            return False
+        if work_s < _OUTLIER_FACTOR * (self.fixed_cost_s + total_count / self.get_record_rate()):
+            return False
+        epoch_count, self._epochs_since_outlier = self._epochs_since_outlier, 0
+        return epoch_count > _OUTLIER_INTERVAL
 
     def _estimate_fixed_cost(self, record_count: int, work_s: float, previous_count: int, previous_s: float) -> None:
         if abs(record_count - previous_count) > 0.5 * max(record_count, previous_count):
