@@ -5,6 +5,7 @@ The other jobs are cancelled, so that they need no workers. Prints the median wa
 
 import os
 import resource
+import shutil
 import statistics
 import sys
 import time
@@ -14,12 +15,14 @@ from tempfile import TemporaryDirectory
 
 import psutil
 
+import streamscale
 from streamscale.cluster.config import PoolProviderConfig
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.program import load_job, read_program
 from tests.support.cluster import run_command, start_cluster
 
 RUN_COUNT = 5
+PACKAGE_COPY_COUNT = 3
 JOB = """
 from streamscale import Job
 from streamscale.connectors import JsonLinesSource
@@ -49,6 +52,12 @@ def main(job_count):
             Path("job.py").write_text(JOB.format(operator_count=count))
             measure_command(f"submit, {count} operators", "submit", "job.py", f"--name=job-{count}-{{index}}")
         measure_command("status, 10 jobs", "status")
+        # Copies of this package stand for a job's own code.
+        for index in range(PACKAGE_COPY_COUNT):
+            shutil.copytree(Path(streamscale.__file__).parent, f"library/copy_{index}")
+        Path("large.py").write_text("import library" + JOB.format(operator_count=3))
+        line_count = sum(path.read_text().count("\n") for path in Path("library").rglob("*.py"))
+        measure_command(f"submit, {line_count} shipped lines", "submit", "large.py", "--name=large-{index}")
         program, client = read_program(Path("job.py"), {}), cluster.create_client()
         request = SubmitRequest(graph=load_job(program).build_graph(), program=program)
         controller, started_s = psutil.Process(cluster.controllers[0].get_pid()), time.monotonic()

@@ -23,7 +23,7 @@ def package_job(
 ) -> tuple[str, JobGraph, JobProgram]:
     """Return the job's name, its graph, and program with its files. The job is loaded from those, as on a worker."""
     path, collector = path.absolute(), FileCollector(path, excluded_names)
-    collector.add_dependencies(program.source_code, path, path.parent)
+    collector.add_dependencies(program.source_code.encode(), path, path.parent)
     for name in included_paths:
         collector.add_included_path(name)
     known_modules, read_paths = set(sys.modules), set[str]()

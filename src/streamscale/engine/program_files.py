@@ -4,7 +4,7 @@ import ast
 import importlib.util
 import site
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
@@ -27,16 +27,17 @@ class FileCollector:
         self._visited_modules = {"streamscale", "__main__", *sys.stdlib_module_names, *excluded_names}
         self._byte_count = 0
 
-    def add_dependencies(self, source_code: str | bytes, path: Path, root: Path) -> None:
+    def add_dependencies(self, source_code: bytes, path: Path, root: Path) -> None:
         """Add what the source file at path imports, also inside functions, and the files beside it that it names."""
         try:
-            nodes = list(ast.walk(ast.parse(source_code)))
+            tree = ast.parse(source_code)
         except (SyntaxError, ValueError):
             return  # It is reported with its line if the file is loaded.
+        nodes = list(_walk_statements(tree))
         self.add_modules(alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names)
         self.add_modules(node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level)
-        if any(isinstance(node, ast.Name) and node.id == "__file__" for node in nodes):
-            for name in {name for node in nodes if (name := _get_path_literal(node))}:
+        if b"__file__" in source_code:
+            for name in {name for node in ast.walk(tree) if (name := _get_path_literal(node))}:
                 if not name.is_absolute() and ".." not in name.parts and (path.parent / name).is_file():
                     self._add_file(path.parent / name, root)
 
@@ -114,6 +115,14 @@ def _list_files(location: Path, pattern: str) -> list[Path]:
         if not any(part.startswith((".", "__pycache__")) for part in path.relative_to(location).parts)
         and path.is_file()
     )
+
+
+def _walk_statements(node: ast.AST) -> Iterator[ast.AST]:
+    """Unlike ast.walk, skip expressions, which are most of the nodes."""
+    for field in ("body", "orelse", "handlers", "finalbody", "cases"):
+        for child in getattr(node, field, ()):
+            yield child
+            yield from _walk_statements(child)
 
 
 def _get_path_literal(node: ast.AST) -> Path | None:

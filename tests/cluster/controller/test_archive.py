@@ -75,7 +75,7 @@ async def test_repeated_events_are_kept_once_and_output_displaces_no_crash(objec
     history = [(entry.action, entry.reason, entry.outcome_reason) for entry in successor.get_history("job")]
     assert history == [("crash", "KeyError", "repeated for 4 s"), ("recovery", "running", "")]
     log = successor.get_log("job")
-    assert [line.time_s for line in (*log[:4], log[-1])] == [1, 2, 5, 6, 5006]
+    assert [line.time_s for line in (*log[:5], log[-1])] == [1, 2, 4, 5, 6, 5006]
     assert len(log) < 1000
     await successor.delete_record("job")
     assert not object_store.list_objects("controller")
