@@ -21,6 +21,8 @@ from streamscale.scenario.synthetic.source import build_columns
 
 # The keys offered to a worker at once hold at most this much payload.
 PRELOAD_CHUNK_BYTES = 16 * 2**20
+# Copying a payload up to this size costs less than indexing it for each record in Python.
+MAX_JOINED_PAYLOAD_BYTES = 512
 
 
 class SyntheticOperator:
@@ -99,11 +101,13 @@ class SyntheticOperator:
             state.update("payload", state.is_new, created)
         payloads = state["payload"]
         positions = self._logic.get_read_positions(batch["id"])
-        record_payloads = map(payloads.__getitem__, state.key_indexes.tolist())
-        read_bytes = np.frombuffer(bytes(map(bytes.__getitem__, record_payloads, positions.tolist())), np.uint8)
+        if not self._table.state_update_bytes and self._table.state_bytes_per_key > MAX_JOINED_PAYLOAD_BYTES:
+            record_payloads = map(payloads.__getitem__, state.key_indexes.tolist())
+            return np.frombuffer(bytes(map(bytes.__getitem__, record_payloads, positions.tolist())), np.uint8)
+        rows = np.frombuffer(bytearray().join(payloads), np.uint8).reshape(len(state), -1)
+        read_bytes: Array = rows.take(state.key_indexes * rows.shape[1] + positions)
         if not self._table.state_update_bytes:
             return read_bytes
-        rows = np.frombuffer(bytearray().join(payloads), np.uint8).reshape(len(state), -1)
         rows[:, : self._table.state_update_bytes] ^= digest_changes[last_records, None].astype(np.uint8)
         state["payload"] = split_rows(rows)
         return read_bytes ^ self._logic.get_rewrite_masks(positions, digest_changes)
