@@ -27,3 +27,8 @@ rescale started workers with the new module beside workers with the old one.
   takes a literal name from the syntax tree, or else from the `Job` that a failed load left behind, and loads again.
 - Programs were named by content alone and shared between jobs, so deleting one could race with another job's submission. The name
   now includes the job's.
+
+## Cost
+
+With 133,000 shipped lines, `submit` took 6.9 s of CPU when it walked every node of each syntax tree, and 4.7 s when it walked only
+statements (measured, medians of five, a busy 8-core machine). A single job file takes 0.6 s, as before.
