@@ -76,6 +76,7 @@ job could still lose a node.
   the throttle's period of 100 ms divides the epoch length, so short tasks can run between the stops for a long time. A light
   worker then reads as normal, and outvoted the saturated one. Three changes followed together: a tie keeps the current speed, a
   saturated worker's time off the core is an observation, and a slow node is planned at its lowest speed for two more minutes.
+  The next run (f51d217) was never over its target, peaked at 3.3 s, and logged one speed: 0.494.
   The expected trap was the opposite one, that a lightly loaded node looks slower.
 - **"No key group above 0.15 slots" was the wrong test of whether a group can have chosen shares.** With Zipf keys most wide groups
   failed it, and a slow node kept its full share: 56 s of lag in a simulated full cluster.

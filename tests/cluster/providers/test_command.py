@@ -5,6 +5,7 @@ import pytest
 from streamscale.cluster.config import CommandProviderConfig
 from streamscale.cluster.providers.base import ProviderError
 from streamscale.cluster.providers.command import CommandProvider
+from streamscale.redaction import redact_text, reveal_text
 
 
 async def test_commands_get_the_node_id_as_text(tmp_path):
@@ -22,5 +23,7 @@ async def test_commands_get_the_node_id_as_text(tmp_path):
 )
 async def test_failure_names_its_cause(command, timeout_s, expected):
     config = CommandProviderConfig(start_command=command, stop_command="true", command_timeout_s=timeout_s)
-    with pytest.raises(ProviderError, match=expected):
+    with pytest.raises(ProviderError) as raised:
         await CommandProvider(config).start_node("node")
+    assert expected in reveal_text(str(raised.value))
+    assert "no capacity" not in redact_text(str(raised.value))
