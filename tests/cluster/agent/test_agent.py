@@ -115,11 +115,11 @@ async def test_jobs_share_one_bundle_and_metrics_are_merged(start_agent, monkeyp
         coordinator.start_checkpoint(*"abc")
         await wait_until_async(lambda: all(len(coordinator.list_events(job, EpochDone)) == 1 for job in "abc"))
         store = coordinator.store
-        assert len(store.list_objects("state")) == len(store.list_objects("output")) == 1
+        assert len(store.list_objects("state") + store.list_objects("output")) == 1
         for item in coordinator.events:
             if isinstance(done := getattr(item, "event", None), EpochDone):
                 segments = [store.get_range(*msgspec.structs.astuple(each.location)) for each in done.segments]
-                outputs = [store.get_range(*msgspec.structs.astuple(each.content)) for each in done.outputs]
+                outputs = [each.content for each in done.outputs]  # small parts are inlined
                 assert sorted(segments) == [f"{item.job}/{slot_index}".encode() for slot_index in (0, 1)]
                 assert outputs == [content.upper() for content in segments]
                 assert done.pending_segments == done.pending_outputs == []
