@@ -61,7 +61,7 @@ def check_commits(location, name, arguments, start_s):
     store, next_ids = open_store(location.store_url), list(range(KEY_COUNT))
     reader = CommitReader(store, location.shard, name)
     reply_count = wrong_count = slot_count = max_slot_count = max_freshness_s = 0
-    for commit in (commit for commits in iter(reader.read_commits, []) for commit in commits):
+    for commit in reader.read_commits():
         if commit.deployment:
             slot_count = len(commit.deployment.assignment.get_slots())
         for part in commit.checkpoint.outputs if commit.checkpoint else ():

@@ -108,3 +108,15 @@ def test_rollback_cancels_calls_and_frees_their_concurrency(start_workers):
 def test_invalid_option_is_refused(add_operator, message):
     with pytest.raises(InvalidInputError, match=message):
         define_job([], add_operator)()
+
+
+@pytest.mark.parametrize("cancels_own_task", [False, True])
+def test_cancellation_inside_a_function_does_not_drop_its_record(start_workers, cancels_own_task):
+    async def await_cancelled(_record):
+        future = asyncio.Future()
+        (asyncio.current_task() if cancels_own_task else future).cancel()
+        await future
+
+    harness = start_workers(define_job([("a", 0, 0)], lambda stream: stream.filter("call", await_cancelled)))
+    with pytest.raises(WorkerFailedError, match=r"'call' raised RuntimeError.*cancelled"):
+        harness.checkpoint()

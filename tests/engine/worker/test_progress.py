@@ -117,3 +117,20 @@ def test_worker_runs_without_schedstat(start_workers, monkeypatch, tmp_path):
     harness.checkpoint()
     assert harness.output["output"] == {"a": [1]}
     assert harness.wait_for_metrics()["events"].busy_s > 0
+
+
+def test_async_function_that_blocks_its_loop_counts_as_a_hang(start_workers):
+    is_released = threading.Event()
+
+    async def block_loop(_record):
+        return is_released.wait(120)
+
+    harness = start_workers(define_job([("a", 0, 0)], lambda stream: stream.map("blocked", block_loop)), 1)
+    harness.start_epoch()
+    harness.run_until(lambda: read_current_operator(harness.directory / "state") == "blocked")
+    event_count, deadline_s = len(harness.events), time.monotonic() + 0.2
+    harness.run_until(lambda: time.monotonic() > deadline_s)
+    is_released.set()
+    assert len(harness.events) == event_count
+    harness.checkpoint()
+    assert harness.output["output"] == {"a": [True]}

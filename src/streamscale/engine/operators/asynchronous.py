@@ -27,7 +27,16 @@ class CallThread:
     def __init__(self) -> None:
         self.loop = uvloop.new_event_loop()
         self._taken_cpu_s = 0.0
+        self._probe_answered = threading.Event()
+        self._probe_answered.set()
         threading.Thread(target=self.loop.run_forever, name="async", daemon=True).start()
+
+    def probe_loop(self) -> bool:
+        """Return whether the loop has run a callback since the previous call."""
+        if is_answered := self._probe_answered.is_set():
+            self._probe_answered.clear()
+            self.loop.call_soon_threadsafe(self._probe_answered.set)
+        return is_answered
 
     def take_cpu_s(self) -> float:
         """Return the thread's CPU time since the previous call. Call it on the thread."""
@@ -98,6 +107,8 @@ class AsyncMapOperator:
     def finish_calls(self, batch: CallBatch) -> OrderedBatch:
         """Return the output in the order of the input, or raise the error of a call. batch.future must be done."""
         batch.future.result()
+        if batch.totals.completed_count < len(batch.results):
+            raise RuntimeError("the function cancelled the task that called it")
         return build_output(batch.records, batch.results, self._result_kind, batch.step)
 
     async def _run_batch(self, batch: CallBatch, inputs: Iterator[tuple[int, Any]]) -> None:
@@ -138,6 +149,10 @@ class AsyncMapOperator:
                 if inspect.isasyncgen(pending):
                     return [copy async for emitted in pending for copy in copy_emitted([emitted])]
                 return copy_emitted(await pending)
+        except asyncio.CancelledError as error:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            raise RuntimeError("the function awaited something that was cancelled") from error
         except TimeoutError:
             if timeout.expired():
                 raise TimeoutError(f"the call did not return within timeout_s={self._timeout_s:g}") from None

@@ -1,5 +1,6 @@
 """Map, filter and flat-map."""
 
+import inspect
 from collections.abc import Callable, Iterable
 from typing import Any, Literal
 
@@ -31,6 +32,8 @@ class RecordMapOperator(Operator):
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         results = call_per_record(self._function, records, step, self._on_error)
+        if inspect.iscoroutine(results[0]):
+            raise TypeError("the function returned a coroutine; define it with `async def`")
         return build_output(records, results, self._result_kind, step)
 
 

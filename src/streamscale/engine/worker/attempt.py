@@ -9,6 +9,7 @@ from streamscale.engine.connectors.base import DeadLetter, Source
 from streamscale.engine.context import get_context
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
+from streamscale.engine.operators.asynchronous import get_call_thread
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.protocol import CheckpointRequest, Commit, Deploy, EpochDone, Prefetch, Published, StartEpoch
@@ -196,6 +197,14 @@ class Attempt:
             if self._timer.started_at_s < deadline_s and not self.get_stall_reason():
                 long_running_operator = self._environment.marker.operator
         return long_running_operator
+
+    def find_blocked_operator(self) -> str:
+        """Return the async operator with the oldest unfinished calls if their event loop is blocked, or else ""."""
+        tasks = [task for task in self.tasks.list_call_tasks() if task.calls and not task.calls.future.done()]
+        if not tasks or get_call_thread().probe_loop():
+            return ""
+        oldest = min(tasks, key=lambda task: task.started_at_s)
+        return oldest.epoch.plan.operators[oldest.operator_index].name
 
     def get_stall_reason(self) -> str:
         store_reasons = [store.stall_reason for store in self._environment.stores.values()]

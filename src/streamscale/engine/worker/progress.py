@@ -19,6 +19,10 @@ class OperatorMarker:
 
     def set_operator(self, operator: str) -> None:
         self.operator = operator
+        self.write_name(operator)
+
+    def write_name(self, operator: str) -> None:
+        """Call it alone for an operator that hangs on another thread."""
         self._memory[:] = operator.encode().ljust(_SIZE_BYTES)
 
 

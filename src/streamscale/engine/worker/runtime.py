@@ -128,7 +128,7 @@ class WorkerRuntime:
         self._metrics_due_s = now_s + _METRICS_INTERVAL_S + 0.01 - (time.time() + 0.01) % _METRICS_INTERVAL_S
         setup_operator, is_overdue = environment.setups.get_running_setup()
         if is_overdue:
-            environment.marker.set_operator(setup_operator)
+            environment.marker.write_name(setup_operator)
             threading.Event().wait()  # A thread cannot be stopped, so the agent must end the process as hung.
         if setup_operator:
             environment.emit(Progress(self._attempt_number, setup_operator, is_setup=True))
@@ -138,6 +138,9 @@ class WorkerRuntime:
             return
         if operator := attempt.measure_running_tasks():
             environment.emit(Progress(attempt.number, operator))
+        elif operator := attempt.find_blocked_operator():
+            environment.marker.write_name(operator)
+            return
         generation = attempt.plan.assignment.generation
         metrics = get_context().filter_metrics(attempt.meter.build_metrics(attempt.readers, environment.stores))
         environment.emit(MetricsReport(attempt.number, generation, metrics, attempt.meter.build_work(environment.slot)))

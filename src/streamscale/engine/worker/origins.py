@@ -1,0 +1,81 @@
+"""Creates an epoch's records, from a source or from due windows and timers, and reports what is left."""
+
+import math
+from collections.abc import Mapping
+
+from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.operators.step import OperatorStep
+from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
+from streamscale.engine.operators.window import WindowOperator
+from streamscale.engine.ordering import (
+    OrderedBatch,
+)
+from streamscale.engine.worker.tasks import (
+    Epoch,
+)
+from streamscale.graph.watermark import NO_WATERMARK_MS
+
+# With this fraction of the record limit, a source still keeps up while another has a far larger backlog.
+_MIN_RECORD_LIMIT_FRACTION = 0.85
+
+
+def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
+    name, counters = epoch.plan.operators[step.operator_index].name, epoch.meter.counters[step.operator_index]
+    previous_count, input_ms = counters.fired_count, step.watermark.input_ms
+
+    def count_fired(count: int) -> None:
+        counters.fired_count = previous_count + count
+
+    step.count_calls = count_fired
+    output = operator.fire_due(step)
+    step.count_calls = None
+    count_fired(step.fired_count)
+    due_times_ms, counts = operator.count_by_due_time(input_ms)
+    epoch.done.due_ranges[name] = build_due_ranges(due_times_ms, counts)
+    next_index = int(due_times_ms.searchsorted(input_ms, "right"))
+    origin = epoch.get_origin_report(name)
+    origin.record_count = origin.total_count = step.fired_count
+    origin.backlog_count = counters.due_count = int(counts[:next_index].sum())
+    if isinstance(operator, WindowOperator):
+        has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
+        counters.window_s = operator.size_ms / 1000
+        counters.next_firing_in_s = (int(due_times_ms[next_index]) - input_ms) / 1000 if has_next else None
+        counters.next_firing_count = int(counts[next_index]) if has_next else 0
+    return output
+
+
+def read_source(readers: Mapping[int, SourceReader], epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
+    done, reader = epoch.done, readers[step.operator_index]
+    plan = epoch.plan.operators[step.operator_index]
+    record_limit = epoch.command.record_limits[plan.name]
+    if max_unread_count := epoch.command.max_unread_count:
+        # With equal limits, the source with the most traffic would catch up last (journal/wide-catch-up.md).
+        fraction = sum(map(_count_unread_records, readers.values())) / max_unread_count
+        record_limit = math.ceil(record_limit * min(1.0, max(_MIN_RECORD_LIMIT_FRACTION, fraction)))
+    cut = reader.cut_epoch(record_limit, epoch.command.epoch)
+    step.dead_letters += cut.dead_letters
+    if cut.offsets:
+        done.offsets[plan.name] = cut.offsets
+    read_count = len(cut.records or ()) + len(cut.dead_letters)
+    done.total_records_read += read_count
+    origin = epoch.get_origin_report(plan.name)
+    origin.record_count = origin.total_count = read_count
+    if cut.is_limited:
+        origin.backlog_count = max(1, _count_unread_records(reader))
+        done.unread_count += origin.backlog_count
+        epoch.meter.counters[step.operator_index].backpressured_s += epoch.duration_s * len(plan.subtask_indexes)
+    if active_ms := reader.get_watermarks_ms(idle=False):
+        done.active_watermarks_ms[plan.name] = min(active_ms)
+    if idle_ms := reader.get_watermarks_ms(idle=True):
+        done.idle_watermarks_ms[plan.name] = max(idle_ms)
+    if names := reader.discover_partitions(bool(plan.owned[0])):
+        done.discovered_partitions[plan.name] = names
+    if epoch.command.is_checkpoint and (states := reader.take_states()):
+        done.partition_states[plan.name] = states
+    if (since_s := reader.get_unread_since_s()) is not None:
+        done.unread_since_s = since_s if done.unread_since_s is None else min(since_s, done.unread_since_s)
+    return cut.records
+
+
+def _count_unread_records(reader: SourceReader) -> int:
+    return round(sum(map(reader.get_backlog, reader.partitions)))
