@@ -64,6 +64,13 @@ def test_node_time_excludes_warmup_and_includes_minimum_billing(tmp_path):
     assert report["saving_limit"] == pytest.approx(1 - 5.5 / 8, abs=0.001)
 
 
+def test_net_cost_includes_the_control_plane_and_store_requests(tmp_path):
+    prices = {"node_per_hour": 1, "control_plane_per_hour": 0.5, "put_or_list_per_1000": 0.05, "get_per_1000": 0.01}
+    report = create_report(tmp_path, {"prices": prices}, store_put_count=150, store_list_count=50, store_get_count=1000)
+    expected = {"nodes": 1, "control_plane": 0.5, "store_requests": 0.72, "total": 2.22, "static_nodes": 4}
+    assert report["cost_per_hour"] == pytest.approx(expected | {"net_saving": 0.445})
+
+
 def test_time_over_target_is_attributed_to_the_latest_fault(tmp_path):
     faults = [
         FaultMeasurement("slow", "node", 30),

@@ -55,6 +55,13 @@ class ClusterTable(Table, frozen=True, kw_only=True):
     store_latency_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0  # the median of a write
 
 
+class PricesTable(Table, frozen=True, kw_only=True):
+    node_per_hour: Positive
+    control_plane_per_hour: NonNegative = 0
+    put_or_list_per_1000: NonNegative = 0
+    get_per_1000: NonNegative = 0
+
+
 class VertexTable(Table, frozen=True, kw_only=True):
     """The keys that sources and operators have in common."""
 
@@ -156,5 +163,6 @@ class ScenarioTable(Table, frozen=True, kw_only=True):
     target_utilization: Annotated[float, msgspec.Meta(gt=0, le=1)] | None = None
     checkpoint_interval_s: Positive = 1
     cluster: ClusterTable
+    prices: PricesTable | None = None
     jobs: Annotated[tuple[JobTable, ...], msgspec.Meta(min_length=1)]
     events: tuple[EventTable, ...] = ()

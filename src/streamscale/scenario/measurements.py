@@ -89,4 +89,6 @@ class RunMeasurements:
     control_plane_cpu_s: float | None = None
     node_figures: dict[str, float] | None = None  # CPU time, and the largest used fraction of each resource
     store_put_count: int | None = None
+    store_get_count: int | None = None
+    store_list_count: int | None = None
     store_bytes_written: int | None = None

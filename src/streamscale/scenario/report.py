@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from streamscale.scenario.cost import compute_hourly_cost
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.measurements import FaultMeasurement, OutputViolations, RunMeasurements
 from streamscale.scenario.model import Scenario
@@ -86,7 +87,13 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
         ],
         "control_plane": {"cpu_s": run.control_plane_cpu_s},
         "nodes": run.node_figures,
-        "store": {"put_count": run.store_put_count, "bytes_written": run.store_bytes_written},
+        "store": {
+            "put_count": run.store_put_count,
+            "get_count": run.store_get_count,
+            "list_count": run.store_list_count,
+            "bytes_written": run.store_bytes_written,
+        },
+        "cost_per_hour": compute_hourly_cost(table, run, node_seconds, static_node_count),
         "events_appended": int(run.events_appended),
         "final_backlog": int(run.final_backlog),
         "rescale_history": [

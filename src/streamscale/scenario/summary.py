@@ -17,6 +17,11 @@ def format_summary(report: Report) -> str:
         "Rescales": f"{rescales['count']}, and {rescales['migrations']} migrations; "
         f"longest pause {rescales['max_pause_s']:.2f} s",
     }
+    if cost := report["cost_per_hour"]:
+        rows["Cost per hour"] = (
+            f"{cost['total']:,.2f} (nodes {cost['nodes']:,.2f}, control plane {cost['control_plane']:,.2f}, "
+            f"store requests {cost['store_requests']:,.2f}); net saving {cost['net_saving']:.1%}"
+        )
     if report["faults"]:
         gaps_s = [fault["output_gap_s"] or 0 for fault in report["faults"] if fault["fired_at_s"] is not None]
         over_target_s = max(fault["over_target_s"] or 0 for fault in report["faults"])

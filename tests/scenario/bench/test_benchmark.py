@@ -53,7 +53,7 @@ def test_complex_graph_equals_the_sequential_run(tmp_path):
     )
     assert not list((tmp_path / "store").iterdir())
     assert report["events_appended"] == pytest.approx(2 * (8000 + 1500 + 3000), abs=16)
-    assert report["store"]["put_count"] > 0
+    assert min(report["store"].values()) > 0
     assert [len(fault["processes"]) for fault in report["faults"]] == [1]
     assert {path.name for path in (tmp_path / "output").iterdir()} == {"report.json", "report.html", "logs"}
     assert {child for child in psutil.Process().children() if child.status() != "zombie"} <= children

@@ -13,8 +13,8 @@ from streamscale.cluster.config import ClusterAccess, NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.errors import InvalidInputError
-from streamscale.scenario.bench.partition import PARTITION_ENVIRONMENT
 from streamscale.scenario.bench.pinning import CorePinner
+from streamscale.scenario.bench.read_log import build_preload_environment
 from streamscale.scenario.format import FAULT_ACTIONS, EventTable
 from streamscale.scenario.model import Scenario
 from streamscale.storage.write_log import WRITE_LOG_VARIABLE
@@ -62,7 +62,9 @@ def start_local_cluster(
             metadata_url=etcd.url if etcd else None,
             store_url=store_url and f"{store_url.rstrip('/')}/bench-{uuid.uuid4().hex[:12]}",
             environment={WRITE_LOG_VARIABLE: str(directory.resolve() / STORE_WRITE_LOG_NAME)}
-            | (PARTITION_ENVIRONMENT if any(event.action == "partition" for event in table.events) else {}),
+            | build_preload_environment(
+                directory.resolve(), any(event.action == "partition" for event in table.events)
+            ),
             node_size=NodeSize(
                 slot_count=table.cluster.slots_per_node,
                 memory_mb=math.ceil(table.cluster.memory_per_node_mb),

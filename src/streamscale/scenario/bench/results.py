@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 
 from streamscale.scenario.bench.cluster import STORE_WRITE_LOG_NAME
+from streamscale.scenario.bench.read_log import count_requests
 from streamscale.scenario.bench.run import BenchRun
 from streamscale.scenario.bench.trace import JobTrace
 from streamscale.scenario.checker.log_checker import check_committed_output
@@ -63,6 +64,7 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
         measurements.node_figures = run.resources.get_node_figures()
         write_log_path = run.cluster.local.directory.root / STORE_WRITE_LOG_NAME
         measurements.store_put_count, measurements.store_bytes_written = read_write_totals(write_log_path)
+        measurements.store_get_count, measurements.store_list_count = count_requests(run.cluster.local.directory.root)
     return measurements
 
 
