@@ -68,6 +68,20 @@ def test_entry_that_an_unfinished_takeover_may_drop_is_not_read(objects):
     assert read_epochs(reader) == [1]
 
 
+def test_writer_that_is_paused_after_its_claim_does_not_continue_a_later_term(objects, monkeypatch):
+    create = objects.store.create
+
+    def create_and_pause(path, data):
+        is_created = create(path, data)
+        if path == objects.get_path("terms", 0):
+            ManifestLog.take_over(objects)
+        return is_created
+
+    monkeypatch.setattr(objects.store, "create", create_and_pause)
+    with pytest.raises(FencedError):
+        ManifestLog.claim_term(objects)
+
+
 def test_repeated_write_recognizes_its_own_entry(any_objects):
     log = ManifestLog.take_over(any_objects)
     entry = log.create_entry([build_commit("a", 1)])

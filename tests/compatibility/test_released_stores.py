@@ -55,6 +55,6 @@ def test_job_resumes_with_its_state_timers_output_and_history(cluster_directory)
 def test_learned_policy_state_loads(cluster_directory):
     archive = Archive(open_store(str(cluster_directory / "store")), term_revision=0)
     asyncio.run(archive.load_records())
-    models = decode_state(archive.records["stored"].policy_state).models
-    assert models.operators["count-records"].cost_s > 0
-    assert models.sources["numbers"].forecast.sample_count > 0
+    estimate = decode_state(archive.records["stored"].policy_state).estimate
+    assert estimate.operators["count-records"].cost_s > 0
+    assert estimate.sources["numbers"].trend.sample_count > 0

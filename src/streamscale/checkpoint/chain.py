@@ -7,7 +7,6 @@ An entry is final if it is in every future chain. That holds for the entries of 
 superseded after they were read, because its successor will read them too, and for their ancestors.
 """
 
-from collections import defaultdict
 from typing import NamedTuple
 
 from streamscale.checkpoint.layout import EntryKey, ShardObjects
@@ -24,7 +23,7 @@ class LogDamagedError(StoredFormatError):
     """A committed entry is missing or corrupt. The message names it."""
 
 
-class LogDivergedError(StoredFormatError):
+class LogDivergedError(LogDamagedError):
     def __init__(self, shard: str, sequence: int) -> None:
         super().__init__(f"the log of shard {shard} was restored or repaired, and no longer contains entry {sequence}")
 
@@ -74,43 +73,17 @@ class ChainReader:
         keys = self._objects.list_entries(base)
         self._entries, self._errors = {key: self._entries[key] for key in keys if key in self._entries}, {}
         self._load_entries([key for key in keys if key.sequence > base.sequence])
-        if not keys:
-            return LogTail([])
-        # Each range is the term's part of the chain, latest term first.
-        ranges: dict[int, range] = {}
-        tail = LogTail([], term_number=keys[-1].term_number)
-        entries_by_term = defaultdict[int, list[Manifest]](list)
-        for key, entry in self._entries.items():
-            entries_by_term[key.term_number].append(entry.manifest)
-        term_number, last_sequence = keys[-1].term_number, None
-        if base.checksum != UNKNOWN_CHECKSUM and any(key.sequence <= base.sequence for key in keys):
-            raise LogDivergedError(self._objects.shard, base.sequence)
-        while last_sequence is None or last_sequence > base.sequence:
-            manifests = entries_by_term[term_number]
-            if last_sequence is not None and (last_entry := self._get_entry(EntryKey(term_number, last_sequence))):
-                manifests.append(last_entry.manifest)
-            if manifests:
-                term = manifests[0].term
-                first_sequence = max(term.first_sequence, base.sequence + 1)
-                acknowledged = max(manifest.acknowledged_sequence for manifest in manifests)
-                if last_sequence is None:
-                    last_sequence = self._find_contiguous_end(term_number, max(first_sequence - 1, acknowledged))
-                acknowledged = max(tail.acknowledged_sequence, min(acknowledged, last_sequence))
-                tail = tail._replace(acknowledged_sequence=acknowledged)
-                ranges[term_number] = range(first_sequence, last_sequence + 1)
-                term_number, last_sequence = term.parent_number, first_sequence - 1
+        link_damage = None
+        for term_number in sorted({key.term_number for key in keys}, reverse=True):
+            try:
+                ranges, acknowledged_sequence = self._find_ranges(base, keys, term_number)
+            except LogDamagedError as error:
+                # A term's parent is unknown, so the earlier terms are read as if the log ended with them.
+                link_damage = link_damage or error
                 continue
-            damaged_keys = [key for key in self._errors if key.term_number == term_number]
-            if not damaged_keys:
-                break
-            # The term's parent is unknown, so what precedes it is read as if the log ended there.
-            ranges, tail = {}, LogTail([], damage=self._describe_damage(min(damaged_keys)))
-            earlier_terms = [key.term_number for key in keys if key.term_number < term_number]
-            if not earlier_terms:
-                break
-            term_number, last_sequence = earlier_terms[-1], None
-        entries, damage = self._verify_links(base, ranges)
-        return tail._replace(entries=entries, damage=damage or tail.damage)
+            entries, damage = self._verify_links(base, ranges)
+            return LogTail(entries, acknowledged_sequence, None if link_damage else term_number, damage or link_damage)
+        return LogTail([], damage=link_damage)
 
     def select_final_entries(self, tail: LogTail) -> list[StoredEntry]:
         if tail.entries and tail.term_number is not None and not self._objects.is_superseded(tail.term_number):
@@ -168,6 +141,34 @@ class ChainReader:
         if key not in self._entries:
             self._errors.setdefault(key, _MISSING)
         return self._entries.get(key)
+
+    def _find_ranges(self, base: LogPosition, keys: list[EntryKey], term_number: int) -> tuple[dict[int, range], int]:
+        """Follow the parents from term_number to base.
+
+        Return each term's sequence numbers in that chain, latest term first, and the highest acknowledged one.
+        """
+        ranges: dict[int, range] = {}
+        last_sequence, acknowledged_sequence = None, 0
+        while last_sequence is None or last_sequence > base.sequence:
+            term_keys = [key for key in keys if key.term_number == term_number]
+            if base.checksum != UNKNOWN_CHECKSUM and term_keys and term_keys[0].sequence <= base.sequence:
+                raise LogDivergedError(self._objects.shard, base.sequence)
+            if last_sequence is not None:
+                term_keys.append(EntryKey(term_number, last_sequence))
+                self._get_entry(term_keys[-1])
+            if not (manifests := [self._entries[key].manifest for key in term_keys if key in self._entries]):
+                if damaged_keys := self._errors.keys() & term_keys:
+                    raise self._describe_damage(min(damaged_keys))
+                break
+            term = manifests[0].term
+            first_sequence = max(term.first_sequence, base.sequence + 1)
+            term_acknowledged = max(manifest.acknowledged_sequence for manifest in manifests)
+            if last_sequence is None:
+                last_sequence = self._find_contiguous_end(term_number, max(first_sequence - 1, term_acknowledged))
+            acknowledged_sequence = max(acknowledged_sequence, min(term_acknowledged, last_sequence))
+            ranges[term_number] = range(first_sequence, last_sequence + 1)
+            term_number, last_sequence = term.parent_number, first_sequence - 1
+        return ranges, acknowledged_sequence
 
     def _find_contiguous_end(self, term_number: int, sequence: int) -> int:
         while (key := EntryKey(term_number, sequence + 1)) in self._entries or key in self._errors:

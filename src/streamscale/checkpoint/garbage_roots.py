@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from streamscale.checkpoint.chain import ChainReader, LogDivergedError, LogTail
+from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import Manifest
 from streamscale.checkpoint.references import list_bundle_paths
@@ -26,7 +26,8 @@ class ShardRoots:
     def read_new_entries(self, state_paths: set[str], output_paths: set[str]) -> None:
         """Apply the final entries, and add the bundles that they refer to to state_paths and output_paths."""
         reader = ChainReader(self._objects)
-        if (tail := self._read_intact_tail(reader)) is None:
+        tail = reader.read_tail(self.state.position) if self.state.sequence else None
+        if tail is None or tail.damage:
             self.state, tail = reader.read_snapshot_and_tail()
             self._reset_paths()
             state_paths.update(self.iterate_paths())
@@ -35,14 +36,6 @@ class ShardRoots:
             self._add_paths(manifest, state_paths, output_paths)
             if manifest.sequence % self._objects.snapshot_interval == 0:
                 self._reset_paths()
-
-    def _read_intact_tail(self, reader: ChainReader) -> LogTail | None:
-        """Return None if the state must be read from a snapshot."""
-        try:
-            tail = reader.read_tail(self.state.position) if self.state.sequence else None
-        except LogDivergedError:
-            return None
-        return None if tail is None or tail.damage else tail
 
     def _add_paths(self, entry: Manifest, state_paths: set[str], output_paths: set[str]) -> None:
         for commit in entry.commits:

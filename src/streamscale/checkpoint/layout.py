@@ -96,10 +96,10 @@ class ShardObjects:
     def read_truncation_sequence(self, lower_bound: int = 0) -> int:
         """Return the sequence number up to which entries may be deleted, or lower_bound if that is higher.
 
-        It is that of the second-newest snapshot, and never decreases.
+        It is one fold before the newest snapshot. A listing during a fold can miss both of that snapshot's neighbours.
         """
         snapshots = self.list_numbers("snapshots", lower_bound)
-        return snapshots[-2] if len(snapshots) > 1 else lower_bound
+        return max(lower_bound, max(snapshots, default=0) - self.snapshot_interval)
 
     def is_superseded(self, term_number: int) -> bool:
         """Return whether a later term was claimed. Terms are claimed in order, and claims are never deleted."""

@@ -91,6 +91,9 @@ class ManifestLog:
                 continue
             term_number = _claim_term_number(objects, last_term_number)
             if tail := reader.read_untruncated_tail(state.position):
+                # A term's parent must be an earlier term, or the chain could have a cycle.
+                if any(entry.term.number > term_number for entry in reader.list_intact_entries()):
+                    raise FencedError(f"another coordinator ended term {term_number} of shard {objects.shard}")
                 if tail.damage and not discards_damage:
                     raise tail.damage
                 return cls(objects, term_number, state, tail)
