@@ -16,6 +16,7 @@ INITIAL_PARTITION_COUNT = 6
 MAX_PARTITION_COUNT = 10
 ACCOUNT_COUNT = 10_000
 ITEM_COUNT = 200
+FINAL_EVENT_DELAY_S = 7  # over a window, a timer and the source's max_delay_s together
 TRAFFIC_PERIOD_S = 70
 MAX_PARALLELISM = 4
 NODE_DISK_MB = 96
@@ -92,8 +93,10 @@ class Producer:
         self._append_events(list(map(self._create_event, partitions)))
 
     def append_final_events(self):
+        """Close every earlier window and timer. A future time would not: a watermark does not pass the clock."""
+        time.sleep(FINAL_EVENT_DELAY_S)
         events = list(map(self._create_event, range(self._partition_count)))
-        time_ms = round((time.time() + 3600) * 1000)
+        time_ms = round(time.time() * 1000)
         for event in events:
             event.item, event.time_ms, event.is_final = ITEM_COUNT, time_ms, True
         self._append_events(events)

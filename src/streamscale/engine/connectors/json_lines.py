@@ -105,6 +105,8 @@ class JsonLinesSource(JsonSource):
                 break  # The lines may be those of new content. The next poll looks for a copy of the old one.
             block = RecordBlock(name, offsets, lines, [name] * len(lines), [modified_ms] * len(lines))
             self._parse_block(block)
+            for letter in block.dead_letters:
+                letter.record = letter.record.strip()
             builder.add_block(block)
             offset = next_offset
         return offset

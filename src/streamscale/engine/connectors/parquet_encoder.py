@@ -5,6 +5,7 @@ from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
+from types import NoneType
 from typing import Any
 
 import pyarrow
@@ -32,15 +33,18 @@ class ParquetEncoder:
             raise InvalidInputError(
                 f"columns is {columns!r}; expected str, int, float, bool, bytes, datetime or a PyArrow type for each"
             )
-        self._converters = {name: _build_converter(column_type) for name, column_type in self._types.items()}
+        self._conversions = {name: _select_conversion(column_type) for name, column_type in self._types.items()}
 
     def encode_records(self, records: list[Any]) -> memoryview:
         if not all(isinstance(record, dict) for record in records):
             raise TypeError("a record is not a dictionary")
         arrays = {}
-        for name, convert in self._converters.items():
+        for name, (native_type, convert) in self._conversions.items():
+            values = [record.get(name) for record in records]
             try:
-                arrays[name] = pyarrow.array([convert(record.get(name)) for record in records], self._types[name])
+                if not set(map(type, values)) <= {native_type, NoneType}:
+                    values = [each if type(each) in (native_type, NoneType) else convert(each) for each in values]
+                arrays[name] = pyarrow.array(values, self._types[name])
             except (pyarrow.ArrowNotImplementedError, ArithmeticError, TypeError, ValueError) as error:
                 raise ValueError(f"field {name!r} does not fit column type {self._types[name]}: {error}") from error
         stream = pyarrow.BufferOutputStream()
