@@ -1,8 +1,11 @@
 """Nodes that send heartbeats but cannot run the job, in virtual time."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
+from streamscale.cluster.coordinator.node_faults import NodeFaults
 from streamscale.engine.protocol import Failed, PeerUnreachable
 from streamscale.graph.assignment import Slot, get_node_ids
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
@@ -72,3 +75,14 @@ def test_node_without_the_store_is_left_and_refused_until_it_reaches_it_again(cl
     monkeypatch.undo()
     cluster.run_until(lambda: not cluster.summary.failed_nodes)
     assert cluster.run_rescale(placement).outcome == "completed" and Slot("b", 0) in cluster.get_workers()
+
+
+def test_partition_costs_one_node_if_it_is_brief_and_its_smaller_side_if_it_lasts():
+    faults = NodeFaults("abcdefg")
+    for now_s, expected_count in [(0, 1), (2, 3)]:
+        for sender_id, receiver_id in itertools.product("abc", "defg"):
+            faults.record_broken_link(receiver_id, sender_id, now_s)
+        avoided_nodes = faults.select_avoided_nodes(now_s)
+        assert avoided_nodes <= set("abc") and len(avoided_nodes) == expected_count
+    faults.record_stable_attempt("abcdefg")
+    assert not faults.select_avoided_nodes(10)

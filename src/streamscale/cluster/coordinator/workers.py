@@ -58,6 +58,7 @@ class WorkerSet:
         self._nodes = nodes
         self._instructions = instructions
         self._request_id = 0
+        self._slots: dict[str, Slot] = {}  # the inverse of addresses, built on demand
 
     def __contains__(self, slot: Slot) -> bool:
         return slot.index in self.reservations.get(slot.node_id, ())
@@ -89,6 +90,7 @@ class WorkerSet:
                 self._send_command(node_id, SetWorkers(self._job, attempt, specs))
         self.reservations = reservations
         self.addresses = {slot: address for slot, address in self.addresses.items() if slot in self}
+        self._slots = {}
 
     def stop_stray_workers(self, attempt: int, node_id: str) -> None:
         self._send_command(node_id, SetWorkers(self._job, attempt, {}))
@@ -100,12 +102,14 @@ class WorkerSet:
         if reply.refusal:
             self.refusals[node_id] = reply.refusal
         self.addresses.update((Slot(node_id, index), address) for index, address in reply.addresses.items())
+        self._slots = {}
 
     def describe_refusals(self) -> str:
         return "; ".join(self.refusals.values())
 
     def find_slot(self, address: str) -> Slot | None:
-        return next((slot for slot, each in self.addresses.items() if each == address), None)
+        self._slots = self._slots or {each: slot for slot, each in self.addresses.items()}
+        return self._slots.get(address)
 
     def list_addresses(self, slots: Iterable[Slot]) -> list[tuple[Slot, str]]:
         return [(slot, self.addresses[slot]) for slot in sorted(slots)]
