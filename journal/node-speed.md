@@ -50,6 +50,10 @@ Simulated with the policy of b37c352, one seed each. "Over" is seconds over the 
 Unequal nodes have log-normal speeds with σ = 0.2, clipped to 0.55 and 1.2. Until the tenth percentile was used, that run was
 chaotic: unrelated changes moved it between 5 and 46 s, so the CUSUM row is weak evidence.
 
+On real cores, `deep-day` took 1,978 node seconds at f51d217, against 2,128 at b37c352 (measured, one run each, with other changes
+between them). The lower bound of a large job's consolidation cooldown in compressed time was then cut from 30 s to 10 s, nearer to
+the 7.5 s that this scenario's time scale gives. That saves 1.3 to 2.2% there (simulated, three seeds), and nothing in real time.
+
 ## Recovery: spare slots or levelling
 
 Simulated: one node goes silent and is detected after 3 s, so that the stall exceeds the target. Four seeds.

@@ -37,7 +37,7 @@ _MIN_TIMING = ControlTiming(
     consolidation_retry_s=3,
     growth_cooldown_s=10,
     small_job_cooldown_s=5,
-    large_job_cooldown_s=30,
+    large_job_cooldown_s=10,
 )
 
 
