@@ -85,3 +85,13 @@ In the direct run, and in the one on 396 slots, a migration for overloaded worke
    segment chains that grew while back-to-back rescales suspended compaction. Recovery from steady load was not run.
 
 `wide-rescale.md` and `restore-requests.md` continue from here, and correct some of these guesses.
+
+## Questions for the second round
+
+Written before the clusters were started. `deep-slow-node` passed on one 32-core machine, where all cores are equal and the
+network is free.
+
+1. Do measured node speeds stay stable on 60 machines that really differ, and does shedding still take seconds at that width?
+2. What does a destroyed machine cost there, when its replacement takes 60 s?
+3. Do rescales stay within 5 s with 210 GB of state on separate disks? One machine has neither the disks nor the memory limit.
+4. Is the day at 3,000 subtasks fresh, once several store servers remove the store as a limit?
