@@ -21,8 +21,8 @@ from streamscale.cluster.time_slices import iterate_in_time_slices
 from streamscale.control.actions import PlacementAction
 from streamscale.control.cycle import isolate_errors
 from streamscale.control.loop import ControlLoop
-from streamscale.graph.assignment import get_parallelism
-from streamscale.scheduler.demand import get_total_slots
+from streamscale.graph.assignment import get_node_ids, get_parallelism
+from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 # No job is started beyond this many unwritten requests, so that a rescale never waits behind thousands of starts.
@@ -212,10 +212,25 @@ class AutoscalingDriver:
         job.set_request(request)
         self._archive.add_entry(job.name, entry)
         self._start_write(job, record)
+        if action.cause != "start":
+            self._log_placement(action)
+
+    def _log_placement(self, action: PlacementAction) -> None:
+        weighted = WeightedPlacement(action.placement, action.shares)
+        peak_load = compute_peak_worker_load(weighted, action.demand, action.node_speeds)
+        logger.info(
+            "placement requested",
+            job=action.job,
+            cause=action.cause,
+            node_count=len(get_node_ids(action.placement)),
+            reserved_slots=round(get_total_slots(action.demand), 2),
+            peak_worker_slots=round(peak_load, 2),
+        )
 
     def _withdraw_request(self, job: TrackedJob) -> None:
         request = job.record.rescale
         if request and not request.is_withdrawn and not job.is_writing_request:
+            logger.info("withdrawing a rescale", job=job.name, rescale_id=request.rescale_id)
             self._start_write(job, replace(job.record, rescale=replace(request, is_withdrawn=True)))
 
     def _log_speed_changes(self) -> None:
