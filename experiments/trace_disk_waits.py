@@ -16,7 +16,7 @@ from pathlib import Path
 import psutil
 
 SAMPLE_INTERVAL_S = 0.1
-LINE_COUNT = 7
+LINE_COUNT = 6
 
 
 def sample_waits(processes, waits):
@@ -49,7 +49,7 @@ def main():
             f"n{read_count // 2} d{dirty_kb // 1000} "
             f"{format_waits(waits[True])} | {format_waits(waits[False])}"
         )
-        lines.append((waits[True].total() * (read_count > 200), interval_start_s, text))
+        lines.append((waits[True].total() * (read_mb_s + written_mb_s > 20), interval_start_s, text))
     print(*(text for _, _, text in sorted(sorted(lines)[-LINE_COUNT:], key=lambda line: line[1])), sep="\n")
 
 

@@ -203,6 +203,8 @@ def print_results(run):
     violations = {name: count for name, count in report["violations"].items() if count}
     freshness_s = [point["freshness_s"] for point in report["timeline"]]
     p90_s, max_s = statistics.quantiles(freshness_s, n=10)[-1], report["freshness"]["max_s"]
+    worst_point = max(report["timeline"], key=lambda point: point["freshness_s"])
+    print_line(max_freshness_at_s=worst_point["t_s"], backlog=worst_point["backlog"])
     print_line(violations=violations, p90_freshness_s=p90_s, max_freshness_s=max_s, **report["nodes"])
 
 

@@ -20,7 +20,7 @@ _CHUNK_LENGTH = 16384
 
 
 class SpillingArray:
-    """Every read from the file verifies a copy of the elements, so the disk cannot change them after the check."""
+    """Elements are verified after they are read from the file, so no later change of the file reaches a result."""
 
     def __init__(self, dtype: DTypeLike, length: int, path: Path) -> None:
         self._data: NDArray[Any] = np.zeros(0, dtype)
@@ -70,13 +70,12 @@ class SpillingArray:
             self.put(indexes, elements)
 
     def scan_chunks(self, length: int) -> Iterator[tuple[int, NDArray[Any]]]:
-        """Yield the first length elements in chunks that must not be kept or changed, each with its first index."""
+        """Yield the first length elements as views, each with its first index. Each is verified after its use."""
         for start in range(0, length, _CHUNK_LENGTH):
             elements = self._data[start : min(start + _CHUNK_LENGTH, length)]
-            if self._checksums is not None:
-                elements = elements.view(np.uint8).copy().view(elements.dtype)
-                self._verify_elements(elements, self._checksums[start : start + len(elements)])
             yield start, elements
+            if self._checksums is not None:
+                self._verify_elements(elements, self._checksums[start : start + len(elements)])
 
     def grow(self, length: int) -> None:
         """Extend the array to length elements with zeros, whose checksum is zero."""

@@ -52,7 +52,7 @@ class CheckpointWriter:
         changes: ChangedRows,
         owned: KeyGroupMask,
         allow_new_bases: bool,
-        upload: Upload | None,
+        upload: Upload,
     ) -> Iterator[WrittenSegment]:
         """Yield the segments of the checkpoint at epoch."""
         delta_key_groups = np.ones_like(owned)
@@ -64,7 +64,7 @@ class CheckpointWriter:
             export = build_compaction_export(self._table, epoch, compaction, self.planner.base_epochs)
             drafts = list(copy_rows(self._table, export))
             size_bytes = len(export.rows) * self.planner.row_bytes + sum(draft.value_bytes for draft in drafts)
-            if upload and size_bytes > MAX_INLINE_COMPACTION_BYTES:
+            if size_bytes > MAX_INLINE_COMPACTION_BYTES:
                 last_epoch, readers = epoch + self._upload_epoch_count, self._table.create_value_readers()
                 segments = self._background.submit_upload(
                     lambda: self._upload_drafts(drafts, readers, last_epoch, upload)

@@ -143,7 +143,7 @@ class StateStore:
         self._finish_restore()
         return self._table.key_group_bytes * self._owned
 
-    def checkpoint(self, allow_new_bases: bool, upload: Upload | None = None) -> Iterator[WrittenSegment]:
+    def checkpoint(self, allow_new_bases: bool, upload: Upload) -> Iterator[WrittenSegment]:
         """Return the segments of the current epoch, encoded lazily. Consume all of them before any other call."""
         self._finish_restore()
         since_epoch = self._undo_log.checkpoint_epoch

@@ -123,10 +123,13 @@ class RowTable:
 
     def select_rows(self, key_groups: KeyGroupMask, after_epoch: int = 0) -> Rows:
         """Return the live rows and tombstones of key_groups that changed after after_epoch."""
-        rows = self._scan_rows(lambda records: key_groups.take(records["key_group"]))
-        if after_epoch == 0:
-            return rows.compress(self.read_field("status", rows) != FREE)
-        return rows.compress(self.read_field("epoch", rows) > after_epoch)
+
+        def is_selected(records: Records) -> NDArray[np.bool_]:
+            has_changed = records["epoch"] > after_epoch if after_epoch else records["status"] != FREE
+            selection: NDArray[np.bool_] = has_changed & key_groups.take(records["key_group"])
+            return selection
+
+        return self._scan_rows(is_selected)
 
     def create_value_readers(self) -> dict[str, ValueReader]:
         """Return, by value field, a function with which any thread can read the current values at any later time."""

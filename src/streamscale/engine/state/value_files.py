@@ -26,6 +26,8 @@ from streamscale.engine.state.layout import (
 from streamscale.engine.state.sources import MAX_GAP_BYTES, ByteSource, compute_checksums
 from streamscale.storage.base import CorruptObjectError
 
+# A larger column is unlikely to stay in the page cache.
+MAX_MAPPED_BYTES = 1 << 30
 _FIRST_CHUNK_LENGTH = 512
 _CHUNK_GROWTH_FACTOR = 32
 # One call reads this much of a segment at most, so that it makes few requests and a slow one can be repeated.
@@ -80,6 +82,9 @@ class LocalFile(ValueFile):
             written_bytes = os.pwrite(self.descriptor, content, offset)
             content, offset = content[written_bytes:], offset + written_bytes
 
+    def sync_data(self) -> None:
+        os.fdatasync(self.descriptor)
+
     def get_mapping(self, end: int) -> mmap.mmap | bytes:
         """Return the file's content up to the offset end at least."""
         if end > len(mapping := self._mapping):
@@ -126,7 +131,8 @@ def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, refere
     values: list[bytes] = []
     # Mappings save a system call per value, but their page faults are serial and hold the GIL. The chunks start
     # small, so that few values are read that way once the page cache has lost them.
-    while len(values) < len(references) and not background.has_recent_disk_read():
+    is_mappable = sum(file.size_bytes for file in files.values()) <= MAX_MAPPED_BYTES
+    while is_mappable and len(values) < len(references) and not background.has_recent_disk_read():
         chunk = references[len(values) : _CHUNK_GROWTH_FACTOR * len(values) + _FIRST_CHUNK_LENGTH]
         with background.measure_disk_reads():
             if (chunk_values := _read_mapped_values(files, chunk)) is None:

@@ -35,6 +35,8 @@ MAX_VALUE_BYTES = 1 << 30
 MIN_FILE_BYTES = 2 << 20
 COPY_BYTES = 2 << 20
 _MAX_FILE_BYTES = 512 << 20
+# Gigabytes of dirty pages would be written back at once, and block reads and commits (journal/uncached-state.md).
+_MIN_SYNCED_FILE_BYTES = 16 << 20
 _TARGET_FILE_COUNT = 32
 # Dead bytes per live byte. Reclaiming a byte at the lower ratio copies 8, so it applies only if the disk is half full.
 _MAX_GARBAGE_RATIO = 0.12
@@ -193,6 +195,8 @@ class ValueLog:
         min_bytes = min(MIN_FILE_BYTES, self._quota.max_unmeasured_bytes)
         limit_bytes = min(max(int(self._live_bytes.sum()) // _TARGET_FILE_COUNT, min_bytes), _MAX_FILE_BYTES)
         if file is None or file.size_bytes >= limit_bytes:
+            if file is not None and file.size_bytes >= _MIN_SYNCED_FILE_BYTES:
+                self._background.submit_local_copy(file.sync_data)
             file_id = self._allocate_file_id()
             file = LocalFile(file_id, self._directory / str(file_id))
             self._files[file_id] = self._active_files[stream] = file
