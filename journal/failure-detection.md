@@ -2,14 +2,62 @@
 
 ## Problem
 
-Output must resume within 6 s of a silent node or a lost coordinator, without false failovers on a busy machine.
+A stall of *L* seconds keeps a job with steady freshness *f* at utilization *u* over its 5 s target for about
+(*L* + *f* − 5) / (1 − *u*) seconds. At *f* = 2.2 and *u* = 0.75, each second of detection beyond the first costs four. A
+false alarm rolls back the whole job. The reproductions also showed three faults that heartbeats never reveal: a node
+without the store blocked its job for good, a one-way packet drop cost 132 s, and a stopped worker 62 s.
 
 ## Nodes
 
-A closed connection is a lost node at once; silence is one after 3 s, or six heartbeats. Two corrections keep a
-coordinator from blaming the nodes for its own trouble. Time in which it did not run is not counted. If all nodes are
-silent together it waits 10 s, and afterwards gives agents 2.5 s to reconnect; otherwise the first node to return would
-receive every subtask.
+The limit is set by the longest harmless pause, not by the network. TCP repeats a lost packet after 0.2 and 0.6 s, and
+heartbeats are 0.25 s apart, so less than 0.85 s cannot outlast two losses. The minimum timeout is therefore 1 s.
+
+| Option | Result |
+| --- | --- |
+| A fixed 3 s (before) | Two more seconds of stall, so about 8 s over the target for each silent node (calculated) |
+| A fixed 1 s | Not run. It leaves no margin on a loaded machine, such as one that runs the tests |
+| 3.5 times the longest recent gap, from 1 to 4 s (chosen) | A paused node was dropped after 1.0 s in `deep-faults` on 32 cores. |
+| Asking the kernel, by TCP acknowledgements | Rejected: a stopped process still acknowledges |
+| Indirect probes through other agents, as in SWIM | Not built. A node that the coordinator cannot hear stalls its jobs whoever else hears it. A new connection from the coordinator gives the same protection against a run of lost packets |
+
+Time in which the coordinator did not run is not counted. If most nodes are silent together it waits 10 s, and afterwards
+gives agents 2.5 s to reconnect; otherwise the first node to return would receive every subtask.
+
+An hour on four nodes says little about the goal of one false alarm in 750 node-days. That depends on how often a
+fleet's machines pause for over 0.75 s without warning, which was not measured.
+
+## Partial failures
+
+Each detector looks for evidence that load cannot produce.
+
+**Links.** Heartbeats between workers would be quadratic, and user code that holds the GIL delays them. A short
+`TCP_USER_TIMEOUT` also fires when the receiver only stops reading. The kernel's retransmission counter has neither
+problem, and reading it sends nothing. Six connection attempts, which only the other kernel must answer, confirm it. The
+same check runs while a rescale opens its connections, so a bad new node now aborts the rescale before its switch.
+
+The first version avoided a vertex cover of all broken links. Reading it again showed that a one-second interruption of
+the whole network would then have the controller replace most nodes. One interruption now costs at most one node.
+
+**The store.** A timeout cannot tell a node without the store from a slow store: with delays of 0 to 1.2 s, three probes
+all miss 0.75 s in 17% of the cases (calculated). So the node's probes race against five consecutive writes by the
+coordinator, which needs no knowledge of the store's latency. With one slow request in 500, two probes would raise a
+false alarm every few node-days, so an unanswered probe is followed by three.
+
+**Stopped workers.** Silence cannot tell a stopped worker from a long call, but the process state can. The worker is
+replaced on its own slot, since leaving the node would cost capacity for a node's start-up time.
+
+Measured with one network namespace per node, etcd, MinIO and TLS, at 25 events/s on 8 cores with a load average of 33.
+One run, with right output. The figures before are those of the reproductions.
+
+| Fault | Before | Longest gap in output | Largest latency |
+| --- | --- | --- | --- |
+| One worker stopped | 62 s | 2.4 s | 4.1 s |
+| Packets dropped one way | 132 s | 2.9 s | 3.9 s |
+| No route to the store | Until the agent was killed | 4.5 s, of which 2.5 s after the detection | 5.6 s |
+| A rescale onto a node whose packets are dropped | A pause of 9.5 s | A pause of 0.14 s | 1.3 s |
+| Scale-ups beside an idle node without the store, at up to 160 events/s | 9 of 9 aborted | The node was tried once, as the last one, and refused in 0.02 s | 1.4 s |
+
+The store's case is still about 1 s slower than a silent node on a quiet machine: it is noticed only when a checkpoint is late.
 
 ## Coordinators
 

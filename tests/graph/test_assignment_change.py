@@ -17,7 +17,8 @@ def draw_assignment(generator, generation):
         group: np.array(generator.choices(range(len(slots)), k=4), "<u2").tobytes()
         for group, slots in placement.items()
     }
-    return Assignment(generation, placement, owners)
+    shares = {group: tuple(generator.random() for _ in placement[group]) for group in generator.sample(groups, 1)}
+    return Assignment(generation, placement, owners, shares)
 
 
 @pytest.mark.parametrize("seed", range(3))

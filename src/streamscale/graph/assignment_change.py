@@ -12,6 +12,7 @@ class GroupChange(msgspec.Struct, frozen=True, array_like=True):
     # Little-endian uint16 arrays of equal length. Every other key group stays on its slot.
     key_groups: bytes
     owners: bytes
+    shares: tuple[float, ...]  # empty if they are equal
 
 
 class AssignmentChange(msgspec.Struct, frozen=True, array_like=True):
@@ -20,6 +21,8 @@ class AssignmentChange(msgspec.Struct, frozen=True, array_like=True):
 
     def apply_to(self, current: Assignment) -> Assignment:
         placement, all_owners = dict(current.placement), dict(current.owners)
+        shares = {group: each for group, each in current.shares.items() if group not in self.groups}
+        shares |= {group: change.shares for group, change in self.groups.items() if change.shares}
         for group, change in self.groups.items():
             placement[group] = change.slots or placement[group]
             owners = _keep_owners(current, group, placement[group])
@@ -27,20 +30,21 @@ class AssignmentChange(msgspec.Struct, frozen=True, array_like=True):
             all_owners[group] = owners.tobytes()
         if len(self.groups) == len(placement):
             placement = {group: placement[group] for group in self.groups}
-        return Assignment(self.generation, placement, all_owners)
+        return Assignment(self.generation, placement, all_owners, shares)
 
 
 def describe_change(current: Assignment, target: Assignment) -> AssignmentChange:
-    """Return the change that turns current into target. Both must have the same forward groups."""
+    """Return the change that turns current into target, except for node_speeds. Both need the same forward groups."""
     # The order of the groups determines OutputInfo.part_index. A change that lists all of them also gives their order.
     is_reordered = list(current.placement) != list(target.placement)
     groups = {}
     for group, slots in target.placement.items():
         has_new_slots, owners = slots != current.placement[group], target.get_owners(group)
         key_groups = np.flatnonzero(owners != _keep_owners(current, group, slots))
-        if is_reordered or has_new_slots or len(key_groups):
+        shares = target.shares.get(group, ())
+        if is_reordered or has_new_slots or len(key_groups) or shares != current.shares.get(group, ()):
             groups[group] = GroupChange(
-                slots if has_new_slots else (), key_groups.astype("<u2").tobytes(), owners[key_groups].tobytes()
+                slots if has_new_slots else (), key_groups.astype("<u2").tobytes(), owners[key_groups].tobytes(), shares
             )
     return AssignmentChange(target.generation, groups)
 
