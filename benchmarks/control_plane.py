@@ -36,6 +36,7 @@ from streamscale.checkpoint.layout import list_shards
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.api import API_PREFIX
 from streamscale.cluster.config import PoolProviderConfig
+from streamscale.cluster.controller.leader import MAX_HISTORY_WRITES_PER_S
 from streamscale.cluster.coordinator import garbage_process
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
@@ -257,7 +258,8 @@ def main():
         submit_jobs(client, arguments.jobs)
         agents = start_agents(stack, cluster, node_count)
         wait_until_running(client, arguments.jobs)
-        time.sleep(WARMUP_S)
+        # The controller first stores the history entry of each job's start.
+        time.sleep(WARMUP_S + arguments.jobs / MAX_HISTORY_WRITES_PER_S)
         leader_id = client.get_cluster_status().controller_id
         leader = next(process for process in cluster.controllers if process.name == leader_id)
         roles = find_role_processes(cluster, leader, etcd, agents)

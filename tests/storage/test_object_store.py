@@ -3,6 +3,7 @@ import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import numpy as np
@@ -165,8 +166,10 @@ def test_directory_bucket_is_refused(s3_url):
         open_store("s3://bucket--use1-az4--x-s3/prefix")
 
 
-def test_stalled_upload_is_hedged(s3_url, minio_server, tmp_path, monkeypatch):
-    monkeypatch.setenv(WRITE_LOG_VARIABLE, str(tmp_path / "writes"))
+@pytest.fixture
+def stalling_store(s3_url, minio_server, monkeypatch):
+    """Its first connection never gets a response, and never times out during a test."""
+    monkeypatch.setattr(s3, "_TRANSFER_TIMEOUT", timedelta(hours=1))
     monkeypatch.setattr("streamscale.storage.hedging._BACKOFF_MULTIPLE", 1)
     first_connection = threading.Lock()
 
@@ -176,10 +179,23 @@ def test_stalled_upload_is_hedged(s3_url, minio_server, tmp_path, monkeypatch):
 
     proxy = TcpProxy(minio_server.port, create_predicate)
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.port}")
-    store = open_store(s3_url)
-    store.put("a", b"content")
-    assert (store.get("a"), read_write_totals(tmp_path / "writes")[0]) == (b"content", 2)
+    yield open_store(s3_url)
     proxy.close()
+
+
+def test_stalled_upload_is_hedged(stalling_store, tmp_path, monkeypatch):
+    monkeypatch.setenv(WRITE_LOG_VARIABLE, str(tmp_path / "writes"))
+    stalling_store.put("a", b"content")
+    assert (stalling_store.get("a"), read_write_totals(tmp_path / "writes")[0]) == (b"content", 2)
+
+
+def test_stalled_listing_is_hedged(stalling_store):
+    assert stalling_store.list_objects("absent") == []
+
+
+def test_stalled_read_of_an_absent_object_is_hedged(stalling_store):
+    with pytest.raises(ObjectNotFoundError):
+        stalling_store.get("absent")
 
 
 @pytest.mark.parametrize("method", ["put", "create"])

@@ -125,19 +125,24 @@ class ManifestLog:
         return entry
 
     def write_entry(self, entry: Manifest) -> None:
-        """Store entry, or raise FencedError. It is committed once this has returned for it and its predecessors.
+        """entry is committed once this has returned for it and its predecessors. Retry a StoreUnavailableError."""
+        self.store_entry(entry)
+        self.verify_term()
 
-        After a StoreUnavailableError, call it again. Concurrent calls with the same entry are safe.
-        """
+    def store_entry(self, entry: Manifest) -> None:
+        """Concurrent calls with the same entry are safe."""
         if (pending := self._pending.get(entry.sequence)) is None:
             return
         objects = self.objects
         _write_job_markers(objects, pending.new_jobs)
         path = objects.get_entry_path(EntryKey(self._term.number, entry.sequence))
         # Other content is possible only if the store was restored while this writer ran.
-        is_stored = objects.store.create(path, pending.data) or objects.read_if_exists(path) == pending.data
-        if not is_stored or self._is_fenced():
-            raise FencedError(f"another coordinator ended term {self._term.number} of shard {objects.shard}")
+        if not objects.store.create(path, pending.data) and objects.read_if_exists(path) != pending.data:
+            raise FencedError(f"another coordinator wrote log entry {path}")
+
+    def verify_term(self) -> None:
+        if self._is_fenced():
+            raise FencedError(f"another coordinator ended term {self._term.number} of shard {self.objects.shard}")
 
     def apply_entry(self, entry: Manifest) -> None:
         assert entry.sequence == self.state.sequence + 1

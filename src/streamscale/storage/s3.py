@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -20,6 +21,7 @@ from streamscale.storage.hedging import RequestHedger
 from streamscale.storage.write_log import record_write
 
 if TYPE_CHECKING:
+    from obstore import GetResult
     from obstore.store import ClientConfig, RetryConfig
 
 _CONNECT_TIMEOUT = timedelta(seconds=2)
@@ -45,6 +47,7 @@ class S3Store(ObjectStore):
         self._conditional_client = _create_client(url, _CREATE_TIMEOUT, max_retries=0)
         self._write_hedger = RequestHedger()
         self._read_hedger = RequestHedger()
+        self._list_hedger = RequestHedger()
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -99,7 +102,10 @@ class S3Store(ObjectStore):
     def _get(self, path: str, max_length: int | None) -> bytes:
         if max_length is None:
             # The size is unknown, so only the wait for the response's headers is hedged.
-            return self._read_hedger.run_request(partial(self._client.get, path), 0).bytes().to_bytes()
+            response = self._read_hedger.run_request(partial(self._send_get, path), 0)
+            if isinstance(response, FileNotFoundError):
+                raise response
+            return response.bytes().to_bytes()
         try:
             request = partial(self._client.get_range, path, start=0, length=max_length)
             return self._read_hedger.run_request(request, max_length).to_bytes()
@@ -107,6 +113,13 @@ class S3Store(ObjectStore):
             if "InvalidRange" in str(error):  # No range of an empty object is satisfiable.
                 return b""
             raise
+
+    def _send_get(self, path: str) -> "GetResult | FileNotFoundError":
+        """Every commit expects one absent object. As an exception, the hedger would wait for its other request."""
+        try:
+            return self._client.get(path)
+        except FileNotFoundError as error:
+            return error
 
     def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]:
         starts, ends = _merge_ranges(ranges)
@@ -124,8 +137,12 @@ class S3Store(ObjectStore):
         return chunks
 
     def _list_objects(self, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
-        pages = self._client.list(prefix or None, offset=start_after or None, chunk_size=1000)
-        return (ObjectInfo(item["path"], item["size"]) for page in pages for item in page)
+        def request_first_page() -> Iterator[ObjectInfo]:
+            pages = iter(self._client.list(prefix or None, offset=start_after or None, chunk_size=1000))
+            items = chain(next(pages, ()), chain.from_iterable(pages))
+            return (ObjectInfo(item["path"], item["size"]) for item in items)
+
+        return self._list_hedger.run_request(request_first_page, 0)
 
     def _delete(self, paths: list[str]) -> None:
         for start in range(0, len(paths), _MAX_KEYS_PER_DELETE):

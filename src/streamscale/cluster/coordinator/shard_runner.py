@@ -157,7 +157,12 @@ class ShardRunner:
         self._request_padding(self._objects.get_fold_sequence(sequence) + self._objects.snapshot_interval)
 
     async def _write_entry(self, log: ManifestLog, entry: Manifest) -> None:
-        await self._retry_request(partial(self._environment.hedger.run_request, partial(log.write_entry, entry), 0))
+        def write_entry() -> None:
+            # The store hedges every request but a conditional write, whose repetition only its caller can recognize.
+            self._environment.hedger.run_request(partial(log.store_entry, entry), 0)
+            log.verify_term()
+
+        await self._retry_request(write_entry)
 
     async def _acknowledge_entries(self, log: ManifestLog, builder: EntryBuilder) -> None:
         while True:
