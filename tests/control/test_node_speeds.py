@@ -172,6 +172,40 @@ def test_external_waits_are_no_evidence():
     assert job.run_for(30) == {}
 
 
+def test_node_is_slow_if_several_waiting_groups_take_longer_there_than_on_other_nodes():
+    job = start_job({"first": "a0 b0 c0", "second": "a1 b1 c1"})
+    job.cpu_fraction = 0.05
+    job.set_node_speed("a", 0.5)
+    assert job.run_for(4) == {"a": pytest.approx(0.5, abs=0.06)}
+    previous_s = job.normalized.operators["first"].busy_s
+    job.run_for(10)
+    assert job.normalized.operators["first"].busy_s - previous_s == pytest.approx(10 * 3 * 0.63, rel=0.1)
+    job.set_node_speed("a", 1.0)
+    assert job.run_for(4) == {}
+
+
+def test_waiting_workers_do_not_hide_slow_cores():
+    computing = ScriptedJob(WIDE)
+    waiting = ScriptedJob({f"group-{i}": f"a{i} b{i} c{i}" for i in range(2, 8)}, computing.estimator, "waiting")
+    waiting.cpu_fraction = 0.05
+    for time_s in range(35):
+        computing.set_node_speed("a", 0.5 if time_s >= 30 else 1.0)
+        waiting.run_for(1)
+        computing.run_for(1)
+    assert computing.estimator.speeds == {"a": pytest.approx(0.5, abs=0.06)}
+
+
+def test_restored_speed_holds_for_groups_without_peers_until_the_node_recovers():
+    job, successor = start_job(DEEP), ScriptedJob(DEEP)
+    for each in (job, successor):
+        each.cost_factors.update(a0=2, a1=2)
+    speeds = job.run_for(10)
+    successor.estimator.restore_speeds(job.estimator.export_speeds(), 0)
+    assert successor.run_for(60) == speeds == {"a": pytest.approx(0.5, abs=0.06)}
+    successor.cost_factors.clear()
+    assert successor.run_for(10).get("a", 1.0) == pytest.approx(1.0, abs=0.15)
+
+
 @pytest.mark.parametrize(("workers_per_slot", "expected_speeds"), [(1, {"a": 0.5}), (2, {})])
 def test_waits_for_a_core_count_unless_the_placement_causes_them(workers_per_slot, expected_speeds):
     job = start_job(WIDE)

@@ -40,7 +40,7 @@ class ControlLoop:
         self._consolidator = Consolidator(settings)
         self._resizer = Resizer()
         self._migrator = OverloadMigrator(self._ledger)
-        self._node_speeds = NodeSpeeds()
+        self.node_speeds = NodeSpeeds()
         self._replacer = SlowNodeReplacer()
         self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
@@ -147,11 +147,13 @@ class ControlLoop:
     def _normalize_metrics(self, job: ManagedJob, metrics: JobMetrics, now_s: float) -> JobMetrics:
         """Update the node speeds from metrics, and return them as they would be at normal speed and equal shares."""
         job.work.add_sample(metrics, self._get_workers_per_slot)
-        observations = job.work.observe_speeds(self._node_speeds.speeds) if metrics.work else {}
+        observations = job.work.observe_speeds(self.node_speeds.speeds) if metrics.work else {}
         if job.view.pending_placement:  # a prefetch slows the nodes that receive state, though not by this much
-            observations = {key: values for key, values in observations.items() if max(values) < SLOW_NODE_SPEED}
-        self._node_speeds.add_observations(job.view.name, observations, now_s)
-        speeds = self._node_speeds.get_provisional_speeds({work.slot.node_id for work in metrics.work})
+            observations = {
+                key: each for key, each in observations.items() if max(each.select_values()) < SLOW_NODE_SPEED
+            }
+        self.node_speeds.add_observations(job.view.name, observations, now_s)
+        speeds = self.node_speeds.get_provisional_speeds({work.slot.node_id for work in metrics.work})
         return job.work.normalize_metrics(metrics, job.current, speeds)
 
     def _get_workers_per_slot(self, node_id: str) -> float:
@@ -194,10 +196,10 @@ class ControlLoop:
             self._jobs_on_unknown_nodes.update(ledger.nodes[node_id].footprints)
             ledger.remove_node(node_id)
         self._terminating_node_ids = {view.node_id for view in nodes if view.is_terminating}
-        self._node_speeds.update_nodes(
+        self.node_speeds.update_nodes(
             ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
         )
-        self._changed_jobs |= ledger.set_speeds(self._node_speeds.get_planning_speeds())
+        self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
         self._update_footprints(now_s)
 
     def _update_footprints(self, now_s: float) -> None:
@@ -238,7 +240,7 @@ class ControlLoop:
             with isolate_errors(name, cycle.errors):
                 reserve_replacement(cycle, self.jobs[name])
         plan_evictions(cycle, self._terminating_node_ids)
-        self._replacer.plan_replacements(cycle, self._node_speeds.speeds)
+        self._replacer.plan_replacements(cycle, self.node_speeds.speeds)
         resize_jobs(is_catching_up=True)
         end_s = cycle.now_s + self.settings.timing.shortage_hold_s
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)

@@ -5,7 +5,9 @@ import statistics
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
-from streamscale.control.work_comparison import MIN_INTERVAL_S, get_median_near_one
+import msgspec
+
+from streamscale.control.work_comparison import MIN_INTERVAL_S, NodeObservations, get_median_near_one
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 SPEED_RANGE = (0.05, 1.5)
@@ -25,10 +27,17 @@ SLOW_SPEED_RETENTION_S = 120.0
 
 @dataclass(slots=True)
 class _NodeEvidence:
-    observations: dict[str, tuple[float, list[float]]] = field(default_factory=dict)  # by job: (time, speeds)
+    observations: dict[str, tuple[float, NodeObservations]] = field(default_factory=dict)  # by job, with the time
     sampled_at_s: float = -math.inf
     samples: tuple[float, ...] = (1.0,)  # the last three
     cumulative_deviation: float = 0.0  # negative for a slowdown
+
+
+class SavedSpeeds(msgspec.Struct, frozen=True):
+    """What a new controller inherits. A group of one subtask has no peers from which it could learn them again."""
+
+    speeds: dict[str, float]
+    lowest_speeds: dict[str, tuple[float, float]]
 
 
 class NodeSpeeds:
@@ -44,7 +53,14 @@ class NodeSpeeds:
     def _allowance(self) -> float:
         return max(SPEED_RESOLUTION, self._noise)
 
-    def add_observations(self, job: str, observations: Mapping[str, list[float]], now_s: float) -> None:
+    def export_speeds(self) -> SavedSpeeds:
+        return SavedSpeeds(dict(self.speeds), dict(self._lowest_speeds))
+
+    def restore_speeds(self, saved: SavedSpeeds, now_s: float) -> None:
+        self.speeds, self._lowest_speeds = dict(saved.speeds), dict(saved.lowest_speeds)
+        self._evidence = {key: _NodeEvidence({}, now_s, (speed,)) for key, speed in saved.speeds.items()}
+
+    def add_observations(self, job: str, observations: Mapping[str, NodeObservations], now_s: float) -> None:
         for node_id, values in observations.items():
             evidence = self._evidence.get(node_id) or self._evidence.setdefault(node_id, _NodeEvidence())
             evidence.observations[job] = (now_s, values)
@@ -92,7 +108,10 @@ class NodeSpeeds:
         evidence.observations = {
             job: entry for job, entry in evidence.observations.items() if now_s - entry[0] < OBSERVATION_LIFETIME_S
         }
-        values = [value for _, job_values in evidence.observations.values() for value in job_values]
+        values = NodeObservations(
+            [value for _, each in evidence.observations.values() for value in each.computing],
+            [value for _, each in evidence.observations.values() for value in each.waiting],
+        ).select_values()
         speed = self.speeds.get(node_id, 1.0)
         # A tie keeps the current speed. A single observation can only move it towards 1.
         padding = [speed, 1.0] if len(values) == 1 else [speed] * (1 - len(values) % 2)

@@ -50,9 +50,30 @@ class _Comparison(NamedTuple):
     has_peers: bool  # other nodes run the group
 
 
+class NodeObservations(NamedTuple):
+    """Independent observations of one node's speed: expected over actual time."""
+
+    computing: list[float]
+    # Of subtasks that mostly wait. A slow core hardly delays them, so they count only where no worker computes.
+    waiting: list[float]
+
+    def select_values(self) -> list[float]:
+        return self.computing or self.waiting
+
+
 def get_median_near_one(values: Sequence[float]) -> float:
     """Return the median. Of an even count, that is the value nearest 1 between the middle two."""
     return statistics.median(values if len(values) % 2 else [*values, 1.0])
+
+
+def _compute_ratios(samples: Mapping[tuple[str, int | str], list[_Comparison]]) -> defaultdict[str, list[float]]:
+    """Return expected over actual time by node ID, for the samples that are busy enough."""
+    ratios = defaultdict(list)
+    for (node_id, _), parts in samples.items():
+        work_s = sum(part.interval.work_s for part in parts)
+        if work_s >= MIN_OBSERVED_LOAD * parts[0].interval.elapsed_s:
+            ratios[node_id].append(sum(part.expected_s for part in parts) / work_s)
+    return ratios
 
 
 class WorkComparison:
@@ -86,14 +107,15 @@ class WorkComparison:
         changed = fired_counts.items() - self._fired_counts.items()
         self._fired_counts, self._firing_groups = fired_counts, {self._graph.group_names[name] for name, _ in changed}
 
-    def observe_speeds(self, speeds: Mapping[str, float]) -> dict[str, list[float]]:
+    def observe_speeds(self, speeds: Mapping[str, float]) -> dict[str, NodeObservations]:
         """Return independent observations of each node's speed in the last sample. speeds are the current estimates.
 
-        An observation is expected over actual time. Whatever a single change of cost could slow together makes
-        one observation: a worker, a group that runs on one node, or a job that runs on one node.
+        Whatever a single change of cost could slow together makes one observation: a worker, a group that runs on
+        one node, a job that runs on one node, or a node's subtasks that wait for the same service.
         """
         is_single_node = len({slot.node_id for slot, _ in self._counters}) == 1
         samples: dict[tuple[str, int | str], list[_Comparison]] = defaultdict(list)  # by (node ID, observation)
+        waiting_samples: dict[tuple[str, int | str], list[_Comparison]] = defaultdict(list)
         for group, all_intervals in self._intervals.items():
             intervals = [interval for interval in all_intervals if not interval.has_hot_key]
             has_peers = len({interval.slot.node_id for interval in intervals}) > 1
@@ -107,18 +129,20 @@ class WorkComparison:
                 if each.cpu_s >= MIN_CPU_FRACTION * min(expected_s, each.work_s):
                     key = "" if is_single_node else each.slot.index if has_peers or len(intervals) == 1 else group
                     samples[each.slot.node_id, key].append(_Comparison(group, each, expected_s, has_peers))
-        observations: dict[str, list[float]] = defaultdict(list)
-        for (node_id, _), parts in samples.items():
-            work_s = sum(part.interval.work_s for part in parts)
-            if work_s >= MIN_OBSERVED_LOAD * parts[0].interval.elapsed_s:
-                observations[node_id].append(sum(part.expected_s for part in parts) / work_s)
+                elif has_peers:
+                    waiting_samples[each.slot.node_id, group].append(_Comparison(group, each, expected_s, has_peers))
+        computing, waiting = _compute_ratios(samples), _compute_ratios(waiting_samples)
+        observations = {key: NodeObservations(computing[key], waiting[key]) for key in computing | waiting}
         if not is_single_node:  # a change that most of the job's nodes share is a change of its costs
-            changes = [get_median_near_one(values) / speeds.get(key, 1.0) for key, values in observations.items()]
+            changes = [
+                get_median_near_one(each.select_values()) / speeds.get(key, 1.0) for key, each in observations.items()
+            ]
             common_change = get_median_near_one(changes)
-            observations = {key: [value / common_change for value in each] for key, each in observations.items()}
+            for values in (*computing.values(), *waiting.values()):
+                values[:] = [value / common_change for value in values]
             for (node_id, _), parts in samples.items():
                 if (core_fraction := self._observe_throttling(node_id, parts)) is not None:
-                    observations[node_id].append(core_fraction / min(common_change, 1.0))
+                    computing[node_id].append(core_fraction / min(common_change, 1.0))
         return observations
 
     def normalize_metrics(
@@ -129,12 +153,15 @@ class WorkComparison:
             return metrics
         operators = dict(metrics.operators)
         for name, slots in current.placement.items():
+            usual_cost_s = statistics.median_low(self._cost_histories.get(name) or [0.0])
             for each in self._intervals.get(name, ()):
                 speed = speeds.get(each.slot.node_id, 1.0)
                 normal_s = min(each.busy_s * max(speed, 1.0), each.work_s * speed)
-                if speed < SLOW_NODE_SPEED and (history := self._cost_histories.get(name)):  # see SATURATED_LOAD
-                    normal_s = max(normal_s, min(each.busy_s, statistics.median_low(history) * each.record_count))
-                if speed != 1 and each.cpu_s >= MIN_CPU_FRACTION * normal_s:
+                # A slow node need not delay a subtask that waits, or one that runs between a quota's stops.
+                is_waiting = each.cpu_s < MIN_CPU_FRACTION * normal_s
+                if is_waiting or speed < SLOW_NODE_SPEED:
+                    normal_s = min(each.busy_s, max(normal_s, usual_cost_s * each.record_count))
+                if speed != 1:
                     self._excess_busy_s[name] = self._excess_busy_s.get(name, 0.0) + each.busy_s - normal_s
             shares = get_slot_shares(slots, current.shares.get(name))
             skew = len(shares) * max(share / speeds.get(slot.node_id, 1.0) for slot, share in shares.items())

@@ -6,6 +6,7 @@ from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.submission import SubmitRequest
+from streamscale.control.node_speeds import NodeSpeeds, SavedSpeeds
 from streamscale.engine.protocol import JobProgram
 from tests.cluster.controller.test_nodes import acquire_term
 from tests.support.reported_jobs import GRAPH
@@ -46,3 +47,17 @@ async def test_new_leader_inherits_the_history_of_the_spare_pool(tmp_path, objec
         await archive.save_record(FLEET_NAME)
         async with start_leader(config, term, object_store, None) as leader:
             await wait_until_async(lambda: leader.driver.loop.provisioner.spare_pool.sizer.peak_slots > 90)
+
+
+async def test_new_leader_inherits_the_node_speeds(tmp_path, object_store, monkeypatch):
+    monkeypatch.setattr(NodeSpeeds, "update_nodes", lambda *_: None)  # it would forget the absent node
+    monkeypatch.setattr(NodeSpeeds, "get_planning_speeds", lambda _: {})
+    monkeypatch.setattr("streamscale.cluster.controller.leader.PERIODIC_WRITE_INTERVAL_S", 0)
+    config, saved = ControllerConfig(access=None, controller_id="controller"), SavedSpeeds({"a": 0.6}, {"a": (0.5, 1)})
+    async with acquire_term(tmp_path) as term:
+        async with start_leader(config, term, object_store, None) as leader:
+            leader.driver.loop.node_speeds.restore_speeds(saved, 0)
+            await wait_until_async(lambda: leader.archive.records[FLEET_NAME].node_speeds == saved)
+            await leader.archive.save_record(FLEET_NAME)
+        async with start_leader(config, term, object_store, None) as successor:
+            await wait_until_async(lambda: successor.driver.loop.node_speeds.export_speeds() == saved)

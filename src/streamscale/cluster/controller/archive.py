@@ -18,6 +18,7 @@ from streamscale.checkpoint.versioning import StoredFormatError, decode_versione
 from streamscale.cluster.api import HistoryEntry, LogLine
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.records import JobEvent
+from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.scheduler.demand import JobDemand
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
 
@@ -47,6 +48,7 @@ class ArchiveRecord(msgspec.Struct):
     deferred: dict[str, int] = {}
     refused: dict[str, int] = {}
     spare_sizer: SpareSizer | None = None
+    node_speeds: SavedSpeeds | None = None
     # Ordered sets of encoded JobEvents. They are separate, so that much output cannot displace a crash.
     events: dict[bytes, None] = {}
     output: dict[bytes, None] = {}

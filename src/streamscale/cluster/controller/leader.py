@@ -83,6 +83,8 @@ class Leader:
         await self.archive.load_records()
         if sizer := self.archive.records[FLEET_NAME].spare_sizer:
             self.driver.loop.provisioner.spare_pool.sizer = sizer
+        if speeds := self.archive.records[FLEET_NAME].node_speeds:
+            self.driver.loop.node_speeds.restore_speeds(speeds, time.time())
         # Until a job's summary arrives, the nodes that it runs on look empty.
         deadline_s = time.monotonic() + SUMMARY_TIMEOUT_S
         jobs = [job for job in self.table.jobs.values() if job.is_active]
@@ -172,6 +174,7 @@ class Leader:
                 selected.update(sorted(candidates, key=lambda name: saved_at_s.get(name, 0.0))[:limit])
             async with self._loop_lock:
                 self.archive.records[FLEET_NAME].spare_sizer = self.driver.loop.provisioner.spare_pool.sizer
+                self.archive.records[FLEET_NAME].node_speeds = self.driver.loop.node_speeds.export_speeds()
                 for name in selected:
                     saved_at_s[name] = now_s
                     self.driver.export_learned_state(name)
