@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 from streamscale.engine.columns import Array as Array
 from streamscale.engine.columns import build_column, concatenate_columns, list_values
 from streamscale.engine.columns import build_object_array as build_object_array
+from streamscale.engine.lazy_column import LazyColumn
 
 Key = int | str
 # Returns a column when it is first read. The data that it copies must not change until then.
@@ -106,7 +107,10 @@ class Batch:
         return Batch(
             self.keys.take(indexes),
             self.times_ms.take(indexes),
-            {name: column.take(indexes, axis=0) for name, column in self.columns.items()},
+            {
+                name: column.take_rows(indexes) if isinstance(column, LazyColumn) else column.take(indexes, axis=0)
+                for name, column in self._share_columns(self.lazy_columns).items()
+            },
             indexes if self.input_indexes is None else self.input_indexes.take(indexes),
         )
 
@@ -116,7 +120,7 @@ class Batch:
 
     def select(self, *names: str) -> "Batch":
         """Keep only the named columns."""
-        return Batch(self.keys, self.times_ms, {name: self[name] for name in names}, self.input_indexes)
+        return Batch(self.keys, self.times_ms, self._share_columns(names), self.input_indexes)
 
     def with_columns(self, /, **columns: ArrayLike) -> "Batch":
         """Add or replace columns."""
@@ -124,11 +128,18 @@ class Batch:
         for name, column in added.items():
             if column.shape[:1] != (len(self),):
                 raise ValueError(f"column {name!r} has shape {column.shape}; expected {len(self)} rows")
-        return Batch(self.keys, self.times_ms, {**self.columns, **added}, self.input_indexes)
+        return Batch(self.keys, self.times_ms, self._share_columns(self.lazy_columns) | added, self.input_indexes)
 
     def with_records(self, records: Sequence[Any]) -> "Batch":
         """Replace all columns by one Python record per row."""
         return self.select().with_columns(**{RECORD_COLUMN: build_object_array(records)})
+
+    def _share_columns(self, names: Iterable[str]) -> dict[str, Array | LazyColumn]:
+        """Return columns for a derived batch, without loading a LazyColumn."""
+        return {
+            name: column if isinstance(column := self.lazy_columns.get(name), LazyColumn) else self[name]
+            for name in names
+        }
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> Batch:

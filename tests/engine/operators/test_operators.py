@@ -161,3 +161,18 @@ def test_invalid_user_code_fails_the_attempt_with_its_cause(start_workers, add_o
     harness = start_workers(define_job([("a", 0, "x")], add_operator))
     with pytest.raises(WorkerFailedError, match=message):
         harness.checkpoint()
+
+
+@pytest.mark.parametrize("shared", [{"count": 0}, {"count": 0, "items": []}])
+def test_records_share_nothing_after_a_shuffle_within_one_worker(start_workers, shared):
+    def modify_record(record):
+        record["count"] += 1
+        record.setdefault("items", []).append(0)
+        return record
+
+    def add_operators(stream):
+        return stream.map("share", lambda _: shared).key_by().map("modify", modify_record)
+
+    harness = start_workers(define_job([("a", 0, 0)] * 2, add_operators), parallelism=1)
+    harness.checkpoint()
+    assert harness.output["output"] == {"a": [{"count": 1, "items": [0]}] * 2}
