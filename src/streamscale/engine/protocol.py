@@ -85,7 +85,7 @@ class StartEpoch(Message):
     generation: int
     is_checkpoint: bool
     watermarks: dict[str, EpochWatermark] = {}  # by operator
-    record_limits: dict[str, int] = {}  # by source, for each worker, however many subtasks share its thread
+    record_limits: dict[str, int] = {}  # by source, for a worker with an equal share of its load
     new_partitions: PartitionNames = {}  # appended before the cut
     # False while a rescale is in flight: new owners would have to load a rewritten key group again.
     # Only a small, fragmented store then writes bases.
@@ -158,7 +158,7 @@ class OriginReport(msgspec.Struct, array_like=True, gc=False):
     """An origin creates records: it is a source, or an operator's windows or timers. Each has its own work budget."""
 
     work_s: float = 0.0  # the part of EpochDone.work_s spent on its records and on those derived from them
-    record_count: int = 0  # read or fired by the worker; after a merge, by the worker with the most
+    record_count: int = 0  # read or fired, scaled to an equal share of the load; after a merge, the most
     total_count: int = 0  # by all workers
     backlog_count: int = 0  # left unread, or due and not fired
 

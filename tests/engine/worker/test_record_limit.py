@@ -1,7 +1,9 @@
+import numpy as np
 import pytest
 
 from streamscale import Job
 from streamscale.engine.protocol import EpochDone
+from streamscale.graph.assignment import Assignment, Slot
 from tests.support.workers import ListSource
 
 
@@ -27,3 +29,18 @@ def test_source_subtasks_on_one_worker_share_the_record_limit(start_workers):
     harness.start_epoch(record_limit=100)
     harness.checkpoint()
     assert [report.total_records_read for report in harness.get_events(EpochDone, epoch=1)] == [100]
+
+
+def test_record_limit_follows_the_share_of_each_worker(start_workers):
+    def build_job():
+        job = Job("job", key_groups=2)
+        job.source("events", ListSource({name: [(0, 0, {})] * 1000 for name in "01"})).sink("output")
+        return job
+
+    harness = start_workers(build_job, parallelism=1)
+    placement = {"events": (Slot("node", 0), Slot("node", 1))}
+    harness.deploy(Assignment(2, placement, {"events": np.arange(2, dtype="<u2").tobytes()}, {"events": (0.75, 0.25)}))
+    harness.start_epoch(record_limit=100)
+    harness.checkpoint()
+    origins = [report.origins["events"] for report in harness.get_events(EpochDone, epoch=1)]
+    assert sorted((origin.total_count, origin.record_count) for origin in origins) == [(50, 100), (150, 100)]

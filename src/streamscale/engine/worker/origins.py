@@ -47,7 +47,7 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> Order
 def read_source(readers: Mapping[int, SourceReader], epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
     done, reader = epoch.done, readers[step.operator_index]
     plan = epoch.plan.operators[step.operator_index]
-    record_limit = epoch.command.record_limits[plan.name]
+    record_limit = max(1, round(epoch.command.record_limits[plan.name] * plan.load_weight))
     if max_unread_count := epoch.command.max_unread_count:
         # With equal limits, the source with the most traffic would catch up last (journal/wide-catch-up.md).
         fraction = sum(map(_count_unread_records, readers.values())) / max_unread_count
@@ -59,7 +59,7 @@ def read_source(readers: Mapping[int, SourceReader], epoch: Epoch, step: Operato
     read_count = len(cut.records or ()) + len(cut.dead_letters)
     done.total_records_read += read_count
     origin = epoch.get_origin_report(plan.name)
-    origin.record_count = origin.total_count = read_count
+    origin.record_count, origin.total_count = math.ceil(read_count / plan.load_weight), read_count
     if cut.is_limited:
         origin.backlog_count = max(1, _count_unread_records(reader))
         done.unread_count += origin.backlog_count

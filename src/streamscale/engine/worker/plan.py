@@ -8,7 +8,7 @@ from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Shuffle, plan_routing
 from streamscale.engine.operators.timed import TimedOperator
-from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot
+from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
 from streamscale.graph.spec import JobGraph
 
 
@@ -29,6 +29,7 @@ class OperatorPlan:
     is_routed_by_key: bool
     # By origin (see OriginReport): the fraction of the operator's latest input that derived from it.
     origin_shares: dict[str, float]
+    load_weight: float  # the worker's share of the forward group, relative to an equal share
     expected_message_count: int = 0
     outputs: list[OutputEdge] = field(default_factory=list)
 
@@ -50,6 +51,9 @@ class WorkerPlan:
             for group, slots in assignment.placement.items()
         }
         routing, input_origins = plan_routing(job), _list_input_origins(job)
+        slot_shares = {
+            group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
+        }
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
             name = vertex.spec.name
@@ -59,7 +63,8 @@ class WorkerPlan:
                 subtasks = [subtask for subtask, worker in enumerate(assignment.placement[group]) if worker == slot]
                 owned = assignment.get_owned_mask(group, slot)
                 shares = dict.fromkeys(input_origins[name], 1 / len(input_origins[name]))
-                plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares)
+                weight = len(receivers) * slot_shares[group][slot] or 1.0
+                plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 senders = self._workers[graph.group_names[input_.upstream]]
