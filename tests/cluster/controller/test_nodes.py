@@ -242,3 +242,9 @@ async def test_idle_agent_becomes_a_node_after_the_startup_delay(start_pool):
             get_states(manager, elapsed_s=elapsed_s)
             await manager.nodes["y"].operation
             assert manager.nodes["y"].state == expected_state
+
+
+async def test_idle_agents_refuse_workers_if_the_pool_has_a_startup_delay(start_pool):
+    async with start_pool(startup_delay_s=3600):
+        await wait_until_async(lambda: nodes.request_release.await_count >= 2)
+        assert sorted(call.args[2] for call in nodes.request_release.await_args_list) == ["y", "z"]

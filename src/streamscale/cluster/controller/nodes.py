@@ -109,6 +109,7 @@ class NodeManager:
             config.provider.startup_delay_s if isinstance(config.provider, PoolProviderConfig) else 0.0
         )
         self._drained_addresses: dict[str, str] = {}  # of the agents that a user has taken out of the pool
+        self._idle_releases: dict[str, asyncio.Task[None]] = {}  # by agent, since its latest registration
 
     async def load_allocations(self) -> None:
         await self.mirror.start()
@@ -233,6 +234,9 @@ class NodeManager:
         for node_id in set(self._provider.list_node_ids()) - self.nodes.keys():
             logger.info("adopting machine", node_id=node_id)
             self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
+        for node_id in self._agents.keys() - self._idle_releases.keys() if self._startup_delay_s else ():
+            if node_id not in used_node_ids and (node_id not in self.nodes or self.nodes[node_id].state == "starting"):
+                self._idle_releases[node_id] = self._tasks.create_task(self._release_idle_agent(self._agents[node_id]))
         for node_id, node in self.nodes.items():
             if node.operation and not node.operation.done():
                 continue
@@ -295,7 +299,18 @@ class NodeManager:
                 backoff_s = min(2.0**self._failure_count, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
                 self._next_request_at_s = time.time() + backoff_s
 
+    async def _release_idle_agent(self, agent: NodeRecord) -> None:
+        """A new agent accepts workers, so a recovery would use it without the start-up delay."""
+        try:
+            async with self._request_permits:
+                await request_release(agent.address, self._credentials, agent.node_id)
+        except OSError:
+            await asyncio.sleep(RELEASE_RETRY_DELAY_S)
+            self._idle_releases.pop(agent.node_id, None)
+
     async def _admit_node(self, node: HeldNode, agent: NodeRecord) -> None:
+        if release := self._idle_releases.get(agent.node_id):
+            await release
         with suppress(OSError):  # the next cycle tries again
             if self._provider.is_pool:
                 async with self._request_permits:
@@ -350,6 +365,7 @@ class NodeManager:
     def _accept_registration(self, key: str, entry: Entry | None) -> None:
         node_id = key.removeprefix(NODE_PREFIX)
         self._stopped_at_s.pop(node_id, None)
+        self._idle_releases.pop(node_id, None)
         if entry is None:
             self._agents.pop(node_id, None)
             self._drained_addresses.pop(node_id, None)
