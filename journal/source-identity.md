@@ -55,6 +55,18 @@ first file that the job read under that name, and is not a copy of a followed fi
 Tombstones are not pruned: no time bound is safe, and indexes are positions in an append-only list. The limit of 16,384
 came from the 14 bits of a record's position; beyond it, a second column holds the partition and offset.
 
+## Compressed and numbered generations
+
+A trial of 12 rotation schemes on a cluster, with four rotations while it was stopped, found two more faults.
+`copytruncate` with `compress` failed the job at every rotation, and any compression did after a stop. Restoring only
+the file that the error named would then have skipped the later compressed generations silently. Reading every `.gz`
+file was rejected: it adds old archives to existing jobs, and every attempt would decompress them to recognize them.
+Only the owner of an unfinished, missing file decompresses, from the archive that matches its proof onwards.
+
+Rotation to `app.1.jsonl`, or to a time with a fraction, made each generation its own series, and reordered a key in
+3 of the 12 schemes. A wider name pattern would also have joined parallel shards such as `app.0.jsonl` and
+`app.1.jsonl`. Such names join a series only once a file of that series was seen to be renamed to one.
+
 ## Order across files
 
 | Option for partitions on different workers | Outcome |
@@ -71,6 +83,10 @@ epoch; the initial guess of 1 gave thousands of tiny chunks, and 37 µs per reco
 A time over 10 minutes beyond its clock is ignored for the watermark. Ignoring smaller excesses would stop all windows of
 a producer that is 30 s ahead, so those are clamped to the time up to which the partition is read. File times and producer
 timestamps can themselves be wrong (1970 in some archives), so they are the clock only while the partition is not past them.
+
+No clock exposes a record that is a day ahead within last week's backlog. While a series has unread input, its watermark
+is therefore also bounded by the records that were read ahead, or else by the latest of 15 sampled times that is at most
+10 minutes past their median. The median plus 10 minutes was tried first, and still made those 10 minutes late.
 
 ## Truncated Kafka logs
 

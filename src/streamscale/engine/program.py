@@ -17,6 +17,7 @@ from typing import Any
 
 from streamscale.engine import connectors
 from streamscale.engine.api import Job
+from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.context import get_context
 from streamscale.engine.protocol import JobProgram
 from streamscale.error_messages import describe_error, get_error_message
@@ -138,6 +139,8 @@ def _describe_load_error(error: Exception, program: JobProgram, directory: Path)
 
 def format_job_traceback(error: BaseException) -> str:
     """Omit the engine's frames above the job file or a connector. An error of the engine itself keeps all frames."""
+    if isinstance(error, InputDeletedError):
+        return ""  # No code is at fault.
     modules = [frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_tb(error.__traceback__)]
     job_modules = list(dropwhile(lambda name: not name.startswith((_MODULE_NAME, connectors.__name__)), modules))
     return mark_private("".join(traceback.format_exception(error, limit=-len(job_modules) or None)))

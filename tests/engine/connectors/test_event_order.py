@@ -137,3 +137,40 @@ def test_oldest_unread_record_arrived_after_the_reported_time(tmp_path):
     assert start_s <= reader.get_unread_since_s() <= arrivals_s[0]
     job.run_epoch(60)
     assert arrivals_s[0] <= reader.get_unread_since_s() <= arrivals_s[1]
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+@pytest.mark.parametrize("outlier_index", [0, 19, 55])
+def test_time_ahead_of_a_backlog_but_behind_the_clock_makes_no_record_late(tmp_path, file_count, outlier_index):
+    times_s = [START_S + 60 * index for index in range(200)]
+    append_times(tmp_path / "a.jsonl", [*times_s[:outlier_index], START_S + 86_400, *times_s[outlier_index:]])
+    if file_count == 2:
+        append_times(tmp_path / "b.jsonl", times_s)
+    job, watermarks_ms, record_count = start_job(tmp_path), [0], 0
+    while record_count <= 200 * file_count:
+        records = job.run_epoch(10)
+        record_count += len(records)
+        assert all(record["at"] * 1000 >= max(watermarks_ms) for record in records)
+        watermarks_ms.append(min(job.get_watermarks_ms(), default=0))
+        if len(watermarks_ms) % 7 == 0:
+            job.restart()
+    assert len(set(watermarks_ms)) > 10
+
+
+def test_watermark_without_a_time_field_follows_the_clock_after_all_files_are_deleted(tmp_path):
+    append_times(tmp_path / "a.jsonl", [0])
+    job = SourceJob(lambda: JsonLinesSource(tmp_path, max_delay_s=0))
+    job.read_records()
+    (tmp_path / "a.jsonl").unlink()
+    job.read_records()
+    time.sleep(0.05)
+    start_ms = time.time() * 1000
+    job.run_epoch()
+    assert job.get_watermarks_ms(idle=True)[0] >= start_ms - 10
+
+
+def test_stop_iteration_in_a_key_function_rejects_only_its_record(tmp_path):
+    first, _, last = append_times(tmp_path / "a.jsonl", [1, 2, 3])
+    job = start_job(tmp_path, key=lambda record: next(key for key in (1, 3) if key == record["at"]))
+    assert (job.read_records(), job.batches[0].keys.tolist()) == ([first, last], [1, 3])
+    assert [letter.reason for letter in job.dead_letters] == ["the key function raised StopIteration()"]

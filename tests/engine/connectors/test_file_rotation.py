@@ -1,5 +1,6 @@
 """JSON Lines files that are renamed, copied, truncated or deleted while a job reads them, or while it is stopped."""
 
+import gzip
 import itertools
 import json
 import os
@@ -13,8 +14,7 @@ import pytest
 
 from streamscale.connectors import JsonLinesSource
 from streamscale.engine.connectors import followed_file
-from streamscale.engine.connectors.base import DELETED_OFFSET
-from streamscale.engine.connectors.json_source import InputDeletedError
+from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError
 from streamscale.engine.operators import source
 from tests.support.source_job import SourceJob
 
@@ -61,6 +61,73 @@ def test_two_rotations_with_equal_first_lines_keep_every_record_in_order(log, in
         log.append_ids(HEADER_ID, value)
     interrupt(log)
     assert log.read_ids(record_limit=3) == [*range(1, 20), HEADER_ID, 20, HEADER_ID, 21]
+
+
+def compress_file(path):
+    Path(f"{path}.gz").write_bytes(gzip.compress(path.read_bytes()))
+    shutil.copystat(path, f"{path}.gz")
+    path.unlink()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("compresses", [False, True])
+@pytest.mark.parametrize(
+    ("name_format", "copies"),
+    [
+        ("events.jsonl.{}", False),
+        ("events.jsonl-202401{}", True),
+        ("events.{}.jsonl", False),
+        ("events-2024-01-31T10-00-{0}.{0}7.jsonl", False),
+        ("events.2024-01-31.{}.jsonl", False),
+    ],
+)
+def test_generations_that_were_rotated_while_stopped_are_read_in_order(log, name_format, copies, compresses, seed):
+    generator, received = random.Random(seed), []
+    for value in range(10, 22):
+        log.append_ids(value)
+        rotated_path = log.directory / name_format.format(value)
+        (shutil.copy2 if copies else os.rename)(log.path, rotated_path)
+        log.path.write_text("")
+        if compresses:
+            compress_file(rotated_path)
+        log.append_ids(*[HEADER_ID] * (seed % 2), -value)
+        if value % 4 == 1:
+            log.restart()
+            for _ in range(6):
+                received += [record["id"] for record in log.run_epoch(generator.randint(1, 3))]
+                generator.choice([log.restart, log.rescale, lambda: None])()
+            received += log.read_ids()
+    expected = [each for value in range(10, 22) for each in (value, -value)]
+    assert [value for value in received if value != HEADER_ID] == expected
+
+
+def test_copytruncate_with_compression_does_not_stop_a_running_job(log):
+    log.append_ids(1)
+    log.rotate_file(copies=True)
+    compress_file(log.directory / "events.jsonl.1")
+    log.append_ids(2)
+    assert log.read_ids() == [1, 2]
+
+
+def test_compressed_daily_files_are_read_from_the_unfinished_one(log):
+    paths = [log.directory / f"app-2024-01-1{day}.jsonl" for day in range(4)]
+    log.append_ids(100, name=paths[0].name)
+    compress_file(paths[0])
+    log.append_ids(101, name=paths[1].name)
+    assert log.read_ids() == [101]
+    for day in (1, 2, 3):
+        log.append_ids(day, name=paths[day].name)
+    compress_file(paths[1])
+    compress_file(paths[2])
+    log.restart()
+    assert log.read_ids() == [1, 2, 3]
+
+
+def test_incomplete_compressed_file_is_named(log):
+    log.path.rename(f"{log.path}.1.gz").write_bytes(gzip.compress(b"{}")[:-4])
+    log.restart()
+    with pytest.raises(InputDeletedError, match=r"events\.jsonl\.1\.gz may have unread records"):
+        log.read_ids()
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -175,7 +242,7 @@ def test_unfinished_file_that_a_new_reader_cannot_find_is_an_error(log, interrup
     log.append_ids(1)
     log.path.unlink()
     interrupt(log)
-    with pytest.raises(ValueError, match=r"events\.jsonl.* may have had unread records"):
+    with pytest.raises(ValueError, match=r"partition 'events\.jsonl' .* may have had unread records"):
         log.read_ids()
 
 

@@ -12,7 +12,7 @@ from confluent_kafka import KafkaError, Producer
 from streamscale import OffsetRange
 from streamscale.connectors import KafkaSource
 from streamscale.engine.connectors import kafka_fetcher, kafka_monitor
-from streamscale.engine.connectors.json_source import InputDeletedError
+from streamscale.engine.connectors.base import InputDeletedError
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
 from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 import pytest
 
 from streamscale.connectors import KafkaSource
-from streamscale.engine.connectors.json_source import InputDeletedError
+from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.errors import InvalidInputError
 from tests.support.scripted_broker import PartitionLog, ScriptedBroker
 from tests.support.source_job import SourceJob
@@ -21,8 +21,8 @@ def broker():
         yield broker
 
 
-def start_job(broker, **options):
-    return SourceJob(lambda: KafkaSource(broker.servers, "events", config={"log_level": 0}, **options))
+def start_job(broker, config=(), **options):
+    return SourceJob(lambda: KafkaSource(broker.servers, "events", config=dict(config, log_level=0), **options))
 
 
 def append_indexes(log, indexes, **options):
@@ -131,6 +131,20 @@ def test_start_position_applies_to_the_initial_partitions_only(broker, start, ex
     assert read_indexes(job) == [4]
 
 
-def test_client_setting_that_cannot_apply_is_refused(broker):
-    with pytest.raises(InvalidInputError, match=r"auto\.offset\.reset.*start"):
-        KafkaSource(broker.servers, "events", config={"auto.offset.reset": "latest"})
+@pytest.mark.parametrize(
+    ("offset_reset", "start", "expected"), [("earliest", None, [0]), ("latest", None, []), ("latest", "earliest", [0])]
+)
+def test_offset_reset_is_the_default_start_position(broker, offset_reset, start, expected):
+    append_indexes(broker.logs[0], [0])
+    job = start_job(broker, config={"auto.offset.reset": offset_reset}, start=start)
+    assert [record["index"] for record in job.read_records()] == expected
+    append_indexes(broker.logs[0], [1])
+    job.restart()
+    assert read_indexes(job) == [1]
+
+
+def test_client_setting_that_cannot_apply_is_reported(broker):
+    with pytest.raises(InvalidInputError, match=r"auto\.offset\.reset is 'newest'"):
+        KafkaSource(broker.servers, "events", config={"auto.offset.reset": "newest"})
+    with pytest.warns(UserWarning, match=r"ignores enable\.auto\.commit=True"):
+        KafkaSource(broker.servers, "events", config={"enable.auto.commit": True})

@@ -31,7 +31,7 @@ def describe_missing_output(graph: JobGraph, parallelism: Parallelism, summary: 
     for name in graph.sources:
         source = summary.metrics.operators.get(name) if summary.metrics else None
         if source and source.subtask_count == parallelism.get(graph.group_names[name]) and not source.partition_count:
-            yield f"Source {name!r} has found no input yet. For files, check its directory and name pattern."
+            yield f"Source {name!r} has found no input to follow. For files, check its directory and name pattern."
     if summary.dead_letter_count:
         yield f"Records rejected: {summary.dead_letter_count:,}. See `streamscale read {summary.name} --dead-letters`."
 

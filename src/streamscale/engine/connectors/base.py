@@ -16,6 +16,10 @@ from streamscale.engine.batch import Array, Batch
 DELETED_OFFSET = -1
 
 
+class InputDeletedError(ValueError):
+    """Input was deleted or replaced before the job had read it."""
+
+
 class OffsetRange(NamedTuple):
     partition: str
     start: int
@@ -76,6 +80,10 @@ class Source(ABC):
     def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
         """Return the partitions to add to the job. Every worker calls it, and is_primary is true for one of them."""
         return self.select_new_partitions(self.list_partitions(), known) if is_primary else []
+
+    def describe_partition(self, partition: str) -> str:
+        """Return the name under which errors, warnings and dead letters show the partition."""
+        return partition
 
     def start_attempt(self) -> None:
         """Forget the partitions of the previous attempt, which a rollback may have removed."""

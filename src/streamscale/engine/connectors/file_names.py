@@ -1,5 +1,6 @@
 """The names of input files and of their partitions."""
 
+import os
 import re
 from fnmatch import fnmatch
 from typing import NamedTuple
@@ -53,8 +54,22 @@ def get_series(file_name: str) -> str:
     return _DATE.sub("", stem if "." in stem else file_name, count=1)
 
 
-def get_read_order(file_name: str, modified_ns: int) -> tuple[str, str, bool, int, int]:
-    """Return a sort key that puts the files of a series in the order in which they were written."""
+def is_numbered_name(name: str, input_name: str) -> bool:
+    """Return whether name is input_name with a counter or a time before its extension, as in app.1.jsonl."""
+    stem, extension = map(re.escape, os.path.splitext(input_name))
+    return re.fullmatch(rf"{stem}[._-]\d[\d._:T-]*{extension}", name) is not None
+
+
+def is_generation(name: str, input_name: str) -> bool:
+    """Return whether a rotation can give the file input_name, or one of its successors, this name."""
+    return get_series(name) == get_series(input_name) or is_numbered_name(name, input_name)
+
+
+def get_read_order(file_name: str, input_name: str, modified_ns: int) -> tuple[str, str, bool, int, int]:
+    """Return a sort key that puts the files of the series of input_name in the order in which they were written."""
+    if is_numbered_name(file_name, input_name):
+        date = _DATE.search(file_name)
+        return get_series(input_name), date[1] if date else "~", False, modified_ns, 0
     date, suffix = _DATE.search(file_name), _ROTATION_SUFFIX.search(file_name)
     rotation_count = int(suffix[0][1:]) if suffix and suffix[0][1:].isdigit() else 0
     return get_series(file_name), date[1] if date else "~", suffix is None, modified_ns, -rotation_count

@@ -8,6 +8,7 @@ from io import FileIO
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
+from streamscale.engine.connectors.compressed_files import Entry
 from streamscale.engine.connectors.file_names import PartitionName
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -72,10 +73,12 @@ class FollowedFile:
             self._file.close()
             self._file = None
 
-    def attach_file(self, entry: os.DirEntry[str], is_selected: bool) -> bool:
+    def attach_file(self, entry: Entry, is_selected: bool) -> bool:
         """Continue in the file of entry if it has the bytes that were read, and return whether it has."""
         attributes, proof = entry.stat(), self.proof
-        is_verified = attributes.st_ino == proof.inode and (self.is_open or self._is_unchanged(attributes))
+        is_verified = attributes.st_ino == proof.inode and (
+            os.fstat(self.descriptor).st_dev == attributes.st_dev if self.is_open else self._is_unchanged(attributes)
+        )
         needs_open = not self.is_finished or is_selected or attributes.st_size > proof.offset
         if not is_verified or (needs_open and not self.is_open):
             if not self._open_file(entry):
@@ -117,7 +120,7 @@ class FollowedFile:
         self.close()
         return False
 
-    def report_end_offset(self) -> int:
+    def report_end_offset(self, may_finish: bool) -> int:
         """Return the end offset of the open file, or DELETED_OFFSET once it is final and read to its end."""
         self.is_final = not self.is_selected and (
             time.monotonic() - self._changed_at_s >= ROTATION_TIMEOUT_S or os.fstat(self.descriptor).st_nlink == 0
@@ -125,7 +128,7 @@ class FollowedFile:
         # Bytes that follow a last line without a newline can make it incomplete again.
         end_offset = max(self.proof.offset, self.status.size_bytes if self.is_final else self.status.end_offset)
         # The reader accepts the deletion only after it has seen the end offset.
-        if self.is_final and self.proof.offset == end_offset == self._reported_end_offset:
+        if may_finish and self.is_final and self.proof.offset == end_offset == self._reported_end_offset:
             self.is_finished, self._reported_end_offset = True, None
             self.close()
             return DELETED_OFFSET
@@ -150,7 +153,7 @@ class FollowedFile:
             )
         return compute_checksum(descriptor, proof.offset) == proof.checksum
 
-    def recognize_copy(self, entry: os.DirEntry[str]) -> bool:
+    def recognize_copy(self, entry: Entry) -> bool:
         """Return whether entry is a copy of the start of this file, such as copytruncate makes. Remember it if so."""
         attributes = entry.stat()
         if (version := (attributes.st_ino, attributes.st_mtime_ns)) in self.proof.copies:
@@ -175,7 +178,7 @@ class FollowedFile:
     def _is_unchanged(self, attributes: os.stat_result) -> bool:
         return (attributes.st_mtime_ns, attributes.st_size) == self.status[:2]
 
-    def _open_file(self, entry: os.DirEntry[str]) -> bool:
+    def _open_file(self, entry: Entry) -> bool:
         try:
             file = FileIO(entry.path)
         except (FileNotFoundError, PermissionError):  # Another file may have the inode now.

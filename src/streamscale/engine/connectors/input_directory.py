@@ -6,17 +6,18 @@ from collections.abc import Hashable, Iterable
 from contextlib import suppress
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
+from streamscale.engine.connectors.compressed_files import COMPRESSED_SUFFIX, DecompressedEntry, Entry
 from streamscale.engine.connectors.file_names import (
     PartitionName,
     find_input_name,
     get_read_order,
     get_series,
+    is_generation,
+    is_numbered_name,
     parse_partition_name,
 )
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import Prefix, has_prefix, open_descriptor, read_fingerprint, read_prefix
-
-Entry = os.DirEntry[str]
 
 
 class InputDirectory:
@@ -28,6 +29,8 @@ class InputDirectory:
         self.changed_partitions: set[str] = set()  # whose proofs changed
         # Partitions of a file that already had one, because a rescale made two workers discover it.
         self.duplicates: set[str] = set()
+        # Until all are partitions no file may finish, since only an unfinished one leads a later attempt to them.
+        self.decompressed_entries: dict[tuple[int, int], Entry] = {}  # by the compressed file's inode and time
         self._pattern = pattern
         self._owned: set[str] = set()
         self._generation_counts: Counter[tuple[str, int]] = Counter()
@@ -62,18 +65,53 @@ class InputDirectory:
         self.changed_partitions.discard(partition)
         if file := self.files.pop(partition, None):
             file.close()
+            self.decompressed_entries = {
+                key: entry
+                for key, entry in self.decompressed_entries.items()
+                if not is_generation(entry.name, file.partition.file_name)
+            }
 
     def locate_files(self) -> list[Entry]:
         """Attach each partition to its file, and return the entries of the other files."""
         self._admitted.clear()
         entries = self._list_entries()
+        unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+        for file in self.files.values():
+            if not (file.is_open or file.is_finished) and self._decompress_generations(file, entries):
+                unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+        return unattached
+
+    def _decompress_generations(self, missing: FollowedFile, entries: list[Entry]) -> bool:
+        """Return whether missing was compressed. If so, add it and its successors to decompressed_entries."""
+        input_name, names = missing.partition.file_name, {entry.name for entry in entries}
+        generations = []
+        for entry in entries:
+            name, modified_ns = entry.name.removesuffix(COMPRESSED_SUFFIX), entry.stat().st_mtime_ns
+            # gzip deletes the original only once its output is complete.
+            if name in names or (entry.stat().st_ino, modified_ns) in self.decompressed_entries:
+                continue
+            if (
+                is_generation(name, input_name)
+                and modified_ns // 10**9 >= (missing.proof.first_modified_ns or 0) // 10**9
+            ):
+                generations.append((get_read_order(name, input_name, modified_ns), entry))
+        is_found = False
+        for _, entry in sorted(generations, key=lambda generation: generation[0]):
+            decompressed = DecompressedEntry(entry)
+            with open_descriptor(decompressed.path) as descriptor:
+                is_found = is_found or missing.verify_proof(descriptor)
+            if is_found:
+                self.decompressed_entries[entry.stat().st_ino, entry.stat().st_mtime_ns] = decompressed
+        return is_found
+
+    def _attach_files(self, entries: list[Entry]) -> list[Entry]:
         by_inode, by_input_name = defaultdict[int, list[Entry]](list), defaultdict[str | None, list[Entry]](list)
         selected_names = set()
         for entry in entries:
             input_name = find_input_name(entry.name, self._pattern)
             by_input_name[input_name].append(entry)
             by_inode[entry.stat().st_ino].append(entry)
-            if input_name == entry.name:
+            if input_name == entry.name and not isinstance(entry, DecompressedEntry):
                 selected_names.add(entry.name)
         attached: set[tuple[int, int]] = set()
 
@@ -102,6 +140,8 @@ class InputDirectory:
             name = file.proof.name
             if file.is_truncated:
                 attach_first(partition, file, entries)
+            elif attach_first(partition, file, self._select_decompressed(file)):
+                continue
             elif candidates := by_input_name.get(name) or by_input_name.get(file.partition.file_name):
                 # A rotated file does not return to the name of its successor by being copied.
                 related = (each for each in candidates if each.name == name or each.name not in selected_names)
@@ -111,33 +151,63 @@ class InputDirectory:
                 file.detach_file()
         return [entry for entry in entries if _get_identity(entry) not in attached]
 
+    def _select_decompressed(self, file: FollowedFile) -> list[Entry]:
+        entries = self.decompressed_entries.values()
+        return [entry for entry in entries if is_generation(entry.name, file.partition.file_name)]
+
     def discover_partitions(self, is_primary: bool) -> list[str]:
         """Return the partitions of the new files that this worker is responsible for, in the order of reading.
 
         Only the owner of a related partition has the proof that tells whether a file is new.
         """
-        cached, self._fingerprints = self._fingerprints, {}
+        identified = self._identify_entries(self.locate_files())
+        rotated_names = self._list_numbered_inputs([name for _, name in identified])
         found: dict[tuple[int, int], tuple[Entry, PartitionName]] = {}
-        for entry in self.locate_files():
+        for entry, name in identified:
+            matches_pattern, is_decompressed = name.file_name == entry.name, isinstance(entry, DecompressedEntry)
+            if (name.fingerprint, get_series(name.file_name)) not in self._latest_partitions:
+                originals = (each for each in rotated_names if is_numbered_name(entry.name, each))
+                name = name._replace(file_name=next(originals, name.file_name))
+            with suppress(FileNotFoundError):
+                is_candidate = is_decompressed or self._is_responsible(entry, name, is_primary)
+                if is_candidate and (matches_pattern or self._was_missed(entry, name)):
+                    found.setdefault(_get_identity(entry), (entry, name))
+        for entry, name in sorted(
+            found.values(), key=lambda item: get_read_order(item[0].name, item[1].file_name, item[0].stat().st_mtime_ns)
+        ):
+            identity = name.fingerprint, name.inode
+            name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
+            file = FollowedFile(name, Position(None, b""))
+            if file.attach_file(entry, self._is_selected(entry)):
+                self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
+        if not self._proposed:
+            self.decompressed_entries.clear()
+        return list(self._proposed)
+
+    def _is_selected(self, entry: Entry) -> bool:
+        return not isinstance(entry, DecompressedEntry) and find_input_name(entry.name, self._pattern) == entry.name
+
+    def _list_numbered_inputs(self, unattached: list[PartitionName]) -> list[str]:
+        """Return the names, such as app.jsonl, from which a file was renamed to one such as app.1.jsonl."""
+        renames = {(file.partition.file_name, file.proof.name) for file in self.files.values()}
+        for name in unattached:
+            if partition := self._latest_partitions.get((name.fingerprint, name.inode)):
+                renames.add((parse_partition_name(partition).file_name, name.file_name))
+        return sorted({old for old, new in renames if old != new and is_numbered_name(new, old)})
+
+    def _identify_entries(self, entries: list[Entry]) -> list[tuple[Entry, PartitionName]]:
+        """Return the entries that have an input name and a first line, each with its name as a partition."""
+        cached, self._fingerprints, identified = self._fingerprints, {}, []
+        for entry in entries:
             if (input_name := find_input_name(entry.name, self._pattern)) is None:
                 continue
             attributes = entry.stat()
             version = (attributes.st_ino, attributes.st_ctime_ns, attributes.st_size)
             with suppress(FileNotFoundError):
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
-                name = PartitionName(input_name, fingerprint, attributes.st_ino, 0, prefix)
-                is_candidate = fingerprint and self._is_responsible(entry, name, is_primary)
-                if is_candidate and (input_name == entry.name or self._was_missed(entry, name)):
-                    found.setdefault(_get_identity(entry), (entry, name))
-        for entry, name in sorted(
-            found.values(), key=lambda item: get_read_order(item[0].name, item[0].stat().st_mtime_ns)
-        ):
-            identity = name.fingerprint, name.inode
-            name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
-            file = FollowedFile(name, Position(None, b""))
-            if file.attach_file(entry, entry.name == name.file_name):
-                self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
-        return list(self._proposed)
+                if fingerprint:
+                    identified.append((entry, PartitionName(input_name, fingerprint, attributes.st_ino, 0, prefix)))
+        return identified
 
     def _is_responsible(self, entry: Entry, name: PartitionName, is_primary: bool) -> bool:
         same_inode, *related = map(self._latest_partitions.get, _list_relation_keys(name))
@@ -172,13 +242,14 @@ class InputDirectory:
         """Return the files, with cached attributes. A file precedes the symbolic links to it."""
         if not os.path.isdir(self.path):
             raise NotADirectoryError(f"the source directory {self.path} is missing or is not a directory")
-        entries = []
+        entries: list[os.DirEntry[str]] = []
         with os.scandir(self.path) as listing:
             for entry in listing:
                 with suppress(FileNotFoundError):
                     if entry.is_file() and entry.stat():
                         entries.append(entry)
-        return sorted(entries, key=lambda entry: (entry.is_symlink(), entry.name))
+        entries.sort(key=lambda entry: (entry.is_symlink(), entry.name))
+        return list(entries)
 
 
 def _list_relation_keys(name: PartitionName) -> list[Hashable]:

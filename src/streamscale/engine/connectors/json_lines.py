@@ -6,10 +6,11 @@ from typing import Unpack
 
 import msgspec
 
-from streamscale.engine.connectors.base import DELETED_OFFSET, OffsetRange, Position, SourceBatch
+from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
+from streamscale.engine.connectors.file_names import parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.input_directory import InputDirectory
-from streamscale.engine.connectors.json_source import InputDeletedError, JsonOptions, JsonSource, SourceBatchBuilder
+from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.engine.connectors.line_files import read_lines
 from streamscale.engine.connectors.record_parsing import RecordBlock
 from streamscale.errors import InvalidInputError
@@ -31,6 +32,9 @@ class JsonLinesSource(JsonSource):
         self._pattern = pattern
         self._directory = InputDirectory(str(path), pattern)
         self._unpolled: set[str] = set()
+
+    def describe_partition(self, partition: str) -> str:
+        return parse_partition_name(partition).file_name
 
     def start_attempt(self) -> None:
         self._directory = InputDirectory(self._directory.path, self._pattern)
@@ -91,7 +95,7 @@ class JsonLinesSource(JsonSource):
             # A duplicate is reported as empty first, so that the reader accepts its deletion.
             return 0 if partition in self._unpolled else DELETED_OFFSET
         if file.is_open:
-            return file.report_end_offset()
+            return file.report_end_offset(may_finish=not self._directory.decompressed_entries)
         if file.is_truncated and not self.skips_deleted_input:
             raise self._build_truncation_error(file)
         file.is_finished, file.is_truncated = True, False

@@ -20,10 +20,6 @@ from streamscale.engine.connectors.record_parsing import (
 from streamscale.errors import InvalidInputError
 
 
-class InputDeletedError(Exception):
-    """Input was deleted or replaced before the job had read it."""
-
-
 class JsonOptions(TypedDict, total=False):
     """The keyword arguments of JsonSource."""
 

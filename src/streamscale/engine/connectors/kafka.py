@@ -1,6 +1,7 @@
 """A source that reads records from a Kafka topic."""
 
 import re
+import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import UTC, datetime
 from functools import cached_property, partial
@@ -9,9 +10,9 @@ from typing import TYPE_CHECKING, Any, Literal, Unpack
 import msgspec
 
 from streamscale.engine.batch import Key
-from streamscale.engine.connectors.base import DELETED_OFFSET, OffsetRange, Position, SourceBatch
+from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.engine.connectors.extras import require_extra
-from streamscale.engine.connectors.json_source import InputDeletedError, JsonOptions, JsonSource, SourceBatchBuilder
+from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.engine.connectors.record_parsing import RecordBlock
 from streamscale.errors import InvalidInputError
 
@@ -19,11 +20,15 @@ if TYPE_CHECKING:
     from streamscale.engine.connectors.kafka_fetcher import TopicFetcher
     from streamscale.engine.connectors.kafka_monitor import TopicMonitor
 
-# Each with its required value, and what to do instead of changing it.
+# Each with its required value, and the reason.
 _REQUIRED_CONFIG = {
     "enable.auto.commit": ("false", "offsets are stored in checkpoints"),
     "enable.partition.eof": ("true", "the source needs it to pass transaction markers"),
-    "auto.offset.reset": ("error", "use the options start and skip_deleted"),
+    "auto.offset.reset": ("error", "the options start and skip_deleted replace it"),
+}
+_START_BY_OFFSET_RESET: dict[str, Literal["earliest", "latest"]] = {
+    **dict.fromkeys(("earliest", "smallest", "beginning", "error"), "earliest"),
+    **dict.fromkeys(("latest", "largest", "end"), "latest"),
 }
 # A backslash that would be mistaken for the escape of a byte.
 _AMBIGUOUS_BACKSLASH = re.compile(rb"\\(?=x(?:[89a-f][0-9a-f]|5c))")
@@ -43,7 +48,7 @@ class KafkaSource(JsonSource):
         topic: str,
         *,
         config: Mapping[str, Any] | None = None,
-        start: Literal["earliest", "latest"] | datetime = "earliest",
+        start: Literal["earliest", "latest"] | datetime | None = None,
         decode: Callable[[bytes], Any] | None = None,
         metadata_field: str | None = None,
         use_message_time: bool = False,
@@ -51,17 +56,22 @@ class KafkaSource(JsonSource):
     ) -> None:
         require_extra("kafka", "confluent_kafka")
         super().__init__(**options)
-        if not isinstance(start, datetime) and start not in ("earliest", "latest"):
+        if not isinstance(start, datetime) and start not in ("earliest", "latest", None):
             raise InvalidInputError(f"start is {start!r}; expected 'earliest', 'latest' or a datetime")
         if use_message_time and self.merges_by_event_time:
             raise InvalidInputError("time and use_message_time are both set; expected one of them")
         self.merges_by_event_time |= use_message_time
         self._config = {"bootstrap.servers": servers, **(config or {})}
-        for name, (value, advice) in _REQUIRED_CONFIG.items():
-            if str(self._config.setdefault(name, value)).lower() != value:
-                raise InvalidInputError(f"config sets {name} to {self._config[name]!r}; remove it: {advice}")
+        # It selects only where a new job starts. The client would also apply it to deleted offsets, and skip them.
+        offset_reset = str(self._config.pop("auto.offset.reset", "earliest")).lower()
+        if offset_reset not in _START_BY_OFFSET_RESET:
+            raise InvalidInputError(f"auto.offset.reset is {offset_reset!r}; expected 'earliest' or 'latest'")
+        for name, (value, reason) in _REQUIRED_CONFIG.items():
+            if str(self._config.get(name, value)).lower() != value:
+                warnings.warn(f"KafkaSource ignores {name}={self._config[name]!r}: {reason}", stacklevel=2)
+            self._config[name] = value
         self._topic = topic
-        self._start = start
+        self._start = start or _START_BY_OFFSET_RESET[offset_reset]
         self._decode = decode
         self._metadata_field = metadata_field
         self._uses_message_time = use_message_time
@@ -94,6 +104,9 @@ class KafkaSource(JsonSource):
             for name in listed
             if name not in known and name not in known_without_ids and _remove_topic_id(name) not in known
         ]
+
+    def describe_partition(self, partition: str) -> str:
+        return _remove_topic_id(partition)
 
     def start_attempt(self) -> None:
         self.release_partitions(list(self._owned.values()))

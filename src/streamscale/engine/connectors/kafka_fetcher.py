@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from streamscale.engine.connectors.json_source import InputDeletedError
+from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.connectors.kafka_monitor import REQUEST_TIMEOUT_S, TopicMonitor
 
 MAX_READ_AHEAD_BYTES = 32 << 20

@@ -58,11 +58,13 @@ class RecordBlock:
         while True:
             try:
                 results.extend(pending)  # It keeps the results that precede an exception.
+                if len(results) + len(reasons) == len(self.offsets):
+                    self.reject_records(reasons)
+                    return results
+                reason = describe_error(StopIteration())  # extend took it for the end of values.
             except _RECORD_ERRORS as error:
-                reasons[len(results) + len(reasons)] = describe_error(error)
-            else:
-                self.reject_records(reasons)
-                return results
+                reason = describe_error(error)
+            reasons[len(results) + len(reasons)] = reason
 
     def reject_records(self, reasons: Mapping[int, str]) -> None:
         """Move records to dead_letters. reasons is keyed by record index."""

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -11,10 +11,25 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.batch import Array
-from streamscale.engine.connectors.base import DELETED_OFFSET, DeadLetter, OffsetRange, Position, Source, SourceBatch
+from streamscale.engine.connectors.base import (
+    DELETED_OFFSET,
+    DeadLetter,
+    InputDeletedError,
+    OffsetRange,
+    Position,
+    Source,
+    SourceBatch,
+)
 from streamscale.engine.connectors.event_clock import EventClock
 from streamscale.engine.operators.source_merge import EventTimeMerger
-from streamscale.engine.operators.source_partition import TOLERANCE_MS, Partition, mask_implausible_times, plan_ranges
+from streamscale.engine.operators.source_partition import (
+    TIME_SAMPLE_COUNT,
+    TOLERANCE_MS,
+    Partition,
+    find_latest_inlier,
+    mask_implausible_times,
+    plan_ranges,
+)
 from streamscale.engine.ordering import (
     MAX_OFFSET,
     MAX_PARTITION_COUNT,
@@ -64,6 +79,8 @@ class SourceReader:
         self._names: set[str] = set()
         self._series: dict[str, int] = {}
         self._series_times_ms: dict[int, int] = {}
+        self._sampled_times_ms = defaultdict[int, deque[int]](lambda: deque(maxlen=TIME_SAMPLE_COUNT))  # by series
+        self._backlog_limits_ms: dict[int, int] = {}  # by partition index
         self._first_merged_epoch = math.inf  # from which records are ordered by order_merged_records
         self._changed: dict[int, Partition] = {}
         self._blocked: Mapping[str, str] = {}
@@ -142,6 +159,10 @@ class SourceReader:
             for partition in self.partitions:
                 if partition.offset == partition.end_offset:
                     partition.watermark_ms, partition.idle_s = append_watermark_ms, 0.0
+            if self._tombstones:
+                self._tombstone_watermark_ms = append_watermark_ms
+        elif self._source.merges_by_event_time:
+            self._limit_backlog_watermarks(unread)
         for partition, time_ms in self._merger.list_next_times():
             self._raise_watermark(partition, time_ms)
         self._probe_successors(unread, has_read_times=append_watermark_ms is not None)
@@ -159,11 +180,12 @@ class SourceReader:
         is slightly ahead therefore makes no record late.
         """
         timeout_s, now_ms = self._source.idle_timeout_s, self._clock.get_time_ms()
-        watermarks_ms = [
-            min(each.watermark_ms, min(now_ms, math.ceil(each.covered_at_s * 1000) or now_ms) - self._delay_ms)
-            for each in self.partitions
-            if (each.idle_s > timeout_s) == idle
-        ]
+        watermarks_ms = []
+        for each in self.partitions:
+            if (each.idle_s > timeout_s) == idle:
+                arrival_ms = math.ceil(each.covered_at_s * 1000) or now_ms
+                limit_ms = min(now_ms, arrival_ms, self._backlog_limits_ms.get(each.index, now_ms))
+                watermarks_ms.append(min(each.watermark_ms, limit_ms - self._delay_ms))
         if idle and self._tombstone_watermark_ms is not None:
             watermarks_ms.append(min(self._tombstone_watermark_ms, now_ms - self._delay_ms))
         return watermarks_ms
@@ -183,8 +205,11 @@ class SourceReader:
                 problem = self._blocked[partition.name]
             else:
                 continue
-            return f"partition {partition.name!r}: {problem}"
+            return f"partition {self.describe_partition(partition.name)!r}: {problem}"
         return ""
+
+    def describe_partition(self, name: str) -> str:
+        return self._source.describe_partition(name)
 
     def poll_end_offsets(self) -> None:
         self._poll_partitions(self.partitions)
@@ -271,9 +296,10 @@ class SourceReader:
             partition.offset, partition.end_offset = DELETED_OFFSET, None
             partition.unread_polls.clear()
         else:
-            raise ValueError(
-                f"partition {partition.name!r} was deleted, truncated or replaced, and may have had unread records "
-                f"after offset {partition.offset}; restore it, or set skip_deleted=True on the source"
+            raise InputDeletedError(
+                f"partition {self.describe_partition(partition.name)!r} was deleted, truncated or replaced, and may "
+                f"have had unread records after offset {partition.offset}; restore it, or set skip_deleted=True on "
+                "the source"
             )
         self._merger.release_partitions([partition])
         return partition.offset
@@ -330,6 +356,10 @@ class SourceReader:
                 partition.max_time_ms, partition.idle_s = max(partition.max_time_ms, latest_ms), 0.0
                 self._series_times_ms[partition.series] = max(series_time_ms, latest_ms)
                 self._raise_watermark(partition, latest_ms)
+                if partition.get_unread_offsets() > 0 and self._source.merges_by_event_time:
+                    step = math.ceil(count / TIME_SAMPLE_COUNT)
+                    sample_ms = times_ms[end - count + (count - 1) % step : end : step]
+                    self._sampled_times_ms[partition.series].extend(sample_ms.tolist())
         if not len(times_ms):
             return None
         if is_merged:
@@ -354,6 +384,17 @@ class SourceReader:
                 implausible_counts[index] = int(np.count_nonzero(times_ms[rows] == NO_WATERMARK_MS))
             latest_times_ms = _find_latest_times(times_ms, counts)
         return times_ms, latest_times_ms, implausible_counts
+
+    def _limit_backlog_watermarks(self, unread: list[Partition]) -> None:
+        """Bound the event time of each series that has unread input by the records around its read position.
+
+        In a backlog, a time can be hours ahead of the records that follow it and still be behind every clock.
+        """
+        self._backlog_limits_ms = {}
+        for series, head in {partition.series: partition for partition in reversed(unread)}.items():
+            next_times_ms = self._merger.get_next_times_ms(series)
+            limit_ms = min(next_times_ms) if next_times_ms else find_latest_inlier(self._sampled_times_ms[series])
+            self._backlog_limits_ms[head.index] = max(limit_ms, NO_WATERMARK_MS + self._delay_ms)
 
     def _probe_successors(self, unread: list[Partition], has_read_times: bool) -> None:
         """Give the partitions that wait for an earlier one of their series the watermark of their next record.

@@ -11,7 +11,7 @@ import numpy as np
 
 from streamscale.engine.batch import Array, Batch, concatenate_batches
 from streamscale.engine.connectors.base import DeadLetter, OffsetRange, SourceBatch
-from streamscale.engine.operators.source_partition import Partition, mask_implausible_times
+from streamscale.engine.operators.source_partition import TIME_SAMPLE_COUNT, Partition, mask_implausible_times
 
 
 @dataclass(slots=True)
@@ -72,6 +72,12 @@ class EventTimeMerger:
     def has_records(self) -> bool:
         return bool(self._series)
 
+    def get_next_times_ms(self, series: int) -> list[int]:
+        """Return the event times of up to TIME_SAMPLE_COUNT records that were read ahead."""
+        chunks = self._series[series].chunks if series in self._series else ()
+        times_ms = (time_ms for chunk in chunks for time_ms in chunk.batch.times_ms[:TIME_SAMPLE_COUNT].tolist())
+        return list(islice(times_ms, TIME_SAMPLE_COUNT))
+
     def list_next_times(self) -> list[tuple[Partition, int]]:
         """Return the partition and a plausible time of each series' next record, if it was read ahead."""
         heads = (series.chunks[0] for series in self._series.values())
@@ -108,6 +114,10 @@ class EventTimeMerger:
                 break
             self._advance_horizon(missing_count, chunk_count)
         taken = list(self._remove_chunks(_limit_counts(chunks, counts, record_limit)))
+        undersampled = [
+            each for key, each in self._series.items() if 0 < len(self.get_next_times_ms(key)) < TIME_SAMPLE_COUNT
+        ]
+        self._read_chunks([each for each in undersampled if each.unread], TIME_SAMPLE_COUNT)
         self._series = {key: _Series(each.time_ms, each.chunks) for key, each in self._series.items() if each.chunks}
         return ([chunk.partition for chunk in taken], _concatenate_chunks(taken)) if taken else None
 

@@ -1,7 +1,8 @@
 """The state of one source partition in the worker that owns it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from statistics import median_low
 
 import msgspec
 import numpy as np
@@ -12,6 +13,8 @@ from streamscale.engine.connectors.event_clock import TOLERANCE_S
 from streamscale.engine.protocol import NO_WATERMARK_MS
 
 TOLERANCE_MS = round(TOLERANCE_S * 1000)
+# The position of a backlog in event time is estimated from this many records.
+TIME_SAMPLE_COUNT = 15
 _MAX_POLL_COUNT = 512
 # The share of rejected records is that of about this many records.
 _RECENT_RECORD_COUNT = 100
@@ -97,6 +100,12 @@ def mask_implausible_times(times_ms: Array, append_times_ms: Array | None, max_t
             max_time_ms = int(np.quantile(times_ms, 0.5, method="lower"))
         limits_ms = np.where(append_limits_ms < max_time_ms, limits_ms, np.minimum(append_limits_ms, limits_ms))
     return np.where(times_ms > limits_ms, NO_WATERMARK_MS, times_ms)
+
+
+def find_latest_inlier(times_ms: Collection[int]) -> int:
+    """Return the latest time that is not far ahead of the majority; NO_WATERMARK_MS for fewer than two times."""
+    limit_ms = median_low([NO_WATERMARK_MS, *times_ms]) + TOLERANCE_MS
+    return max((time_ms for time_ms in times_ms if time_ms <= limit_ms), default=NO_WATERMARK_MS)
 
 
 def plan_ranges(partitions: Sequence[Partition], fraction: float) -> list[tuple[Partition, OffsetRange]]:
