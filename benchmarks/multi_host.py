@@ -19,6 +19,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
+from benchmarks.summary_log import append_summary
 from streamscale.cluster.config import DEFAULT_API_PORT
 from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.metadata.factory import open_metadata_store
@@ -97,15 +98,20 @@ def run_control_plane(arguments, credentials, role_arguments):
         name: ServerProcess(command, arguments.directory / f"{name}.log", ETCD_ENVIRONMENT)
         for name, command in commands.items()
     }
-    uvloop.run(print_summaries(credentials, [psutil.Process(servers[name].pid) for name in coordinator_ids]))
+    uvloop.run(
+        print_summaries(
+            credentials, [psutil.Process(servers[name].pid) for name in coordinator_ids], arguments.directory
+        )
+    )
 
 
-async def print_summaries(credentials, coordinators):
+async def print_summaries(credentials, coordinators, directory):
     """Print a JSON line for each summary that the controller gets."""
 
     def print_summary(summary):
         if not summary.placement:
             return
+        append_summary(directory / "summaries.jsonl.gz", summary)
         operators = summary.metrics.operators.values() if summary.metrics else ()
         slots = [slot for group_slots in summary.placement.values() for slot in group_slots]
         commit_age_s = summary.time_s - (summary.last_commit_time_s or 0)
