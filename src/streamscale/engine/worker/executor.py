@@ -144,7 +144,8 @@ class Executor:
             return None
         source_index, partition_index, offset = position
         source = self._environment.graph.sources[source_index]
-        return SourceLocation(source, self._partitions[source][partition_index], offset)
+        reader = list(self._readers.values())[source_index]
+        return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
 
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
         epoch, index, graph = task.epoch, task.operator_index, self._environment.graph

@@ -125,7 +125,8 @@ class Meter:
         counters.backlog = sum(backlog for backlog, _ in backlogs)
         counters.partition_count = len({partition.series for partition in reader.partitions})
         counters.source_warning = reader.describe_warning()
-        counters.max_partition_backlog, counters.max_backlog_partition = max(backlogs, default=(0, ""))
+        counters.max_partition_backlog, name = max(backlogs, default=(0, ""))
+        counters.max_backlog_partition = name and reader.describe_partition(name)
 
     def _find_hot_key(self, group: str) -> str:
         sample = self._sampled_keys[group]
