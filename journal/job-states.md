@@ -24,7 +24,7 @@ interleavings passed unchanged.
 reported for 9.5 s. The pause now includes the time up to the abort and up to the next checkpoint. A real run reported
 0.12 s where the client saw 0.14 s; a simulated abort with a rollback is exact.
 
-**Freshness** interpolated arrival times from estimated record counts. When an estimate fell, the earlier samples were
+**Freshness** interpolated arrival times from estimated record counts. From reading the code: when an estimate fell, the earlier samples were
 discarded, which spread a burst evenly over the time since: 36 s for 71 s. Clamping the samples would still have assumed
 that all partitions are read in arrival order. Sources now report the last poll that they have fully read, and nothing is
 interpolated. The price is an overstatement while the backlog of an outage is read. Checkpoints store the covered time,

@@ -57,6 +57,6 @@ Not built:
 
 Short chains do not make a wide prefetch converge by themselves. With 4,000 pairs of old and new owners, even one
 request per pair and checkpoint exceeds that server's rate. Such rounds therefore copy from the old owners
-(`docs/rescaling.md`).
+(`rescale-runs.md`).
 
 `store-bandwidth.md` describes the pacing that later replaced the varied limits and the delays.
