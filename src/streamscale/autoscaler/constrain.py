@@ -61,7 +61,7 @@ def reserve_slots(size: JobSize, proposal: Proposal, current: Parallelism, previ
         group, constraint = size.groups[name], proposal.constraints.get(name, "demand")
         capacity, target = group.capacity, group.capacity.headroom.target_utilization
         # A new placement must last as long as the new sizes.
-        load = max(group.reserved_load, group.planned_load * (is_growing and group.constraint != "window_burst"))
+        load = max(group.reserved_load, group.planned_load * is_growing)
         steady_slots = reserved_slots = min(capacity.predict_busy_slots(load, count) / target, count)
         if group.drain_load:
             reserved_slots = min(capacity.predict_busy_slots(load + group.drain_load, count) / target, count)

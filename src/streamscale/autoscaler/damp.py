@@ -1,5 +1,7 @@
 """The third step of the policy: decides whether the sizes that the groups need are worth a rescale."""
 
+import math
+
 import msgspec
 from msgspec.structs import replace
 
@@ -13,6 +15,8 @@ from streamscale.autoscaler.size import GroupSize, JobSize
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a scale-down
+# Each recent scale-down that was undone within Timing.hold_s raises the cost of the next.
+UNDONE_COST_EXPONENT = 2
 SCALE_UP_REASONS: dict[Constraint, str] = {
     "schedule": "A schedule requires more subtasks of {}.",
     "backlog": "The backlog would drain too slowly through {}.",
@@ -37,12 +41,13 @@ class Damping(msgspec.Struct, frozen=True):
     pending: Parallelism = {}  # the scale-up that has been proposed and not yet applied
     time_s: float = 0.0
     saving_s: float = 0.0  # what a scale-down would have saved so far, in seconds of the whole job's slots
+    undone_count: float = 0.0  # decays with Timing.memory_s
 
 
 def damp_sizes(
     config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, current: Parallelism, now_s: float
 ) -> tuple[Proposal, Damping]:
-    damping, groups = _track_changes(damping, size, current, now_s), size.groups
+    damping, groups = _track_changes(damping, size, current, now_s, config.timing.hold_s), size.groups
     blocked = {name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s) for name in current}
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
     if not small:
@@ -67,7 +72,7 @@ def damp_sizes(
         reduced = _apply_whole_job_policy(config, size, reduced)
         saving_fraction = _compute_saving_fraction(size, current, reduced)
         step_s = min(max(now_s - damping.time_s, 0.0), config.timing.smoothing_s)
-        saving_s = max(saving_s + saving_fraction * step_s, 0.0)
+        saving_s = max(saving_s + saving_fraction * step_s / (1 + damping.undone_count) ** UNDONE_COST_EXPONENT, 0.0)
         if all(groups[name].parallelism >= count for name, count in current.items()):
             is_stuck = estimate.get_lag_s() > config.slack_s and not size.is_catching_up
             reason = (
@@ -78,18 +83,24 @@ def damp_sizes(
         elif not (reason := _find_scale_down_delay(config, estimate, size, saving_fraction, saving_s)):
             target, reason = reduced, "The saving outweighs the cost of a rescale."
     proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
-    return proposal, Damping(damping.changes, pending, now_s, saving_s)
+    decay = math.exp(-max(now_s - damping.time_s, 0.0) / config.timing.memory_s)
+    return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count)
 
 
-def _track_changes(damping: Damping, size: JobSize, current: Parallelism, now_s: float) -> Damping:
-    changes = {}
+def _track_changes(damping: Damping, size: JobSize, current: Parallelism, now_s: float, hold_s: float) -> Damping:
+    changes, is_undone = {}, False
     for name, count in current.items():
         if (change := damping.changes.get(name)) is None:
             changes[name] = GroupChange(count)
         elif count != change.parallelism:
             direction = 1 if count > change.parallelism else -1
+            is_undone |= direction > 0 > change.direction and now_s - change.time_s < hold_s
             changes[name] = GroupChange(count, direction, now_s, size.groups[name].known_load)
-    return Damping(damping.changes | changes, time_s=now_s) if changes else damping
+    if not changes:
+        return damping
+    # Capacity for a window is returned on purpose.
+    is_undone &= all(group.constraint != "window_burst" for name, group in size.groups.items() if name in changes)
+    return Damping(damping.changes | changes, time_s=now_s, undone_count=damping.undone_count + is_undone)
 
 
 def _is_urgent(group: GroupSize, parallelism: int) -> bool:

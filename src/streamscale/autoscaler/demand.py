@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.estimate import Estimate
@@ -48,6 +48,7 @@ def forecast_demand(config: JobConfig, estimate: Estimate, headroom: Headroom, n
     else:
         trend_rate = trend.rate * max(1 - step, 1 / math.sqrt(band_ratio))
 
+    trend_rate = max(trend_rate, (trend.rate + trend.margin) / band_ratio)
     # Traffic wanders, so a small fall that is no lasting trend is likely to be undone.
     if (peak_rate := trend.get_unexplained_peak(timing.reversal_window_s)) <= SIMILAR_LOAD_RATIO * trend.rate:
         trend_rate = max(trend_rate, peak_rate / math.sqrt(band_ratio))
@@ -72,8 +73,11 @@ def forecast_demand(config: JobConfig, estimate: Estimate, headroom: Headroom, n
         "daily_pattern": max(expected_rate, get_pattern_rate(later_s) / band_ratio),
     }
     constraint = max(candidates, key=candidates.__getitem__)
+    # A backlog shows that a high estimate is not noise.
     required_rate = max(
-        trend.predict_rate(lead_s, is_lower_bound=True), expected_rate, scheduled_rate * math.sqrt(band_ratio)
+        trend.predict_rate(lead_s, is_lower_bound=source.lag_s <= STEADY_LAG_S),
+        expected_rate,
+        scheduled_rate * math.sqrt(band_ratio),
     )
     return SourceDemand(
         max(trend.rate, expected_rate, scheduled_rate), required_rate, candidates[constraint], constraint

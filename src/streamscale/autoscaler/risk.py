@@ -109,7 +109,9 @@ def add_plan(config: JobConfig, estimate: Estimate, size: JobSize, risk: Risk, h
     unforecast_slots = 0.0
     pooled_load = _discount_slack(config, load, config.environment.node_startup_s)
     if plans and pooled_load > plans[0].reserved_slots * headroom.max_busiest_utilization:
-        unforecast_slots = load / headroom.max_utilization - plans[0].reserved_slots
+        # A rise that the spare slots did not cover leaves a backlog, and so enlarges the pool beyond its own size.
+        drain_load = sum([group.drain_load for group in size.groups.values()])
+        unforecast_slots = (load + drain_load) / headroom.max_utilization - plans[0].reserved_slots
     if not plans or abs(now_s - plans[-1].time_s) >= lead_s / PLANS_PER_LEAD_TIME:
         plans = (*plans, plan)
     return msgspec.structs.replace(

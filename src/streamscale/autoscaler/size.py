@@ -61,12 +61,12 @@ def size_job(
             {name: demand.planned for name, demand in demands.items()},
         )
     )
-    frequent_bursts, scheduled_bursts = _compute_burst_loads(config, estimate, observation, target, now_s)
+    burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
     drain_loads, late_share = _compute_drain_loads(config, estimate, observation, capacities, current)
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
     groups = {}
     for name, capacity in capacities.items():
-        burst_load = frequent_bursts.get(name, 0.0) + scheduled_bursts.get(name, 0.0)
+        burst_load = burst_loads.get(name, 0.0)
         required_load, planned_load = max(required[name], burst_load), max(planned[name], burst_load)
         constraint = "window_burst" if burst_load > planned[name] else demand_constraint
         count = steady_count = capacity.find_parallelism(planned_load)
@@ -98,7 +98,7 @@ def size_job(
             required_load,
             planned_load,
             drain_load,
-            max(known[name], min(required[name], planned[name]), scheduled_bursts.get(name, 0.0)),
+            max(known[name], min(required[name], planned[name]), burst_load),
             min(max(count, capacity.minimum), capacity.maximum),
             min(max(steady_count, capacity.minimum), capacity.maximum),
             constraint,
@@ -110,22 +110,18 @@ def size_job(
 
 def _compute_burst_loads(
     config: JobConfig, estimate: Estimate, observation: Observation, target_utilization: float, now_s: float
-) -> tuple[GroupLoads, GroupLoads]:
-    """Return the loads that process bursts of firings within the slack: of frequent ones, and of those due soon."""
-    frequent, scheduled = {}, {}
+) -> GroupLoads:
+    """Return the loads that process the bursts of firings that are frequent or due soon within the slack."""
+    rates = {}
     for name, firings in estimate.firings.items():
         notice_s, due_count = get_notice_s(estimate.get_lead_s(config)), observation.latest[name].due_count
-        interval_s = 2 * (notice_s + config.timing.reversal_window_s)
-        # The time for a burst is already limited by the slack, so it gets no more headroom than catching up needs.
-        rate = max(firings.burst_count, due_count / 2) / config.slack_s * target_utilization / SATURATED_BUSY_FRACTION
-        if max(firings.period_s, now_s - firings.open_cycle.start_s) <= interval_s:
-            frequent[name] = rate
-        elif due_count or abs(firings.next_time_s - now_s) <= notice_s:
-            scheduled[name] = rate
-    frequent_loads, scheduled_loads = (
-        compute_loads(config.graph, estimate, {}, rates) if rates else {} for rates in (frequent, scheduled)
-    )
-    return frequent_loads, scheduled_loads
+        interval_s = max(firings.period_s, now_s - firings.open_cycle.start_s)
+        is_frequent = interval_s <= 2 * (notice_s + config.timing.reversal_window_s)
+        if is_frequent or due_count or abs(firings.next_time_s - now_s) <= notice_s:
+            # The slack already limits the time for a burst, so it gets no more headroom than catching up needs.
+            duration_s = config.slack_s * SATURATED_BUSY_FRACTION / target_utilization
+            rates[name] = max(firings.burst_count, due_count / 2) / duration_s
+    return compute_loads(config.graph, estimate, {}, rates) if rates else {}
 
 
 def _compute_drain_loads(

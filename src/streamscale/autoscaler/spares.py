@@ -35,5 +35,5 @@ class SpareSizer(msgspec.Struct, frozen=True):
         return min(math.ceil(self.errors.get_high_quantile()), round(max_slots))
 
 
-def count_failover_slots(held_slots: int, slots_per_node: int) -> int:
+def count_failover_slots(held_slots: float, slots_per_node: int) -> int:
     return slots_per_node if slots_per_node <= MAX_FAILOVER_FRACTION * held_slots else 0

@@ -70,7 +70,9 @@ class Trend(msgspec.Struct, frozen=True):
         count = len(recent)
         # A counter that is read late lowers one sample and raises the next.
         deficit = max(self.rate - rates[1], 0.0) if count == 1 < len(rates) else 0.0
-        rate = min(max(self.rate, min(rates[:count]) - deficit), max(rates[: max(count, 2)]))
+        rate = min(self.rate, max(rates[: max(count, 2)]))
+        if min(rates[:count]) - deficit > rate:
+            rate = min(rates[: max(count - 1, 1)]) - deficit  # the oldest sample can contain the step
         margin = CONFIDENCE_DEVIATIONS * rate * math.sqrt(variance / sum(recent))
         is_step = len(samples) >= MIN_LINE_SAMPLE_COUNT  # otherwise the history has only begun
         return rate, 0.0, margin, 0.0, 0.0 if is_step else sum(recent)

@@ -17,7 +17,8 @@ from streamscale.scenario.simulator.nodes import NodePool
 from streamscale.scenario.simulator.work import WorkCounters
 
 # Above this many evaluations in a run, lightly loaded jobs are evaluated less often than every cycle.
-EVALUATION_BUDGET = 1_000_000
+EVALUATION_BUDGET = 300_000
+BUSY_EVALUATION_BUDGET = 700_000  # the same for busy jobs
 MAX_EVALUATION_INTERVAL_S = 240.0  # curve time
 BUSY_EVALUATION_INTERVAL_S = 30.0  # curve time
 # A job that uses more slots than this may need a second subtask soon.
@@ -43,11 +44,7 @@ class Controller:
         self.deferred: Counter[str] = Counter()
         self.refused: Counter[str] = Counter()
         self.suspended_until_s = -math.inf
-        affordable_interval_s = len(views) * duration_s / EVALUATION_BUDGET
-        self._busy_interval_s, self._idle_interval_s = (
-            min(affordable_interval_s, interval_s / settings.time_scale)
-            for interval_s in (BUSY_EVALUATION_INTERVAL_S, MAX_EVALUATION_INTERVAL_S)
-        )
+        self._duration_s = duration_s
         self._evaluation_phases = np.arange(len(views)) / len(views)
         self._previous_cycle_s = 0.0
 
@@ -123,7 +120,11 @@ class Controller:
     def _evaluate_jobs(self, now_s: float) -> None:
         topology = self._dataflow.topology
         is_busy = topology.sum_by_job(self._dataflow.loads) > BUSY_JOB_SLOTS
-        intervals_s = np.where(is_busy, self._busy_interval_s, self._idle_interval_s)
+        busy_count = max(int(is_busy.sum()), 1)
+        intervals_s = np.minimum(
+            self._duration_s * np.where(is_busy, busy_count / BUSY_EVALUATION_BUDGET, len(is_busy) / EVALUATION_BUDGET),
+            np.where(is_busy, BUSY_EVALUATION_INTERVAL_S, MAX_EVALUATION_INTERVAL_S) / self._settings.time_scale,
+        )
         previous_counts, counts = (
             np.floor(time_s / intervals_s + self._evaluation_phases) for time_s in (self._previous_cycle_s, now_s)
         )
