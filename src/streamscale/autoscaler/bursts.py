@@ -1,6 +1,8 @@
 """Finds the rate to which a source's traffic keeps returning faster than nodes start."""
 
 import math
+import statistics
+from itertools import pairwise
 
 import msgspec
 
@@ -30,5 +32,8 @@ class Bursts(msgspec.Struct, frozen=True):
         return Bursts(min(rate + margin, rising_rate), is_active, time_s if is_active else self.last_time_s, peaks)
 
     def get_recurring_rate(self) -> float:
-        """Return the highest rate that two bursts have reached, or 0."""
-        return sorted(self.peaks)[-2] if len(self.peaks) > 1 else 0.0
+        """Return the highest rate that two bursts have reached, or 0. Many bursts of varying height add a margin."""
+        if len(self.peaks) <= 1:
+            return 0.0
+        variation = statistics.median_low([abs(second - first) for first, second in pairwise(self.peaks)])
+        return sorted(self.peaks)[-2] + variation * (len(self.peaks) - 2) / BURST_COUNT
