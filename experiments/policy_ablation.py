@@ -33,7 +33,7 @@ VARIANTS: dict[str, dict[str, object]] = {
     "no-daily-pattern": {"autoscaler.daily_pattern.DailyPattern.predict_peak": return_zero},
     "no-recurring-bursts": {"autoscaler.bursts.Bursts.get_recurring_rate": return_zero},
     "no-outage-hold": {"autoscaler.sources.OUTAGE_FRACTION": 0.0},
-    "no-fixed-cost": {"autoscaler.costs.TYPICAL_FIXED_LOAD": 1e-9},
+    "no-fixed-cost": {"autoscaler.costs.MAX_FIXED_LOAD": 0.0},
     "no-contention": {"autoscaler.groups.MAX_COST_EXPONENT": 0.0},
     "no-skew": {"autoscaler.capacity.MAX_SKEW": 1.0, "autoscaler.groups.CONFIRMATION_S": math.inf},
     "no-external-limit": {"autoscaler.external_limit.MIN_GAIN": -math.inf},

@@ -42,7 +42,7 @@ def test_fixed_cost_is_separated_from_the_cost_per_record():
     job = FluidJob(fixed_loads={"sessions": 0.1}, rates={"events": 20}, parallelism=dict.fromkeys(PIPELINE.groups, 1))
     job.run_for(30).rates = {"events": 100}
     job.run_for(30).rates = {"events": 10_000}
-    assert job.run_for(200).parallelism["sessions"] in (11, 12)
+    assert job.run_for(200).parallelism["sessions"] == 11
     assert len(job.rescales) <= 2
 
 

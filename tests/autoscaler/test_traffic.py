@@ -1,9 +1,11 @@
 """Kinds of traffic that a trend alone cannot follow."""
 
+import random
+
 import pytest
 
 from streamscale.autoscaler.decision import Environment
-from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.autoscaler.settings import Bounds, JobSettings, Schedule
 from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob, build_settings
 
 SLOW_NODES = Environment(node_startup_s=90)
@@ -31,11 +33,24 @@ def test_single_spike_returns_its_capacity():
     assert job.run_for(1800).parallelism == STEADY_PARALLELISM
 
 
-def test_traffic_that_fades_out_finds_its_capacity_when_it_returns():
-    job = FluidJob(environment=SLOW_NODES, fixed_loads={"sessions": 0.01}, noise=0.03, step_s=5)
-    job.rates = {"events": lambda time_s: 10_000 * min(max(1 - (time_s - 600) / 480, 0.005, (time_s - 3600) / 60), 1)}
+@pytest.mark.parametrize("fixed_load", [0.01, 0.1])
+@pytest.mark.parametrize("fade_s", [1, 480])
+def test_traffic_that_fades_out_finds_its_capacity_when_it_returns(fixed_load, fade_s):
+    job = FluidJob(environment=SLOW_NODES, fixed_loads={"sessions": fixed_load}, noise=0.03, step_s=5)
+    job.rates = {
+        "events": lambda time_s: 10_000 * min(max(1 - (time_s - 600) / fade_s, 0.005, (time_s - 3600) / 60), 1)
+    }
     assert 10 <= job.run_for(3600).parallelism["sessions"] <= 13
     assert job.run_for(300).max_lag_s < 1
+
+
+def test_varying_idle_cost_does_not_inflate_the_capacity_held_through_an_outage():
+    job, generator = FluidJob(environment=SLOW_NODES, step_s=2).run_for(200), random.Random(0)
+    job.rates = {"events": 20}
+    for index in range(1000):
+        job.fixed_loads = {"sessions": generator.uniform(0.005, 0.015) * (1 + index / 1000)}
+        job.run_for(2)
+    assert job.rescales == []
 
 
 def test_capacity_for_a_long_window_is_scheduled_and_returned():
@@ -43,6 +58,13 @@ def test_capacity_for_a_long_window_is_scheduled_and_returned():
     job.run_for(7200 + 1800)
     sizes = [job.run_for(duration_s).parallelism["store"] for duration_s in (1500, 280, 600)]
     assert sizes == [1, 18, 1]
+
+
+def test_announced_load_reserves_nothing_in_the_current_placement():
+    job = FluidJob(is_applying=False).run_for(20)
+    job.update_settings(schedules=(Schedule(start_s=30, end_s=90, source="events", min_rate=30_000),))
+    group = job.run_for(5).decision.groups["sessions"]
+    assert (group.get_current_slots(), group.reserved_slots) == pytest.approx((7 / 0.75, 28))
 
 
 def test_stages_around_a_bounded_bottleneck_are_sized_for_what_it_passes():

@@ -30,6 +30,7 @@ from streamscale.autoscaler.samples import create_observation, observe_sample
 from streamscale.autoscaler.saved_state import SavedState, decode_state
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.size import JobSize, size_job
+from streamscale.autoscaler.spares import uses_spare_slots
 from streamscale.graph.spec import JobGraph
 
 
@@ -184,9 +185,7 @@ class JobAutoscaler:
         )
 
     def _measure_risk(self, size: JobSize, decision: Decision, planned: Groups) -> Decision:
-        """A job with a stated utilization has its own headroom, and one that is not rescaled cannot use spare slots."""
-        settings = self._config.settings
-        if settings.target_utilization or settings.advisory or settings.paused or settings.policy == "flink-rules":
+        if not uses_spare_slots(self._config.settings):
             return decision
         plan = Plan(decision.time_s, sum([group.reserved_slots for group in planned.values()]))
         self._risk = add_plan(self._config, self._estimate, size, self._risk, self._headroom, plan)

@@ -70,6 +70,8 @@ def reserve_slots(size: JobSize, proposal: Proposal, current: Parallelism, previ
             held_slots = min(count - 1, previous[name].reserved_slots) if previous else count - 1
             reserved_slots = max(reserved_slots, held_slots)
         is_draining = size.is_catching_up and constraint != "no_scale_down_period"
+        current_slots = capacity.predict_busy_slots(group.load, current[name])
+        interim_slots = max(current_slots / target, previous[name].get_current_slots() if previous else 0.0)
         groups[name] = GroupDecision(
             parallelism=count,
             recommended_parallelism=count,
@@ -80,8 +82,9 @@ def reserve_slots(size: JobSize, proposal: Proposal, current: Parallelism, previ
             reserved_slots=reserved_slots,
             drain_slots=(reserved_slots - steady_slots) * is_draining,
             state_bytes=group.state_bytes,
-            utilization=capacity.predict_busy_slots(group.load, current[name]) / current[name],
+            utilization=current_slots / current[name],
             constraint=constraint,
+            interim_slots=interim_slots if is_growing else None,
         )
     return groups
 

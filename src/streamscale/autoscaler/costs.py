@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
-# At this busy fraction, an error of the prediction is attributed equally to the fixed cost and the cost per record.
-TYPICAL_FIXED_LOAD = 0.03
+# While records take less of a subtask than this, an error of the prediction is attributed to the fixed cost.
+MIN_VARIABLE_LOAD = 0.03
+MAX_FIXED_LOAD = 0.2
+MIN_RATE_CONTRAST = 1.5  # between two input rates that separate the two costs
 # An interval is an outlier if it misses the predicted busy time by both of these.
 COST_STEP_FRACTION = 0.25
 COST_STEP_BUSY_FRACTION = 0.1
@@ -29,6 +31,8 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     # Smoothed rates of the records received, and of those that the upstream operators emitted.
     received_rate: float = 1.0
     offered_rate: float = 1.0
+    load: float = 0.0  # busy_fraction without the work of firings
+    anchor: tuple[float, float] | None = None  # an earlier (input_rate, load) at this parallelism
 
     def add_interval(self, interval: Interval, parallelism: int, smoothing_s: float) -> "OperatorCost":
         duration_s, elapsed_s = interval.duration_s, interval.duration_s * parallelism
@@ -44,17 +48,24 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
             else:
                 load = min(load, predicted + tolerance)
         weight = duration_s / (min(measured_s, smoothing_s) + duration_s)
-        fixed_share = 1 / (1 + (max(load, self.cost_s * rate) / TYPICAL_FIXED_LOAD) ** 2)
-        fixed_share *= self.cost_s > 0 or not rate
-        fixed_load = max(min(self.fixed_load + weight * fixed_share * (load - predicted), load), 0.0)
+        variable_load = max(load - self.fixed_load, self.cost_s * rate)
+        is_idle = load < MAX_FIXED_LOAD and (not rate or (self.cost_s > 0 and variable_load < MIN_VARIABLE_LOAD))
+        smoothed_load = self.load + weight * (load - self.load)
+        fixed_load = max(min(self.fixed_load + weight * is_idle * (load - predicted), smoothed_load), 0.0)
         input_rate = self.input_rate + weight * (rate * parallelism - self.input_rate)
         cost_s, output_ratio = self.cost_s, self.output_ratio
         if rate:
             # Intervals count by their records, so a nearly idle one says little.
             record_weight = weight * rate * parallelism / input_rate
-            cost_s += record_weight * ((load - fixed_load) / rate - cost_s)
+            if not (is_idle and fixed_load):
+                cost_s = max(cost_s + record_weight * (load - predicted) / rate, 0.0)
             if not interval.fired_count:
                 output_ratio += record_weight * (interval.records_out / interval.records_in - output_ratio)
+        anchor = self.anchor if parallelism == self.parallelism else None
+        if anchor is None or not anchor[0] / MIN_RATE_CONTRAST <= input_rate <= anchor[0] * MIN_RATE_CONTRAST:
+            if anchor and (line := _find_cost_line(anchor, (input_rate, smoothed_load))):
+                fixed_load, cost_s = line[0], line[1] * parallelism
+            anchor = (input_rate, smoothed_load) if measured_s >= MIN_MEASURED_S else None
         return OperatorCost(
             cost_s,
             fixed_load,
@@ -66,6 +77,8 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
             outlier_count,
             self.received_rate,
             self.offered_rate,
+            smoothed_load,
+            anchor,
         )
 
     def add_edge_counts(self, interval: Interval, offered_count: float, smoothing_s: float) -> "OperatorCost":
@@ -77,3 +90,11 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
             received_rate=(smoothing_s * self.received_rate + interval.records_in) / total_s,
             offered_rate=(smoothing_s * self.offered_rate + offered_count) / total_s,
         )
+
+
+def _find_cost_line(first: tuple[float, float], second: tuple[float, float]) -> tuple[float, float] | None:
+    """Return (intercept, slope) through two (input rate, load), unless noise or a change of the cost explains them."""
+    slope = (second[1] - first[1]) / (second[0] - first[0])
+    intercept = second[1] - slope * second[0]
+    is_plausible = slope > 0 and abs(second[1] - first[1]) > MIN_VARIABLE_LOAD and 0 <= intercept <= MAX_FIXED_LOAD
+    return (intercept, slope) if is_plausible else None

@@ -89,6 +89,12 @@ class GroupDecision(msgspec.Struct, frozen=True):
     utilization: float  # at the current demand and parallelism; the highest is the bottleneck
     constraint: Constraint = "demand"
     detail: str = ""  # names the key, the partition or the limit
+    # Replaces reserved_slots while a scale-up waits for nodes: load that has not come yet must not displace any.
+    interim_slots: float | None = None
+
+    def get_current_slots(self) -> float:
+        """Return the slots to set aside in the current placement."""
+        return self.reserved_slots if self.interim_slots is None else min(self.interim_slots, self.reserved_slots)
 
 
 class Decision(msgspec.Struct, frozen=True):

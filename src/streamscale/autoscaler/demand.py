@@ -48,7 +48,7 @@ def forecast_demand(config: JobConfig, estimate: Estimate, headroom: Headroom, n
     else:
         trend_rate = trend.rate * max(1 - step, 1 / math.sqrt(band_ratio))
 
-    trend_rate = max(trend_rate, (trend.rate + trend.margin) / band_ratio)
+    trend_rate = max(trend_rate, min(trend.rate + trend.margin, trend.rate / headroom.target_utilization) / band_ratio)
     # Traffic wanders, so a small fall that is no lasting trend is likely to be undone.
     if (peak_rate := trend.get_unexplained_peak(timing.reversal_window_s)) <= SIMILAR_LOAD_RATIO * trend.rate:
         trend_rate = max(trend_rate, peak_rate / math.sqrt(band_ratio))

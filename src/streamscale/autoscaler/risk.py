@@ -111,7 +111,8 @@ def add_plan(config: JobConfig, estimate: Estimate, size: JobSize, risk: Risk, h
     if plans and pooled_load > plans[0].reserved_slots * headroom.max_busiest_utilization:
         # A rise that the spare slots did not cover leaves a backlog, and so enlarges the pool beyond its own size.
         drain_load = sum([group.drain_load for group in size.groups.values()])
-        unforecast_slots = (load + drain_load) / headroom.max_utilization - plans[0].reserved_slots
+        unforecast_slots = load / headroom.max_utilization - plans[0].reserved_slots
+        unforecast_slots += min(drain_load, unforecast_slots / 2)
     if not plans or abs(now_s - plans[-1].time_s) >= lead_s / PLANS_PER_LEAD_TIME:
         plans = (*plans, plan)
     return msgspec.structs.replace(

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 from streamscale.autoscaler.exceedances import Exceedances
+from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.timing import Timing
 
 # A rise that lasts is unlikely to repeat on top of itself, so the pool lets the demand exceed its recent peak only
@@ -33,6 +34,12 @@ class SpareSizer(msgspec.Struct, frozen=True):
     def count_spike_slots(self) -> int:
         max_slots = max(self.peak_slots - self.demand_slots, MAX_GROWTH_FRACTION * self.demand_slots)
         return min(math.ceil(self.errors.get_high_quantile()), round(max_slots))
+
+
+def uses_spare_slots(settings: JobSettings) -> bool:
+    """A job with a stated utilization has its own headroom, and one that is not rescaled cannot use the pool."""
+    is_autoscaled = settings.policy in ("default", "whole-job") and not (settings.advisory or settings.paused)
+    return is_autoscaled and settings.target_utilization is None
 
 
 def count_failover_slots(held_slots: float, slots_per_node: int) -> int:

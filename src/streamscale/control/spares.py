@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO
-from streamscale.autoscaler.spares import SpareSizer, count_failover_slots
+from streamscale.autoscaler.spares import SpareSizer, count_failover_slots, uses_spare_slots
 from streamscale.control.job import ManagedJob
 from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings
@@ -39,7 +39,7 @@ class SparePool:
                 "They replace a lost or slow node while another starts.",
             ),
             (
-                self.sizer.count_spike_slots(),
+                self.sizer.count_spike_slots() * any(uses_spare_slots(job.view.settings) for job in jobs.values()),
                 "They cover the recent unforecast rises of the summed demand within one node start-up.",
             ),
         )
