@@ -388,7 +388,7 @@ def test_slow_node_withdraws_a_long_scale_down_and_sheds_its_load_first():
     assert [action.cause for action in plan_with_slow_node(100).rescales] == ["policy"]
     withdrawal_times_s = [now_s for now_s in range(101, 106) if plan_with_slow_node(now_s).withdrawn_jobs == ["job"]]
     assert withdrawal_times_s == [103, 104, 105]
-    cluster.loop.update_job(view, 105)
+    cluster.loop.update_job(view, 106)
     [action] = plan_with_slow_node(106).rescales
     assert (action.cause, action.reason) == ("overload", "Node n0 runs at 50% of normal speed.")
 

@@ -48,6 +48,7 @@ class ManagedJob:
         self._measured_slots: dict[str, float] = {}  # of the forward groups whose held reservation is higher
         self.moved_at_s = -math.inf
         self.is_move_optional = False  # the last move only saves nodes
+        self._is_move_withdrawn = False
         self._held_until_s = self._retry_at_s = -math.inf
         self._failure_count = 0
 
@@ -105,7 +106,7 @@ class ManagedJob:
             self.is_decision_current = False
         if previous.pending_placement and not view.pending_placement:
             is_applied = view.generation != previous.generation and view.placement == previous.pending_placement
-            self._failure_count = 0 if is_applied else min(self._failure_count + 1, 10)
+            self._failure_count = 0 if is_applied or self._is_move_withdrawn else min(self._failure_count + 1, 10)
             self._retry_at_s = now_s + min(2.0**self._failure_count - 1, MAX_RETRY_DELAY_S)
         if not view.placement:
             self.demand = self._estimate_demand()
@@ -121,7 +122,7 @@ class ManagedJob:
         current, target = self.view.placement, action.placement
         if current:
             self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)
-            self.moved_at_s = now_s
+            self.moved_at_s, self._is_move_withdrawn = now_s, False
             self.is_move_optional = action.cause == "consolidation" or (
                 action.cause == "policy" and self.is_scaling_down
             )
@@ -129,6 +130,10 @@ class ManagedJob:
             self.view = msgspec.structs.replace(self.view, placement=target, shares=action.shares, is_running=False)
         self.demand, self._measured_slots = resize_demand(action.demand, current or target), {}
         self.is_decision_current = False
+
+    def withdraw_move(self) -> None:
+        """The abort of the move in flight will be no failure, so the next one needs no back-off."""
+        self._is_move_withdrawn = True
 
     def make_decision(self, metrics: JobMetrics | None, now_s: float, cluster: ClusterSettings) -> bool:
         """Set decision. Return whether the job's footprints have changed."""

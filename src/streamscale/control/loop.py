@@ -137,6 +137,8 @@ class ControlLoop:
         self._consolidator.consolidate_nodes(cycle, releasable_node_ids)
         self._migrator.record_moves(cycle)
         plan.withdrawn_jobs = self._migrator.list_withdrawals(cycle)
+        for name in plan.withdrawn_jobs:
+            self.jobs[name].withdraw_move()
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
         if plan.node_request_count:

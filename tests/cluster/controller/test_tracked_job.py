@@ -2,6 +2,7 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import JobRecord, JobSummary, ProgramRef, RescaleRequest
@@ -34,6 +35,13 @@ def test_new_nodes_stay_in_use_when_the_cleared_record_arrives_before_the_summar
     receive_summary(job, 100, generation=2, placement=NEW_PLACEMENT)
     assert job.clear_ended_request(100) == REQUEST
     assert job.get_node_ids() == {"new"}
+
+
+def test_aborted_request_ends_with_the_summary_that_reports_it():
+    job = create_rescaling_job()
+    job.set_record(RECORD, 2)
+    receive_summary(job, 1, last_rescale=RescaleRecord("id", "live", "", 2, {}, {}, 0, 0, "aborted"))
+    assert job.clear_ended_request(1) == REQUEST
 
 
 def test_request_stays_in_flight_until_the_record_is_cleared():

@@ -153,6 +153,8 @@ class TrackedJob:
             return None
         self._request_cleared_at_s = min(self._request_cleared_at_s, now_s)
         is_summary_current = self._summary_received_at_s >= self._request_cleared_at_s + OUTCOME_TIMEOUT_S
+        ended = self.summary.last_rescale
+        is_summary_current |= bool(ended and ended.rescale_id == request.rescale_id and ended.outcome == "aborted")
         if self.summary.generation == request.expected_generation and not is_summary_current:
             return None
         self.request = None
