@@ -153,12 +153,12 @@ class ManagedJob:
         demand, is_changed, self._measured_slots = {}, not self.is_measured, {}
         for name, group in decision.groups.items():
             previous = self.demand[name]
-            slots = max(group.reserved_slots, previous.reserved_slots if now_s < self._held_until_s else 0.0)
+            slots = max(group.get_current_slots(), previous.reserved_slots if now_s < self._held_until_s else 0.0)
             demand[name] = GroupDemand(
                 previous.parallelism, slots, group.state_bytes, self._is_divisible(name, metrics)
             )
-            if not _are_slots_close(slots, group.reserved_slots):
-                self._measured_slots[name] = group.reserved_slots
+            if not _are_slots_close(slots, group.get_current_slots()):
+                self._measured_slots[name] = group.get_current_slots()
             is_changed |= not (
                 _are_slots_close(slots, previous.reserved_slots)
                 and demand[name].is_divisible == previous.is_divisible
