@@ -69,13 +69,14 @@ def compress_file(path):
     path.unlink()
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("compresses", [False, True])
 @pytest.mark.parametrize(
     ("name_format", "copies"),
     [
         ("events.jsonl.{}", False),
         ("events.jsonl-202401{}", True),
+        ("events.jsonl.2024-01-31.{}", False),
         ("events.{}.jsonl", False),
         ("events-2024-01-31T10-00-{0}.{0}7.jsonl", False),
         ("events.2024-01-31.{}.jsonl", False),

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from streamscale.engine.connectors.line_files import EMPTY_PREFIX, Prefix
 
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
-# What logrotate and Python's logging handlers append: ".1", "-20240131", ".2024-01-31_23-59".
-_ROTATION_SUFFIX = re.compile(r"[._-]\d[\d_T-]*$")
+# What logrotate, Logback and Python's logging handlers append: ".1", "-20240131", ".2024-01-31.0", ".2024-01-31_23-59".
+_ROTATION_SUFFIX = re.compile(r"[._-]\d[\d._:T-]*Z?$")
 _DATE = re.compile(
     r"[._-]?(?<!\d)((?:19|20)\d\d([._-]?)(?:0[1-9]|1[0-2])\2(?:0[1-9]|[12]\d|3[01])"
     r"(?:[T._-]?(?:[01]\d|2[0-3])(?:[:._-]?[0-5]\d){0,2})?)(?!\d)"
@@ -57,7 +57,7 @@ def get_series(file_name: str) -> str:
 def is_numbered_name(name: str, input_name: str) -> bool:
     """Return whether name is input_name with a counter or a time before its extension, as in app.1.jsonl."""
     stem, extension = map(re.escape, os.path.splitext(input_name))
-    return re.fullmatch(rf"{stem}[._-]\d[\d._:T-]*{extension}", name) is not None
+    return re.fullmatch(rf"{stem}[._-]\d[\d._:T-]*Z?{extension}", name) is not None
 
 
 def is_generation(name: str, input_name: str) -> bool:
