@@ -51,13 +51,14 @@ One run, with right output. The figures before are those of the reproductions.
 
 | Fault | Before | Longest gap in output | Largest latency |
 | --- | --- | --- | --- |
+| A silent node, for comparison (another run; dropped after 1.45 s) | Over 3 s | 2.8 s | 3.3 s |
 | One worker stopped | 62 s | 2.4 s | 4.1 s |
 | Packets dropped one way | 132 s | 2.9 s | 3.9 s |
 | No route to the store | Until the agent was killed | 4.5 s, of which 2.5 s after the detection | 5.6 s |
 | A rescale onto a node whose packets are dropped | A pause of 9.5 s | A pause of 0.14 s | 1.3 s |
 | Scale-ups beside an idle node without the store, at up to 160 events/s | 9 of 9 aborted | The node was tried once, as the last one, and refused in 0.02 s | 1.4 s |
 
-The store's case is still about 1 s slower than a silent node on a quiet machine: it is noticed only when a checkpoint is late.
+The store's case still costs more than a silent node: it is noticed only when a checkpoint is late.
 
 ## Coordinators
 
