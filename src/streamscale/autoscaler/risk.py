@@ -108,10 +108,12 @@ def add_plan(config: JobConfig, estimate: Estimate, size: JobSize, risk: Risk, h
     plans = tuple([each for each in risk.plans if 0 <= now_s - each.time_s <= lead_s]) or risk.plans[-1:]
     unforecast_slots = 0.0
     pooled_load = _discount_slack(config, load, config.environment.node_startup_s)
-    if plans and pooled_load > plans[0].reserved_slots * headroom.max_busiest_utilization:
+    # Slots that were given up within the lead time are gone, and those requested within it are not ready.
+    ready_slots = min([each.reserved_slots for each in plans], default=math.inf)
+    if pooled_load > ready_slots * headroom.max_busiest_utilization:
         # A rise that the spare slots did not cover leaves a backlog, and so enlarges the pool beyond its own size.
         drain_load = sum([group.drain_load for group in size.groups.values()])
-        unforecast_slots = load / headroom.max_utilization - plans[0].reserved_slots
+        unforecast_slots = load / headroom.max_utilization - ready_slots
         unforecast_slots += min(drain_load, unforecast_slots / 2)
     if not plans or abs(now_s - plans[-1].time_s) >= lead_s / PLANS_PER_LEAD_TIME:
         plans = (*plans, plan)
