@@ -64,12 +64,12 @@ class Provisioner:
         for node_id, node in reversed(nodes.items()):
             if node.footprints:
                 continue
-            is_surplus = (
-                surplus_count > 0
-                and node_id in releasable_node_ids
-                and node_id not in self._retained_until_s
-                and (not node.spare_slots or sum(spare_slots.values()) - node.spare_slots >= pool.target_slots)
-            )
+            # A starting node does not replace a ready one. The target falls while a spike takes its slots, so a spare
+            # node is retained beyond that.
+            other_slots = spare_slots[True] + spare_slots[False] * (not node.is_ready) - node.spare_slots
+            if node.spare_slots and other_slots < pool.target_slots:
+                self.retain_node(node_id, settings, now_s)
+            is_surplus = surplus_count > 0 and node_id in releasable_node_ids and node_id not in self._retained_until_s
             if is_surplus or not node.accepts_subtasks:
                 plan.released_node_ids.append(node_id)
                 surplus_count -= 1
