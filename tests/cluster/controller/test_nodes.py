@@ -216,7 +216,9 @@ def start_pool(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(("is_drained_by_user", "expected_ids"), [(False, ["y", "z", "a"]), (True, ["y", "z"])])
-async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(start_pool, is_drained_by_user, expected_ids):
+async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(
+    start_pool, monkeypatch, is_drained_by_user, expected_ids
+):
     async with start_pool() as manager:
         manager.record_partial_failures(["a"], time.time())
         assert [view.is_terminating for view in manager.get_views()] == [True]
@@ -225,6 +227,10 @@ async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(start_poo
         manager.release_nodes(["a"])
         await wait_until_async(lambda: not get_states(manager))
         manager.request_nodes(3, (), time.time())
+        assert (list(manager.nodes), manager.get_cluster_settings().max_nodes) == (["y", "z"], 2)
+        monkeypatch.setattr(nodes, "PARTIAL_FAILURE_TIMEOUT_S", -1)
+        manager.record_partial_failures(["a"], time.time())
+        manager.request_nodes(1, (), time.time())
         assert list(manager.nodes) == expected_ids
 
 

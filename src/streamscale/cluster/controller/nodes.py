@@ -29,7 +29,7 @@ ALLOCATION_PREFIX = "controller/allocations/"
 LOST_NODE_TIMEOUT_S = 30.0
 # Longer than the lease of an agent's registration, which outlives a failed node.
 SUSPICION_TIMEOUT_S = 8.0
-# A node is drained for this long after a coordinator last reported its partial failure.
+# A node is drained, and an idle agent is not requested, for this long after a coordinator reports its partial failure.
 PARTIAL_FAILURE_TIMEOUT_S = 15.0
 # A slow node is not replaced by a pool agent that was itself slow or failed within this time.
 UNHEALTHY_AGENT_TIMEOUT_S = 600.0
@@ -66,7 +66,6 @@ class HeldNode:
     operation: asyncio.Task[None] | None = None  # at most one write or side effect runs for a node
     lost_since_s: float | None = None
     suspected_until_s: float = 0.0
-    failed_until_s: float = 0.0
     is_release_requested: bool = False
     releasing_since_s: float | None = None
 
@@ -105,6 +104,7 @@ class NodeManager:
         self._failure_count = 0
         self._next_request_at_s = 0.0
         self._unhealthy_at_s: dict[str, float] = {}  # by agent: when it was last released as slow, or reported failed
+        self._failed_until_s: dict[str, float] = {}  # by agent, whether it is a node or idle
         self._startup_delay_s = (
             config.provider.startup_delay_s if isinstance(config.provider, PoolProviderConfig) else 0.0
         )
@@ -132,8 +132,9 @@ class NodeManager:
         config, next_node_id, max_nodes = self._config, None, self._config.max_nodes
         can_replace_nodes = not self.provisioning_error
         if self._provider.is_pool and self._agents:
-            next_node_id = next(iter(self._list_idle_agents() or self._agents))
-            max_nodes = min(max_nodes, len(self._agents))
+            idle_node_ids = self._list_idle_agents()
+            next_node_id = next(iter(idle_node_ids or self._agents))
+            max_nodes = min(max_nodes, max(1, len(idle_node_ids) + len(self._agents.keys() & self.nodes.keys())))
             can_replace_nodes &= any(
                 time.time() - self._unhealthy_at_s.get(key, 0.0) > UNHEALTHY_AGENT_TIMEOUT_S
                 for key in self._agents.keys() - self._used_node_ids
@@ -202,11 +203,10 @@ class NodeManager:
     def record_partial_failures(self, node_ids: Collection[str], now_s: float) -> None:
         """Drain and replace nodes that run, but cannot reach the store or a peer."""
         self.record_unhealthy_nodes(node_ids, now_s)
-        for node_id in self.nodes.keys() & node_ids:
-            self.nodes[node_id].failed_until_s = now_s + PARTIAL_FAILURE_TIMEOUT_S
+        self._failed_until_s.update(dict.fromkeys(self._agents.keys() & node_ids, now_s + PARTIAL_FAILURE_TIMEOUT_S))
 
     def has_partial_failure(self, node_id: str) -> bool:
-        return node_id in self.nodes and time.time() < self.nodes[node_id].failed_until_s
+        return time.time() < self._failed_until_s.get(node_id, 0.0)
 
     def record_unhealthy_nodes(self, node_ids: Collection[str], now_s: float) -> None:
         """Make their agents the last choice of a pool."""
@@ -271,10 +271,9 @@ class NodeManager:
                 del self._released[key]
 
     def _list_idle_agents(self) -> list[str]:
-        """Return the running agents that are not nodes. Those that were slow or failed come last, in that order."""
-        return sorted(
-            self._agents.keys() - self.nodes.keys(), key=lambda key: (self._unhealthy_at_s.get(key, 0.0), key)
-        )
+        """Return the working agents that are not nodes. Those that were slow or failed come last, in that order."""
+        node_ids = (key for key in self._agents.keys() - self.nodes.keys() if not self.has_partial_failure(key))
+        return sorted(node_ids, key=lambda key: (self._unhealthy_at_s.get(key, 0.0), key))
 
     def _compute_is_growth_blocked(self, used_node_ids: Collection[str], now_s: float) -> bool:
         """Return whether the cluster is at its limit with unusable nodes, none of which is about to be replaced."""
@@ -370,5 +369,6 @@ class NodeManager:
             self._agents.pop(node_id, None)
             self._drained_addresses.pop(node_id, None)
             self._unhealthy_at_s.pop(node_id, None)
+            self._failed_until_s.pop(node_id, None)
         elif (agent := decode_record(entry.value, NodeRecord)).address != self._drained_addresses.get(node_id):
             self._agents[node_id] = agent
