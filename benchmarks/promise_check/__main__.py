@@ -1,6 +1,6 @@
 """Runs clusters under random faults, and checks what their clients recorded against the documented promises.
 
-python -m benchmarks.promise_check --output /tmp/promises --runs 2 --faults-per-run 80
+sudo python -m benchmarks.promise_check --output /tmp/promises --runs 2 --faults-per-run 80
 
 The runs are concurrent, and each needs about three cores. A run whose directory has a recording is only verified again.
 """
@@ -20,7 +20,13 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.promise_check.recording import Recording
-from benchmarks.promise_check.report import PRINTED_VIOLATION_COUNT, count_coverage, find_violations, list_durations
+from benchmarks.promise_check.report import (
+    TIMING_PROMISES,
+    count_coverage,
+    find_violations,
+    format_violations,
+    list_durations,
+)
 from benchmarks.promise_check.run import record_run
 from streamscale.logs import configure_logging
 from tests.support.tools import extend_path
@@ -35,21 +41,20 @@ def check_seed(arguments, seed):
     if not path.exists():
         directory.mkdir(parents=True)
         fault_counts = arguments.faults_per_run, arguments.isolated_faults_per_run
-        path.write_bytes(msgspec.msgpack.encode(record_run(directory, seed, arguments.rate, *fault_counts)))
+        recording = record_run(directory, seed, arguments.rate, *fault_counts, arguments.fault_interval_s)
+        path.write_bytes(msgspec.msgpack.encode(recording))
     recording = msgspec.msgpack.decode(path.read_bytes(), type=Recording)
     violations = find_violations(recording)
-    for promise, descriptions in violations.items():
-        print(
-            f"seed {seed}: {len(descriptions)} violations of {promise}",
-            *descriptions[:PRINTED_VIOLATION_COUNT],
-            sep="\n  ",
-            flush=True,
-        )
+    loads = sorted(load for _, load in recording.load_samples)
+    heading = f"seed {seed}: load average per core: median {loads[len(loads) // 2]:.1f}, maximum {loads[-1]:.1f}"
+    print(heading, *format_violations(recording, violations), sep="\n  ", flush=True)
     if not violations:
         for name in ("minio", "etcd", "input", "output"):
             shutil.rmtree(directory / name, ignore_errors=True)
     counts = count_coverage(recording)
-    counts["violations"] = sum(map(len, violations.values()))
+    counts.update({"correctness violations": 0, "timing violations": 0})
+    for promise, descriptions in violations.items():
+        counts["timing violations" if promise in TIMING_PROMISES else "correctness violations"] += len(descriptions)
     return counts, list_durations(recording)
 
 
@@ -57,7 +62,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--runs", type=int, default=1)
-    parser.add_argument("--faults-per-run", type=int, default=105, help="overlapping faults, 3 s each")
+    parser.add_argument("--faults-per-run", type=int, default=105, help="overlapping faults")
+    parser.add_argument("--fault-interval-s", type=float, default=3, help="the mean time between them")
     parser.add_argument("--isolated-faults-per-run", type=int, default=7, help="further faults, about 15 s each")
     parser.add_argument("--rate", type=int, default=1000, help="steady events/s; the peak is twice that")
     parser.add_argument("--first-seed", type=int, default=0)
@@ -81,7 +87,7 @@ def main():
         print(f"{name}: {count:,}")
     for name, group in groupby(sorted(durations), itemgetter(0)):
         print(f"longest {name}: {max(duration_s for _, duration_s in group):.1f} s")
-    return bool(totals["violations"] or totals["unfinished runs"])
+    return bool(totals["correctness violations"] or totals["timing violations"] or totals["unfinished runs"])
 
 
 if __name__ == "__main__":

@@ -1,17 +1,22 @@
-"""A user who keeps rescaling, reconfiguring, upgrading and cancelling jobs, and draining nodes, through the API."""
+"""A user who keeps rescaling, reconfiguring, upgrading, rolling back and cancelling jobs, and draining nodes."""
 
 import random
+import re
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from functools import partial
 
 from benchmarks.promise_check.recording import Request
 from benchmarks.promise_check.workload import ACCOUNT_COUNT, JOBS, MAX_PARALLELISM
+from streamscale.cluster.api import RollbackRequest
 from streamscale.cluster.records import get_bounds
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from tests.support.cluster import submit_file
 
 JOB_WEIGHTS = {"pipeline": 8, "large": 3, "small-0": 2, "small-1": 1}
+REWIND_COMMAND = re.compile(r"`streamscale (repair-sink \S+ \S+ --rewind \S+)`")
 
 
 class Administrator:
@@ -52,6 +57,7 @@ class Administrator:
             self._exceed_bounds: 3,
             self._drain_node: 2,
             self._upgrade_job: 2,
+            self._roll_back_code: 1,
             self._cancel_and_resume_job: 1,
         }
         self._random.choices(list(weights), list(weights.values()))[0](job)
@@ -61,6 +67,14 @@ class Administrator:
         for status in self._retrying_client.list_jobs():
             if status.state in ("cancelling", "cancelled"):
                 self._upgrade_job(status.name)
+
+    def rewind_sinks(self):
+        """Run the commands that the latest status of the pipeline job prints."""
+        samples = [sample for sample in self._recording.samples[-len(JOBS) :] if sample.job == "pipeline"]
+        for arguments in REWIND_COMMAND.findall(samples[-1].reason) if samples else ():
+            self._recording.requests.append(Request(time.time(), "pipeline", "rewind", {"command": arguments}))
+            options = [*arguments.split(), "--directory", self._deployment.cluster.directory.root]
+            subprocess.run([sys.executable, "-m", "streamscale", *options], capture_output=True)
 
     def are_bounds_in_effect(self):
         for detail in map(self._retrying_client.get_job, JOBS):
@@ -93,6 +107,13 @@ class Administrator:
     def _upgrade_job(self, job):
         mode = "restart" if self._random.random() < 0.2 else "live"
         self._record_request(job, "submit", {"mode": mode}, partial(self.submit_job, job, mode))
+
+    def _roll_back_code(self, job):
+        def send_request():
+            versions = sorted(info.version for info in self._client.list_versions(job))
+            self._client.roll_back_job(job, RollbackRequest(expected_version=versions[-1], version=versions[0]))
+
+        self._record_request(job, "rollback", {}, send_request)
 
     def _cancel_and_resume_job(self, job):
         self._record_request(job, "cancel", {}, partial(self._client.cancel_job, job))

@@ -1,11 +1,12 @@
 """The system under test: three etcd members, MinIO, PostgreSQL, two controllers and three coordinators."""
 
-import fcntl
 import os
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from benchmarks.promise_check.disks import mount_disk
+from benchmarks.promise_check.network import ROLE_ENVIRONMENT, SERVICE_ADDRESS, create_network, get_address
 from benchmarks.promise_check.workload import NODE_DISK_MB
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
@@ -28,6 +29,14 @@ class Deployment:
     output_directory: Path
 
 
+class RoutedCluster(LocalCluster):
+    def start_controller(self):
+        process = super().start_controller()
+        self.controller_urls[-1] = self.controller_urls[-1].replace(SERVICE_ADDRESS, get_address(process.name))
+        self.directory.controller_urls.write_text("\n".join(self.controller_urls))
+        return process
+
+
 def create_tables(postgres):
     """Return the connection string of a new database with the tables of the pipeline job."""
     dsn = postgres.create_database()
@@ -38,21 +47,21 @@ def create_tables(postgres):
 
 @contextmanager
 def start_deployment(directory, seed):
+    create_network()
+    for name in ("minio", "output", "backup"):
+        mount_disk(directory / name)
     with ExitStack() as stack:
-        # Concurrent runs start their servers in turn, so that no two allocate a port that neither has bound yet.
-        lock_file = stack.enter_context((directory.parent / "ports.lock").open("w"))
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
         minio = MinioServer(directory / "minio")
         os.environ.update(minio.environment)
         etcd, postgres = LocalEtcdCluster(directory / "etcd"), PostgresServer()
         for server, stop in ((minio, minio.stop), (etcd, etcd.stop), (postgres, postgres.remove)):
             server.start()
             stack.callback(stop)
-        lock_file.close()
         dsn = create_tables(postgres)
         options = LocalClusterOptions(
             metadata_url=etcd.url,
             store_url=minio.create_url(),
+            environment=ROLE_ENVIRONMENT,
             node_size=NODE_SIZE,
             max_nodes=7,
             controller_count=2,
@@ -60,5 +69,5 @@ def start_deployment(directory, seed):
             time_scale=600,
             seed=seed,
         )
-        cluster = stack.enter_context(LocalCluster(directory / "cluster", options))
+        cluster = stack.enter_context(RoutedCluster(directory / "cluster", options))
         yield Deployment(cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output")

@@ -1,5 +1,6 @@
 """Records what `streamscale read`, the API, PostgreSQL and the file sink's directory return over time."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -7,18 +8,22 @@ import time
 import zlib
 from collections import Counter
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import msgspec
 import psycopg
 
+from benchmarks.promise_check.follower import Follower
 from benchmarks.promise_check.operations import list_compactions, list_prefetch_rounds
 from benchmarks.promise_check.recording import JobSample, Output
 from benchmarks.promise_check.workload import DEAD_LETTERS, JOBS
+from streamscale.checkpoint.manifest import Checkpoint
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.records import get_bounds
-from streamscale.errors import ClusterUnavailableError
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from streamscale.storage.factory import open_store
 from tests.support.services import run_sql
+from tests.support.waiting import wait_until
 
 SNAPSHOT_QUERY = """
 SELECT key, row_count, highest_count, coalesce(totals.count, 0)
@@ -28,47 +33,72 @@ LEFT JOIN totals USING (key)
 ROWS_QUERY = "SELECT (to_jsonb(items) - 'position' - 'inserted_at_s')::text, inserted_at_s FROM items ORDER BY position"
 
 
+def reduce_commit(commit):
+    checkpoint = commit.checkpoint
+    reduced = checkpoint and Checkpoint(checkpoint.epoch, checkpoint.generation, checkpoint.cut_time_s)
+    return msgspec.structs.replace(commit, checkpoint=reduced)
+
+
 class Observer:
     def __init__(self, deployment, recording):
         self._deployment = deployment
         self._recording = recording
         self._client = deployment.cluster.create_client(timeout_s=1)
+        self._followers = []
+        self._history = {job: {} for job in JOBS}
+        self.table_lock = threading.Lock()
 
     @contextmanager
     def follow_output(self, job, sink):
         output = self._recording.outputs[f"{job}/{sink}"] = Output()
+        follower = Follower(partial(self._start_reader, job, sink, "--follow"), output, JOBS[job].output_retention_s)
+        self._followers.append(follower)
+        follower.start()
+        try:
+            yield
+        finally:
+            if follower.process.poll() is not None:
+                self._recording.liveness_failures.append(f"`read --follow` of {job}/{sink} exited")
+            follower.stop()
 
-        def record_lines():
-            for line in process.stdout:
-                output.received_at_s.append(time.time())
-                output.followed.append(line)
+    def stop_followers(self):
+        for follower in self._followers:
+            if follower.process.poll() is not None:
+                self._recording.liveness_failures.append(f"{follower.process.args} exited")
+            follower.stop()
 
-        with self._start_reader(job, sink, "--follow") as process:
-            thread = threading.Thread(target=record_lines)
-            thread.start()
-            try:
-                yield
-            finally:
-                if process.poll() is not None:
-                    self._recording.liveness_failures.append(f"`read --follow` of {job}/{sink} exited")
-                process.kill()
-                thread.join()
+    def restart_followers(self):
+        """Return once they no longer need a controller."""
+        for follower in self._followers:
+            follower.start()
+        wait_until(lambda: all(follower.has_output for follower in self._followers), 120, "output after a restore")
 
     def sample_jobs(self):
-        with suppress(ClusterUnavailableError):
+        self._recording.load_samples.append((time.time(), os.getloadavg()[0] / os.cpu_count()))
+        with suppress(ClusterUnavailableError, InvalidInputError):  # no job exists after a loss of the metadata
             for job in JOBS:
-                detail = self._client.get_job(job)
+                requested_at_s, detail = time.time(), self._client.get_job(job)
                 groups = detail.graph.group_names.items()
                 parallelism = {name: detail.parallelism[group] for name, group in groups if detail.parallelism}
                 status, bounds = detail.status, get_bounds(detail.graph)
                 sample = JobSample(time.time(), job, status.state, status.reason, parallelism, bounds)
+                sample.freshness_s, sample.requested_at_s = status.freshness_s, requested_at_s
                 self._recording.samples.append(sample)
+
+    def sample_history(self, client=None):
+        """The API keeps only a job's last 200 entries."""
+        with suppress(*(() if client else (ClusterUnavailableError, InvalidInputError))):
+            for job, entries in self._history.items():
+                entries.update({entry.entry_id: entry for entry in (client or self._client).get_history(job)})
+                self._recording.history[job] = list(entries.values())
 
     def sample_sinks(self):
         for path in self._list_files():
             if path.name not in self._recording.file_checksums:
-                self._recording.file_checksums[path.name] = {zlib.crc32(path.read_bytes())}
-        with suppress(psycopg.OperationalError):
+                with suppress(FileNotFoundError):  # repair-sink has renamed it
+                    self._recording.file_modified_at_s[path.name] = path.stat().st_mtime
+                    self._recording.file_checksums[path.name] = {zlib.crc32(path.read_bytes())}
+        with self.table_lock, suppress(psycopg.OperationalError):
             rows = run_sql(self._deployment.dsn, SNAPSHOT_QUERY)
             self._recording.table_snapshots.append({row[0]: row[1:] for row in rows})
 
@@ -94,13 +124,13 @@ class Observer:
 
     def read_history(self):
         client = self._deployment.cluster.create_client()
-        self._recording.history = {job: client.get_history(job) for job in JOBS}
+        self.sample_history(client)
         store = open_store(self._deployment.cluster.access.store_url)
         operation_counts = Counter(list_prefetch_rounds(self._deployment.cluster.coordinators))
         for shard in {client.get_output_location(job).shard for job in JOBS}:
             commits = list(CommitReader(store, shard).read_commits())
             operation_counts.update(list_compactions(commits))
-            self._recording.commits += [msgspec.structs.replace(commit, checkpoint=None) for commit in commits]
+            self._recording.commits += map(reduce_commit, commits)
         self._recording.operation_counts = dict(operation_counts)
 
     def _reread_output(self, name, process):

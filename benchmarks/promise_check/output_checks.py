@@ -3,17 +3,15 @@
 Each function yields (promise, description) for every violation.
 """
 
+import math
 import random
 import zlib
 from collections import Counter, defaultdict
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 
-from benchmarks.promise_check.recording import decode_records
-from benchmarks.promise_check.workload import JOBS
-
-WINDOW_MS = 3000
-TIMER_DELAY_MS = 2000
+from benchmarks.promise_check.recording import decode_lines, decode_records, is_abandoned
+from benchmarks.promise_check.workload import JOBS, SOURCE_MAX_DELAY_MS, TIMER_DELAY_MS, WINDOW_MS
 
 
 def group_by_key(records):
@@ -122,6 +120,15 @@ def check_fired_records(name, results, rejected_ids, events):
     yield from check_values(name, members, [{**member, "key": events[member["id"]].item} for member in members])
 
 
+def compute_watermark_limits(events):
+    """Return, by event ID, the highest watermark that the earlier events of its own partition allow."""
+    latest_ms, limits_ms = defaultdict(int), []
+    for event in events:
+        limits_ms.append(math.inf if event.is_in_new_partition else latest_ms[event.partition] - SOURCE_MAX_DELAY_MS)
+        latest_ms[event.partition] = max(latest_ms[event.partition], event.time_ms)
+    return limits_ms
+
+
 def check_windows(recording):
     events, results = recording.events, decode_records(recording, "pipeline/window-output")
     rejected = [letter["record"] for letter in decode_records(recording, "pipeline/dead-letters")]
@@ -129,9 +136,10 @@ def check_windows(recording):
     late_ids = [record["id"] for record in rejected if not isinstance(record, str)]
     yield from check_exactly_once("dead letters", malformed_lines, recording.malformed_lines)
     yield from check_fired_records("windows", results, late_ids, events)
-    for event_id in late_ids:
-        if not events[event_id].may_be_late:
-            yield "event time", f"{events[event_id]} was in order, but was rejected as late"
+    limits_ms = compute_watermark_limits(events)
+    for event in (events[event_id] for event_id in late_ids):
+        if limits_ms[event.id] < (event.time_ms // WINDOW_MS + 1) * WINDOW_MS:
+            yield "event time", f"{event} was rejected as late; the watermark was at most {limits_ms[event.id]} ms"
     for key_results in group_by_key(results).values():
         for previous, result in pairwise(key_results):
             if result["end_ms"] <= previous["end_ms"]:
@@ -144,6 +152,7 @@ def check_windows(recording):
 
 def check_timers(recording):
     events, results = recording.events, decode_records(recording, "pipeline/timer-output")
+    limits_ms = compute_watermark_limits(events)
     yield from check_fired_records("timers", results, [], events)
     yield from check_source_order("timers", list_members(results), events)
     for result in results:
@@ -152,7 +161,7 @@ def check_timers(recording):
     for key_results in group_by_key(results).values():
         for previous, result in pairwise(key_results):
             for event in (events[event_id] for event_id in result["ids"]):
-                if event.time_ms <= previous["end_ms"] and not event.may_be_late:
+                if limits_ms[event.id] < previous["end_ms"]:
                     yield "event time", f"the timer of {previous['end_ms']} ms fired before {event}"
 
 
@@ -179,8 +188,30 @@ def check_immutability(recording):
             counts = f"{len(output.followed)} and {len(output.reread_checksums)} records"
             yield "immutable output", f"{name}: `read --follow` and a later `read` differ; they returned {counts}"
     for name, checksums in recording.file_checksums.items():
-        if len(checksums) > 1:
+        may_disappear = is_abandoned(recording, recording.file_modified_at_s.get(name, 0.0))
+        if len(checksums - {-1} if may_disappear else checksums) > 1:
             yield "immutable output", f"file {name} changed or disappeared"
+
+
+def check_restores(recording):
+    """A restore may replace only output that followed its backup, and that output must have been correct too."""
+    events = recording.events
+    for name, output in recording.outputs.items():
+        lines, (job, sink) = output.followed, name.split("/")
+        for abandoned in reversed(output.abandoned):
+            if not is_abandoned(recording, abandoned.received_at_s):
+                yield "immutable output", f"{name}: a restore replaced output of {abandoned.received_at_s:.2f}"
+            lines = lines[: abandoned.index] + abandoned.lines
+            if sink in ("user-output", "count-output"):
+                records = decode_lines(lines)
+                covered = [events[event_id] for event_id in sorted({record["id"] for record in records})]
+                compute_records = partial(compute_count_records, payload_bytes=JOBS[job].payload_bytes)
+                expected = compute_user_records(covered) if sink == "user-output" else compute_records(covered)
+                if group_by_key(records) != group_by_key(expected):
+                    yield "P1 wrong", f"{name}: the output before a restore, from {abandoned.received_at_s:.2f}"
+    for request in recording.requests:
+        if request.action == "rewind" and not any(restore.time_s < request.time_s for restore in recording.restores):
+            yield "liveness", f"status asked for {request} although no backup had been restored"
 
 
 def check_tables(recording):
@@ -189,14 +220,27 @@ def check_tables(recording):
         yield "PostgreSQL", "the inserted rows differ from the committed output"
     if group_by_key(recording.upserted_rows) != {key: records[-1:] for key, records in committed.items()}:
         yield "PostgreSQL", "the upserted rows are not the last committed record of each key"
-    for previous, snapshot in pairwise([{}, *recording.table_snapshots]):
+    for index, (previous, snapshot) in enumerate(pairwise([{}, *recording.table_snapshots])):
+        restores = [restore for restore in recording.restores if restore.snapshot_count <= index]
         for key, (row_count, highest_count, _) in snapshot.items():
             if row_count != highest_count:
                 yield "PostgreSQL", f"a query saw {row_count} rows of key {key}, with counts up to {highest_count}"
+        if any(restore.snapshot_count == index for restore in restores):  # the operator has deleted rows
+            continue
         for key, old_values in previous.items():
+            if any(restore.upserted_counts.get(key) == old_values[2] for restore in restores):
+                old_values = (*old_values[:2], 0)
             values = snapshot.get(key, (0, 0, 0))
             if any(value < old_value for value, old_value in zip(values, old_values, strict=True)):
                 yield "PostgreSQL", f"key {key} went back from {old_values} to {values}"
 
 
-OUTPUT_CHECKS = (check_keyed_outputs, check_windows, check_timers, check_retention, check_immutability, check_tables)
+OUTPUT_CHECKS = (
+    check_keyed_outputs,
+    check_windows,
+    check_timers,
+    check_retention,
+    check_immutability,
+    check_restores,
+    check_tables,
+)

@@ -15,7 +15,7 @@ class Event(msgspec.Struct):
     account: int
     item: int  # occurs in all partitions
     time_ms: int
-    may_be_late: bool = False  # its time is out of order, or its partition was created during the run
+    is_in_new_partition: bool = False  # the watermark does not wait for a partition that is yet to be discovered
     is_final: bool = False  # advances the watermark at the end of the run; its own window stays open
 
 
@@ -43,15 +43,35 @@ class JobSample(msgspec.Struct):
     reason: str
     parallelism: dict[str, int]  # by operator
     bounds: dict[str, tuple[int, int | None]]
+    freshness_s: float | None = None
+    requested_at_s: float = 0.0  # time_s is that of the response
+
+
+class Restore(msgspec.Struct):
+    """A restore of the checkpoint store, which abandons what was committed between backup_s and time_s."""
+
+    backup_s: float
+    time_s: float
+    snapshot_count: int  # the table snapshots that precede it
+    upserted_counts: dict[int, int]  # by key; these rows stay until they are written again
+
+
+class AbandonedOutput(msgspec.Struct):
+    """The lines that were at followed[index:] until a restore replaced them."""
+
+    index: int
+    lines: list[bytes]
+    received_at_s: float  # of the first line
 
 
 class Output(msgspec.Struct):
     """The lines of `streamscale read --with-metadata` for one sink."""
 
-    followed: list[bytes] = []  # from one `read --follow` that ran through all faults
+    followed: list[bytes] = []  # from `read --follow`, which only a restore restarts
     received_at_s: list[float] = []
     reread_checksums: list[int] = []  # of the lines of a new `read` at the end
     reread_at_s: float = 0.0  # when that `read` printed its first line
+    abandoned: list[AbandonedOutput] = []
 
 
 class Recording(msgspec.Struct):
@@ -65,9 +85,10 @@ class Recording(msgspec.Struct):
     outputs: dict[str, Output] = {}  # by "job/sink"
     samples: list[JobSample] = []
     history: dict[str, list[HistoryEntry]] = {}
-    commits: list[JobCommit] = []  # without their checkpoints
+    commits: list[JobCommit] = []  # their checkpoints have only the epoch, generation and time
     operation_counts: dict[str, int] = {}  # of compactions and prefetch rounds, by kind
     file_checksums: dict[str, set[int]] = {}  # every content that was seen under each name; -1 once it is missing
+    file_modified_at_s: dict[str, float] = {}  # by name
     file_records: list[dict[str, Any]] = []  # in the order of the file names
     file_written_at_s: list[float] = []  # per record
     table_rows: list[dict[str, Any]] = []  # in insertion order
@@ -76,10 +97,24 @@ class Recording(msgspec.Struct):
     # Per query: key -> (inserted rows, their highest count, the count of the upserted row).
     table_snapshots: list[dict[int, tuple[int, int, int]]] = []
     liveness_failures: list[str] = []
+    restores: list[Restore] = []
+    load_samples: list[tuple[float, float]] = []  # (time, the machine's one-minute load average per core)
+
+
+def is_abandoned(recording, time_s):
+    return any(restore.backup_s <= time_s <= restore.time_s for restore in recording.restores)
+
+
+def decode_lines(lines):
+    """Return their records, without the non-deterministic field."""
+    records = [msgspec.json.decode(line)["record"] for line in lines]
+    for record in records:
+        record.pop("worker_pids", None)
+    return records
 
 
 def decode_records(recording, name):
-    return [msgspec.json.decode(line)["record"] for line in recording.outputs[name].followed]
+    return decode_lines(recording.outputs[name].followed)
 
 
 def get_event_outputs(recording):

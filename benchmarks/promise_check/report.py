@@ -1,22 +1,49 @@
 """Verifies a recording, and counts what its run exercised."""
 
+import re
 from collections import Counter, defaultdict
 
 from benchmarks.promise_check.control_checks import CONTROL_CHECKS, list_rescales
+from benchmarks.promise_check.freshness_checks import check_reported_freshness
 from benchmarks.promise_check.output_checks import OUTPUT_CHECKS, count_expired_records
 from benchmarks.promise_check.timing_checks import TIMING_CHECKS, list_catch_ups, measure_gaps, measure_latencies
 from benchmarks.promise_check.workload import JOBS
 
 PRINTED_VIOLATION_COUNT = 10
+# An overloaded machine can cause these. It excuses no other violation.
+TIMING_PROMISES = (
+    "P4 freshness",
+    "P4 catch-up",
+    "output gap",
+    "freshness understated",
+    "freshness overstated",
+    "aborted rescale",
+)
 
 
 def find_violations(recording):
     """Return the descriptions of all violations, by promise."""
     violations = defaultdict(list)
-    for check in OUTPUT_CHECKS + CONTROL_CHECKS + TIMING_CHECKS:
+    for check in (*OUTPUT_CHECKS, *CONTROL_CHECKS, *TIMING_CHECKS, check_reported_freshness):
         for promise, description in check(recording):
             violations[promise].append(description)
     return dict(violations)
+
+
+def append_machine_load(recording, description):
+    """description names a Unix time, after "at"."""
+    time_s = float(re.findall(r"at (\d+\.\d+)", description)[-1])
+    _, load = min(recording.load_samples, key=lambda sample: abs(sample[0] - time_s))
+    return f"{description} (load average per core: {load:.1f})"
+
+
+def format_violations(recording, violations):
+    """Yield the lines of a report, with wrong answers before timing violations."""
+    for promise in sorted(violations, key=lambda promise: promise in TIMING_PROMISES):
+        is_timing = promise in TIMING_PROMISES
+        yield f"{'timing' if is_timing else 'correctness'}: {len(violations[promise])} violations of {promise}"
+        for description in violations[promise][:PRINTED_VIOLATION_COUNT]:
+            yield f"  {append_machine_load(recording, description) if is_timing else description}"
 
 
 def list_durations(recording):
@@ -54,8 +81,7 @@ def count_coverage(recording):
         if JOBS[job].is_autoscaled and rescale.old_parallelism != rescale.new_parallelism:
             counts["rescales started by the policy"] += 1
     for fault in recording.faults:
-        counts[f"faults of {fault.role}"] += 1
-        counts[f"faults by {fault.action}"] += 1
+        counts[f"faults of {fault.role}: {fault.action}"] += 1
         counts["faults during another fault"] += any(
             other.start_s < fault.start_s < other.end_s for other in recording.faults
         )

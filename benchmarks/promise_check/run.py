@@ -5,10 +5,12 @@ from contextlib import ExitStack
 
 from benchmarks.promise_check.administrator import Administrator
 from benchmarks.promise_check.background import repeat_in_background
+from benchmarks.promise_check.backups import BackupOperator
 from benchmarks.promise_check.deployment import start_deployment
 from benchmarks.promise_check.faults import FaultInjector
 from benchmarks.promise_check.observers import Observer
 from benchmarks.promise_check.recording import Recording, get_event_outputs
+from benchmarks.promise_check.targets import TargetCatalog
 from benchmarks.promise_check.timing_checks import FRESHNESS_TARGET_S, has_caught_up
 from benchmarks.promise_check.workload import JOBS, Producer
 from tests.support.waiting import wait_until
@@ -19,7 +21,7 @@ RECOVERY_TIMEOUT_S = 90
 FINAL_OUTPUT_DELAY_S = 8
 
 
-def record_run(directory, seed, steady_rate, overlapping_count, isolated_count):
+def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, fault_interval_s):
     recording = Recording(steady_rate)
 
     def expect_condition(condition, description):
@@ -52,7 +54,8 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count):
         cluster, observer = deployment.cluster, Observer(deployment, recording)
         producer = Producer(deployment.input_directory, recording, seed)
         administrator = Administrator(deployment, recording, seed)
-        injector = FaultInjector(deployment, recording, seed)
+        backups = BackupOperator(deployment, recording, observer, administrator)
+        injector = FaultInjector(deployment, TargetCatalog(deployment, producer, backups, seed), recording, seed)
         with ExitStack() as observers:
             for name, job in JOBS.items():
                 administrator.submit_job(name)
@@ -60,11 +63,13 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count):
                     observers.enter_context(observer.follow_output(name, sink))
             observers.enter_context(repeat_in_background(observer.sample_jobs, 0.5))
             observers.enter_context(repeat_in_background(observer.sample_sinks, 2))
+            observers.enter_context(repeat_in_background(observer.sample_history, 15))
+            observers.enter_context(repeat_in_background(administrator.rewind_sinks, 1))
             with repeat_in_background(producer.append_due_events, 0.1):
                 run_steady_period()
                 producer.is_steady = False
                 with repeat_in_background(administrator.send_random_request, 0.4):
-                    injector.inject_overlapping_faults(overlapping_count)
+                    injector.inject_overlapping_faults(overlapping_count, fault_interval_s)
                 producer.is_steady = True
                 administrator.resume_cancelled_jobs()
                 run_steady_period()

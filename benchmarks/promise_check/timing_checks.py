@@ -4,14 +4,15 @@ from bisect import bisect_left, bisect_right
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from benchmarks.promise_check.recording import decode_records, get_event_outputs
-from benchmarks.promise_check.workload import DEAD_LETTERS
+from benchmarks.promise_check.recording import decode_lines, decode_records, get_event_outputs
+from benchmarks.promise_check.workload import DEAD_LETTERS, SOURCE_MAX_DELAY_MS
 
 FRESHNESS_TARGET_S = 5.0
 CAUGHT_UP_LAG_S = 3.0
 MAX_GAP_S = 10.0
 MAX_FAILOVER_GAP_S = 6.0  # after the loss of a node or of a coordinator
-SOURCE_MAX_DELAY_MS = 1000
+# Seconds of lag that a job must recover per second: its spare capacity at a utilization of 0.75.
+MIN_CATCH_UP_RATE = 0.25
 
 
 class CatchUp(NamedTuple):
@@ -95,8 +96,8 @@ def may_block_job(fault, job):
     """Return whether the documentation allows job to wait until fault ends."""
     return (
         fault.role in ("minio", "everything")
-        or (fault.role in ("worker", "workers") and fault.action == "pause")  # shorter than the agent's hang timeout
-        or (fault.role == "postgres" and job == "pipeline")
+        or (fault.role, fault.action) == ("node", "full-disk")
+        or (job == "pipeline" and (fault.role in ("postgres", "output") or fault.action == "partition-postgres"))
         or (fault.role.endswith("+node") and job == "large")  # its state may need a new node, and none can start
     )
 
@@ -107,17 +108,22 @@ def measure_gap(received_at_s, start_s, end_s):
     return max(later_s - earlier_s for earlier_s, later_s in pairwise([start_s, *times_s, end_s]))
 
 
-def measure_gaps(recording):
+def list_isolated_faults(recording):
     """A fault's measurement ends at the next fault, which waits until all jobs have caught up."""
     faults = [fault for fault in recording.faults if fault.is_isolated]
     ends_s = [*(fault.start_s for fault in faults), recording.appended_at_s[-1]][1:]
+    return list(zip(faults, ends_s, strict=True))
+
+
+def measure_gaps(recording):
     for job, output in get_event_outputs(recording).items():
         for start_s, end_s in recording.steady_periods[1:]:
             gap_s = measure_gap(output.received_at_s, start_s, end_s)
             yield Gap("the overlapping faults", job, start_s, gap_s, MAX_GAP_S)
-        for fault, end_s in zip(faults, ends_s, strict=True):
+        for fault, end_s in list_isolated_faults(recording):
             start_s = fault.end_s if may_block_job(fault, job) else fault.start_s
-            limit_s = MAX_FAILOVER_GAP_S if fault.role in ("node", "coordinator") else MAX_GAP_S
+            is_failover = fault.role in ("node", "coordinator") and not may_block_job(fault, job)
+            limit_s = MAX_FAILOVER_GAP_S if is_failover else MAX_GAP_S
             gap_s = measure_gap(output.received_at_s, start_s, end_s)
             yield Gap(f"{fault.role} {fault.action}", job, start_s, gap_s, limit_s)
 
@@ -134,4 +140,24 @@ def check_gaps(recording):
             yield "output gap", f"{job}: no output for {gap_s:.1f} s after {cause} at {start_s:.2f}; limit {limit_s} s"
 
 
-TIMING_CHECKS = (check_freshness, check_gaps)
+def check_catch_up(recording):
+    """From the start of steady load or of an isolated fault, lag may grow by MAX_GAP_S. It must then fall steadily."""
+    for job, output in get_event_outputs(recording).items():
+        periods = recording.steady_periods + [
+            (fault.end_s if may_block_job(fault, job) else fault.start_s, end_s)
+            for fault, end_s in list_isolated_faults(recording)
+        ]
+        appended_at_s = [recording.appended_at_s[record["id"]] for record in decode_lines(output.followed)]
+        for start_s, end_s in periods:
+            first, last = (bisect_right(output.received_at_s, time_s) for time_s in (start_s, end_s))
+            initial_lag_s = start_s - min([start_s, *appended_at_s[first:]])
+            for due_s, time_s in zip(appended_at_s[first:last], output.received_at_s[first:last], strict=False):
+                recovered_s = MIN_CATCH_UP_RATE * max(0, time_s - start_s - MAX_GAP_S)
+                limit_s = max(FRESHNESS_TARGET_S, initial_lag_s + MAX_GAP_S - recovered_s)
+                if time_s - due_s > limit_s:
+                    lags = f"{initial_lag_s:.1f} s behind at {start_s:.2f}, and {time_s - due_s:.1f} s behind"
+                    yield "P4 catch-up", f"{job}: {lags} {time_s - start_s:.1f} s later; limit {limit_s:.1f} s"
+                    break
+
+
+TIMING_CHECKS = (check_freshness, check_gaps, check_catch_up)

@@ -3,6 +3,8 @@
 import math
 import os
 import random
+import shutil
+import threading
 import time
 from collections import defaultdict
 from dataclasses import dataclass
@@ -16,18 +18,29 @@ INITIAL_PARTITION_COUNT = 6
 MAX_PARTITION_COUNT = 10
 ACCOUNT_COUNT = 10_000
 ITEM_COUNT = 200
-FINAL_EVENT_DELAY_S = 7  # over a window, a timer and the source's max_delay_s together
 TRAFFIC_PERIOD_S = 70
 MAX_PARALLELISM = 4
 NODE_DISK_MB = 96
 DEAD_LETTERS = "dead-letters"
+# As in jobs/pipeline.py.
+SOURCE_MAX_DELAY_MS = 1000
+WINDOW_MS = 3000
+TIMER_DELAY_MS = 2000
+# (lowest, highest) delay of an event's time -> weight.
+DELAY_WEIGHTS = {
+    (0, 0): 900,
+    (1, SOURCE_MAX_DELAY_MS): 40,
+    (SOURCE_MAX_DELAY_MS - 20, SOURCE_MAX_DELAY_MS + 20): 30,
+    (SOURCE_MAX_DELAY_MS, SOURCE_MAX_DELAY_MS + WINDOW_MS): 25,
+    (20_000, 20_000): 5,
+}
 
 
 @dataclass(frozen=True)
 class JobDefinition:
     file_name: str = "counter.py"
     # The first operator of each forward group, with the others.
-    groups: tuple[tuple[str, ...], ...] = (("events",), ("counts", "count-output"))
+    groups: tuple[tuple[str, ...], ...] = (("events",), ("counts", "stamps", "count-output"))
     sinks: tuple[str, ...] = ("count-output",)
     checkpoint_interval_s: float = 1.0
     is_autoscaled: bool = False
@@ -68,7 +81,7 @@ JOBS = {
 
 
 class Producer:
-    """Appends skewed events, with some late ones, malformed lines, half-written lines and new partitions."""
+    """Appends skewed events, with late and barely late ones, malformed lines, half-written lines and new partitions."""
 
     def __init__(self, directory, recording, seed):
         self.is_steady = True
@@ -77,6 +90,7 @@ class Producer:
         self._random = random.Random(f"input-{seed}")
         self._partition_count = INITIAL_PARTITION_COUNT
         self._produced_until_s = None
+        self._file_lock = threading.Lock()
         directory.mkdir()
         self._append_events([self._create_event(partition) for partition in range(self._partition_count)])
 
@@ -93,20 +107,28 @@ class Producer:
         self._append_events(list(map(self._create_event, partitions)))
 
     def append_final_events(self):
-        """Close every earlier window and timer. A future time would not: a watermark does not pass the clock."""
-        time.sleep(FINAL_EVENT_DELAY_S)
+        """Advance the watermark past all windows and timers. It cannot pass the clock, so this waits for them."""
+        time.sleep((WINDOW_MS + SOURCE_MAX_DELAY_MS) / 1000 + 0.1)
         events = list(map(self._create_event, range(self._partition_count)))
-        time_ms = round(time.time() * 1000)
         for event in events:
-            event.item, event.time_ms, event.is_final = ITEM_COUNT, time_ms, True
+            event.item, event.time_ms, event.is_final = ITEM_COUNT, round(time.time() * 1000), True
         self._append_events(events)
+
+    def rotate_file(self, partition, action):
+        """Rotate as logrotate does; action is "rename" or "copytruncate"."""
+        path = self._directory / f"{partition}.jsonl"
+        with self._file_lock:
+            for number in range(len(list(self._directory.glob(f"{path.name}.*"))), 0, -1):
+                os.rename(f"{path}.{number}", f"{path}.{number + 1}")
+            (os.rename if action == "rename" else shutil.copy)(path, f"{path}.1")
+            path.write_bytes(b"")
 
     def _draw_skewed(self, count):
         return int(count ** self._random.random()) - 1
 
     def _create_event(self, partition):
         account = self._draw_skewed(ACCOUNT_COUNT // MAX_PARTITION_COUNT) * MAX_PARTITION_COUNT + partition
-        delay_ms = 20_000 if self._random.random() < 0.005 else 0
+        delay_ms = self._random.randint(*self._random.choices(list(DELAY_WEIGHTS), DELAY_WEIGHTS.values())[0])
         event = Event(
             id=len(self._recording.events),
             partition=partition,
@@ -114,7 +136,7 @@ class Producer:
             account=account,
             item=self._draw_skewed(ITEM_COUNT),
             time_ms=round(time.time() * 1000) - delay_ms,
-            may_be_late=bool(delay_ms) or partition >= INITIAL_PARTITION_COUNT,
+            is_in_new_partition=partition >= INITIAL_PARTITION_COUNT,
         )
         self._recording.events.append(event)
         self._recording.appended_at_s.append(0.0)
@@ -130,7 +152,7 @@ class Producer:
                 self._recording.malformed_lines.append(f"malformed after {appended[-1].id}")
                 content += f"{self._recording.malformed_lines[-1]}\n".encode()
             split_index = self._random.randrange(len(content))
-            with (self._directory / f"{partition}.jsonl").open("ab") as file:
+            with self._file_lock, (self._directory / f"{partition}.jsonl").open("ab") as file:
                 for chunk in (content[:split_index], content[split_index:]):
                     file.write(chunk)
                     file.flush()

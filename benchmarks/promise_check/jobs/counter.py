@@ -1,5 +1,9 @@
-"""Counts events per account with the batch API. Each event costs cost_ms, and rotates its key's preloaded payload."""
+"""Counts events per account with the batch API. Each event costs cost_ms, and rotates its key's preloaded payload.
 
+Two forward-linked operators add their process IDs to each record, which also makes the output non-deterministic.
+"""
+
+import os
 import random
 import time
 import zlib
@@ -28,7 +32,12 @@ def count_events(batch, state):
         digests.append(zlib.crc32(payloads[key_index]))
     state["payload"] = payloads
     rows = zip(batch.keys.tolist(), batch["id"].tolist(), counts.tolist(), digests, strict=True)
-    return batch.with_records([dict(zip(("key", "id", "count", "digest"), row, strict=True)) for row in rows])
+    fields = ("key", "id", "count", "digest")
+    return batch.with_records([dict(zip(fields, row, strict=True), worker_pids=[os.getpid()]) for row in rows])
+
+
+def add_worker_pid(record):
+    return {**record, "worker_pids": [*record["worker_pids"], os.getpid()]}
 
 
 events = job.source("events", JsonLinesSource(parameters["input"], key="account"), max_parallelism=4)
@@ -40,4 +49,4 @@ events.process_batches(
     initialize=initialize_payloads,
     max_parallelism=4,
     initial_parallelism=int(parameters["parallelism"]),
-).sink("count-output")
+).map("stamps", add_worker_pid).sink("count-output")

@@ -1,0 +1,76 @@
+"""Backs up and restores the stores of a deployment by following docs/backup.md."""
+
+import shutil
+import subprocess
+import time
+
+from benchmarks.promise_check.recording import Restore
+from benchmarks.promise_check.workload import JOBS
+from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
+from tests.support.services import run_sql
+
+RESTORE_ACTIONS = ("restore-both-stores", "restore-metadata", "restore-both-stores", "lose-metadata")
+
+
+def copy_directory(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
+
+
+class BackupOperator:
+    def __init__(self, deployment, recording, observer, administrator):
+        self._deployment = deployment
+        self._recording = recording
+        self._observer = observer
+        self._administrator = administrator
+        self._directory = deployment.cluster.directory.root.parent
+        self._backup_time_s = 0.0
+        self._last_row_position = 0
+
+    def stop_cluster(self):
+        cluster = self._deployment.cluster
+        for process in cluster.controllers + cluster.coordinators:
+            process.kill()
+        for process in cluster.get_agents().values():
+            process.kill()
+        for index in range(MEMBER_COUNT):
+            self._deployment.etcd.kill_member(index)
+        self._deployment.minio.stop()
+
+    def resume_cluster(self, action):
+        """Carry out action, "backup" or one of RESTORE_ACTIONS, on the stopped cluster, and start it."""
+        cluster, directory = self._deployment.cluster, self._directory
+        if action == "backup":
+            self._create_backup()
+        elif action == "lose-metadata":
+            for member_directory in directory.glob("etcd/*/"):
+                shutil.rmtree(member_directory)
+        else:
+            copy_directory(directory / "backup/etcd", directory / "etcd")
+        if action == "restore-both-stores":
+            self._restore_checkpoint_store()
+        self._deployment.minio.start()
+        self._deployment.etcd.start()
+        for process in [*cluster.get_agents().values(), *cluster.coordinators, *cluster.controllers]:
+            process.start()
+        if action == "lose-metadata":
+            for name in JOBS:
+                self._administrator.submit_job(name)
+        if action == "restore-both-stores":
+            cluster.create_client(timeout_s=120).list_jobs()
+            self._observer.restart_followers()
+
+    def _create_backup(self):
+        self._backup_time_s = time.time()
+        copy_directory(self._directory / "etcd", self._directory / "backup/etcd")
+        copy_directory(self._directory / "minio/data", self._directory / "backup/minio")
+        [(self._last_row_position,)] = run_sql(self._deployment.dsn, "SELECT coalesce(max(position), 0) FROM items")
+
+    def _restore_checkpoint_store(self):
+        self._observer.stop_followers()
+        copy_directory(self._directory / "backup/minio", self._directory / "minio/data")
+        with self._observer.table_lock:
+            run_sql(self._deployment.dsn, "DELETE FROM items WHERE position > %s", [self._last_row_position])
+            upserted_counts = dict(run_sql(self._deployment.dsn, "SELECT key, count FROM totals"))
+            snapshot_count = len(self._recording.table_snapshots)
+            self._recording.restores.append(Restore(self._backup_time_s, time.time(), snapshot_count, upserted_counts))

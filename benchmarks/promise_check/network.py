@@ -1,0 +1,96 @@
+"""Gives each role process its own network namespace, behind a router namespace that can drop packets. Needs root.
+
+The run's own namespace has the clients, MinIO, etcd and PostgreSQL. All addresses are in 127.0.0.0/8, routed with
+route_localnet, so the servers of the test suite work unchanged. Nothing connects these namespaces to the host's.
+"""
+
+import ctypes
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from benchmarks.promise_check.disks import mount_disk
+
+CLONE_NEWNS = 0x20000
+CLONE_NEWNET = 0x40000000
+SERVICE_ADDRESS = "127.0.0.1"
+GATEWAY_ADDRESS = "192.0.2.1"
+NAMESPACE_COUNT = 200
+# The first namespaces belong to the controllers and coordinators. Nodes use the others in rotation.
+PERMANENT_COUNT = 5
+PROCESS_NAMES_PATH = Path("/run/process-names")
+ROLE_ENVIRONMENT = {
+    "STREAMSCALE_PRELOAD": f"{__name__}:enter_role_namespace",
+    "PYTHONPATH": os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(Path(__file__).parents[2])])),
+}
+ENABLE_ROUTING = "cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet"
+
+
+def call_libc(function_name, *arguments):
+    if getattr(ctypes.CDLL(None, use_errno=True), function_name)(*arguments):
+        raise OSError(ctypes.get_errno(), f"{function_name}: {os.strerror(ctypes.get_errno())}; the check needs root")
+
+
+def run_ip_commands(namespace, commands, setup="true"):
+    prefix = ["nsenter", f"--net=/run/netns/{namespace}"] if namespace else []
+    subprocess.run([*prefix, "sh", "-ec", f"{setup}; ip -batch -"], input="\n".join(commands), text=True, check=True)
+
+
+def create_network():
+    """Move this process, which must have one thread, into new network and mount namespaces, and build the network."""
+    call_libc("unshare", CLONE_NEWNET | CLONE_NEWNS)
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    subprocess.run(["mount", "--types", "tmpfs", "tmpfs", "/run"], check=True)
+    addresses = {f"host{index}": format_address(index) for index in range(NAMESPACE_COUNT)}
+    run_ip_commands(None, [f"netns add {namespace}" for namespace in ("router", *addresses)])
+    addresses[None] = SERVICE_ADDRESS
+    commands = ["link set lo up", "address flush dev lo", f"address add {GATEWAY_ADDRESS} dev lo"]
+    for index, (namespace, address) in enumerate(addresses.items()):
+        commands += [
+            f"link add port{index} up type veth peer name eth0 netns {namespace or os.getpid()}",
+            f"route add {address} dev port{index}",
+        ]
+    run_ip_commands("router", commands, f"{ENABLE_ROUTING}; echo 1 > ip_forward")
+    for namespace, address in addresses.items():
+        commands = ["link set lo up", "address flush dev lo", f"address add {address} dev eth0 scope global"]
+        commands += ["link set eth0 up", f"route add default via {GATEWAY_ADDRESS} dev eth0 onlink"]
+        run_ip_commands(namespace, commands, ENABLE_ROUTING)
+
+
+def format_address(namespace_index):
+    return f"127.1.0.{namespace_index + 1}"
+
+
+def assign_namespace(process_name):
+    """Return the index of the process's namespace, which is the same in every process that asks."""
+    with PROCESS_NAMES_PATH.open("a") as file:
+        file.write(f"{process_name}\n")
+    index = list(dict.fromkeys(PROCESS_NAMES_PATH.read_text().split())).index(process_name)
+    return min(index, PERMANENT_COUNT + (index - PERMANENT_COUNT) % (NAMESPACE_COUNT - PERMANENT_COUNT))
+
+
+def get_address(process_name):
+    return format_address(assign_namespace(process_name))
+
+
+def enter_role_namespace():
+    """The preload function of every cluster process. An agent also gets its own disk, and its workers inherit both."""
+    if "streamscale.cluster.role_main" not in sys.orig_argv:
+        return
+    spec_path = Path(os.environ["STREAMSCALE_PID_FILE"]).with_suffix(".json")
+    index = assign_namespace(spec_path.stem)
+    with open(f"/run/netns/host{index}") as file:
+        call_libc("setns", file.fileno(), CLONE_NEWNET)
+    spec = json.loads(spec_path.read_text())
+    spec["config"]["access"].update(bind_host=format_address(index), advertise_host=format_address(index))
+    if data_directory := spec["config"].get("data_directory"):
+        mount_disk(Path(data_directory))
+    spec_path.with_suffix(".new").write_text(json.dumps(spec))
+    spec_path.with_suffix(".new").replace(spec_path)
+
+
+def set_packet_drops(selectors, is_enabled):
+    """Start or stop discarding the packets that match the `ip rule` selectors. Their sender gets no error."""
+    run_ip_commands("router", [f"rule {'add' if is_enabled else 'delete'} {item} blackhole" for item in selectors])

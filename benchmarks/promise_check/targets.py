@@ -1,0 +1,150 @@
+"""Lists the possible targets of each kind of fault, with the functions that apply and undo it."""
+
+import random
+import signal
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from functools import partial
+from typing import NamedTuple
+
+import psutil
+
+from benchmarks.promise_check.disks import corrupt_files, fill_disk
+from benchmarks.promise_check.network import SERVICE_ADDRESS, get_address, set_packet_drops
+from benchmarks.promise_check.workload import INITIAL_PARTITION_COUNT
+from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
+from streamscale.scenario.bench.fault_operations import get_member_operations, get_process_operations
+
+SLOW_SPEED_RANGE = (0.1, 0.6)
+
+
+class Target(NamedTuple):
+    name: str
+    apply: Callable[[], None]
+    undo: Callable[[], None] = lambda: None
+
+
+class TargetCatalog:
+    def __init__(self, deployment, producer, backups, seed):
+        self._deployment = deployment
+        self._cluster = deployment.cluster
+        self._producer = producer
+        self._backups = backups
+        self._random = random.Random(f"catalog-{seed}")
+
+    def list_targets(self, role, action):
+        cluster, etcd = self._cluster, self._deployment.etcd
+        agents = list(cluster.get_agents().values())
+        if "+" in role:
+            first_role, second_role = role.split("+")
+            outage = self.list_targets(first_role, "kill")
+            return [
+                combine_targets(target.name, [*outage, target]) for target in self.list_targets(second_role, action)
+            ]
+        match role:
+            case "worker":
+                workers = [worker for agent in agents for worker in list_workers(agent)]
+                return [create_worker_target(f"worker-{worker.pid}", [worker], action) for worker in workers]
+            case "workers":
+                by_node = {agent.name: list_workers(agent) for agent in agents}
+                return [create_worker_target(name, workers, action) for name, workers in by_node.items() if workers]
+            case "node" | "coordinator" | "controller":
+                processes = {"node": agents, "coordinator": cluster.coordinators, "controller": cluster.controllers}
+                targets = [
+                    self._create_role_target(process, action) for process in processes[role] if process.get_pid()
+                ]
+                return list(filter(None, targets))
+            case "controllers":
+                return [combine_targets(role, self.list_targets("controller", action))]
+            case "etcd-leader":
+                return [] if "etcd" in self._active else [create_member_target(etcd, etcd.get_leader_index(), action)]
+            case "etcd-cluster":
+                members = [create_member_target(etcd, index, action) for index in range(MEMBER_COUNT)]
+                return [combine_targets("etcd", members)]
+            case "minio" | "output" if action == "full-disk":
+                return [create_disk_target(role, cluster.directory.root.parent / role)]
+            case "input":
+                rotate_file = partial(self._producer.rotate_file, action=action)
+                return [
+                    Target(f"{index}.jsonl", partial(rotate_file, index)) for index in range(INITIAL_PARTITION_COUNT)
+                ]
+            case "everything" if action not in ("kill", "wipe"):
+                return [Target(role, self._backups.stop_cluster, partial(self._backups.resume_cluster, action))]
+            case "minio" | "postgres":
+                server = getattr(self._deployment, role)
+                if action == "pause":
+                    return [Target(role, server.process.pause, server.process.resume)]
+                return [Target(role, server.stop, server.start)]
+            case "everything":
+                roles = ("minio", "postgres", "etcd-cluster", "coordinator", "controller")
+                targets = [target for role in roles for target in self.list_targets(role, "kill")]
+                return [combine_targets("everything", targets + self.list_targets("node", action))]
+        raise ValueError(f"unknown role {role!r}")
+
+    def _create_role_target(self, process, action):
+        if action == "full-disk":
+            return create_disk_target(process.name, process.data_directory)
+        if action == "corrupt-files":
+            return Target(process.name, partial(corrupt_files, process.data_directory, self._random))
+        if not action.startswith("partition"):
+            operations = get_process_operations(self._cluster, process, self._random.uniform(*SLOW_SPEED_RANGE))
+            return Target(process.name, *operations[action])
+        if selectors := self._list_packet_selectors(process.name, action):
+            return Target(process.name, *(partial(set_packet_drops, selectors, value) for value in (True, False)))
+        return None
+
+    def _list_packet_selectors(self, name, action):
+        address, deployment = get_address(name), self._deployment
+        to_service = f"from {address} to {SERVICE_ADDRESS} dport"
+        peers = sorted({get_address(node_id) for node_id in self._cluster.get_agents()} - {address})
+        coordinators = [get_address(process.name) for process in self._cluster.coordinators]
+        return {
+            "partition": [f"from {address}", f"to {address}"],
+            "partition-outgoing": [f"from {address}"],
+            "partition-incoming": [f"to {address}"],
+            "partition-store": [f"{to_service} {deployment.minio.port}"],
+            # Requests on open connections take effect, but their responses are lost.
+            "partition-store-responses": [f"from {SERVICE_ADDRESS} sport {deployment.minio.port} to {address}"],
+            "partition-metadata": [f"{to_service} {url.split(':')[-1]}" for url in deployment.etcd.url.split(",")],
+            "partition-postgres": [f"{to_service} {deployment.postgres.port}"],
+            "partition-one-node": peers and [f"from {address} to {self._random.choice(peers)}"],
+            "partition-all-nodes": [f"from {address} to {peer}" for peer in peers],
+            "partition-coordinators": [f"from {address} to {coordinator}" for coordinator in coordinators],
+        }[action]
+
+
+def create_disk_target(name, directory):
+    stack = ExitStack()
+    return Target(name, lambda: stack.enter_context(fill_disk(directory)), stack.close)
+
+
+def list_workers(agent):
+    """Return the children of the agent's fork server."""
+    with suppress(psutil.NoSuchProcess):
+        if pid := agent.get_pid():
+            return [worker for child in psutil.Process(pid).children() for worker in child.children()]
+    return []
+
+
+def create_worker_target(name, workers, action):
+    def send_signal(signal_number):
+        for worker in workers:
+            with suppress(psutil.NoSuchProcess):
+                worker.send_signal(signal_number)
+
+    signal_number = signal.SIGKILL if action == "kill" else signal.SIGSTOP
+    return Target(name, partial(send_signal, signal_number), partial(send_signal, signal.SIGCONT))
+
+
+def create_member_target(etcd, index, action):
+    return Target("etcd", *get_member_operations(etcd, index)[action])
+
+
+def combine_targets(name, targets):
+    def call_concurrently(functions):
+        with ThreadPoolExecutor(len(functions)) as executor:
+            list(executor.map(lambda function: function(), functions))
+
+    _, apply_functions, undo_functions = zip(*targets, strict=True)
+    return Target(name, partial(call_concurrently, apply_functions), partial(call_concurrently, undo_functions))
