@@ -8,9 +8,20 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.promise_check import output_checks as oracle
-from benchmarks.promise_check.recording import Event, Fault, JobSample, Output, Recording, Request
+from benchmarks.promise_check.freshness_checks import check_reported_freshness
+from benchmarks.promise_check.recording import (
+    AbandonedOutput,
+    Event,
+    Fault,
+    JobSample,
+    Output,
+    Recording,
+    Request,
+    Restore,
+)
 from benchmarks.promise_check.report import find_violations
-from streamscale.checkpoint.manifest import Deployment, JobCommit, RescaleRecord
+from benchmarks.promise_check.timing_checks import check_catch_up
+from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, RescaleRecord
 from streamscale.cluster.api import HistoryEntry
 from streamscale.graph.assignment import Assignment, Slot
 
@@ -19,7 +30,7 @@ BOUNDS = {"events": (1, 4), "counts": (1, 4)}
 
 def build_output(records):
     """The lines stay decoded, so that a test can modify them. verify_recording encodes them."""
-    lines = [{"record": record} for record in records]
+    lines = [{"epoch": 1, "record": record} for record in records]
     return Output(copy.deepcopy(lines), [1.0] * len(lines), [zlib.crc32(msgspec.json.encode(line)) for line in lines])
 
 
@@ -42,6 +53,10 @@ def build_rescale_commits(job, subtask_count):
     ]
 
 
+def build_count_records(events):
+    return [{**record, "worker_pids": [10, 10]} for record in oracle.compute_count_records(events, 8)]
+
+
 def build_recording():
     events = [Event(index, 0, "user", 0, 7, 1000 * index) for index in range(6)]
     users = oracle.compute_user_records(events)
@@ -54,12 +69,12 @@ def build_recording():
             {"key": 7, "end_ms": 6000, "ids": [3, 4, 5]},
         ],
         "pipeline/timer-output": [
-            {"key": 7, "end_ms": 2000, "ids": [0, 1, 2]},
-            {"key": 7, "end_ms": 5000, "ids": [3, 4, 5]},
+            {"key": 7, "end_ms": 2000, "ids": [0, 1, 2, 3]},
+            {"key": 7, "end_ms": 6000, "ids": [4, 5]},
         ],
         "pipeline/dead-letters": [{"record": "malformed"}],
-        "small-0/count-output": oracle.compute_count_records(events, 8),
-        "small-1/count-output": oracle.compute_count_records(events, 8),
+        "small-0/count-output": build_count_records(events),
+        "small-1/count-output": build_count_records(events),
     }
     entry = HistoryEntry(
         entry_id="first", time_s=20, action="rescale", reason="", outcome="committed", pause_s=0, lag_window_s=0
@@ -102,7 +117,7 @@ def reject_on_time_event(recording):
 
 
 def fire_timer_early(recording):
-    get_record(recording, "timer-output", 1).update(end_ms=4000, ids=[2, 3, 4, 5])
+    get_record(recording, "timer-output", 1).update(end_ms=5000, ids=[3, 4, 5])
     get_record(recording, "timer-output", 0)["ids"].pop()
 
 
@@ -129,7 +144,44 @@ def expire_records(recording, record_count, reread_at_s):
     del output.reread_checksums[:record_count]
 
 
+def reject_delayed_event(recording, latest_time_ms):
+    """Event 5 is in the window that ends at 3000 ms, and follows an event of latest_time_ms."""
+    recording.events[4].time_ms, recording.events[5].time_ms = latest_time_ms, 2999
+    get_record(recording, "window-output", 1)["ids"].pop()
+    letter = {"record": {"record": {"id": 5}}}
+    get_lines(recording, "dead-letters").append(letter)
+    for output in recording.outputs.values():
+        output.reread_checksums = [zlib.crc32(msgspec.json.encode(line)) for line in output.followed]
+
+
+def set_worker_pids(recording, *worker_pids):
+    recording.commits.append(JobCommit("small-0", 1, 0.0, Checkpoint(1, 1, 0.0), build_deployment(2)))
+    for line, pids in zip(recording.outputs["small-0/count-output"].followed, worker_pids, strict=False):
+        line["record"]["worker_pids"] = pids
+
+
+def abort_rescale(recording, has_cause=True, is_applied=False, **entry_fields):
+    commit = recording.commits.pop()
+    rescale = replace(commit.rescale, outcome="aborted", ended_at_s=21.0)
+    recording.commits.append(replace(commit, rescale=rescale, deployment=commit.deployment if is_applied else None))
+    entry_fields = {"outcome": "aborted", "outcome_reason": "a worker exited", **entry_fields}
+    recording.history["autoscaled"] = [replace(recording.history["autoscaled"][0], **entry_fields)]
+    recording.faults += [Fault("worker", "kill", "", 20.5, 20.5)] * has_cause
+
+
+def restore_backup(recording, backup_s, abandoned_indexes=(4, 5)):
+    """The abandoned output and file date from 0.8 s."""
+    recording.restores.append(Restore(backup_s, 0.9, 2, {7: 6}))
+    lines = [msgspec.json.encode(get_lines(recording, "user-output")[index]) for index in abandoned_indexes]
+    recording.outputs["pipeline/user-output"].abandoned.append(AbandonedOutput(4, lines, 0.8))
+    recording.file_checksums["abandoned.jsonl"], recording.file_modified_at_s["abandoned.jsonl"] = {1, -1}, 0.8
+    recording.table_snapshots += [{7: (3, 3, 6)}, {7: (4, 4, 4)}]
+
+
 PERMITTED_MUTATIONS = [
+    abort_rescale,
+    lambda recording: reject_delayed_event(recording, 4000),
+    lambda recording: restore_backup(recording, 0.7),
     lambda recording: None,
     lambda recording: delay_last_record(recording, "window-output", 4.5),
     lambda recording: interrupt_output(recording, "controller", 9),
@@ -163,7 +215,22 @@ MUTATIONS = [
     ("P3 bounds", lambda recording: recording.commits.extend(build_rescale_commits("small-0", 5))),
     ("P3 bounds", lambda recording: recording.samples[0].bounds.update(counts=(2, 3))),
     ("P3 bounds", lambda recording: recording.requests.append(Request(0, "", "rescale", {"counts": 5}, "accepted"))),
-    ("P3 forward", lambda recording: recording.samples[0].parallelism.update(counts=3)),
+    ("P3 bounds", lambda recording: set_worker_pids(recording, [11, 11], [12, 12])),
+    (
+        "P3 bounds",
+        lambda recording: recording.requests.append(Request(0, "small-0", "bounds", {"counts": [2, 2]}, "accepted")),
+    ),
+    ("P3 forward", lambda recording: set_worker_pids(recording, [10, 11])),
+    ("P3 one rescale", lambda recording: abort_rescale(recording, is_applied=True)),
+    ("aborted rescale", lambda recording: abort_rescale(recording, has_cause=False)),
+    ("P4 report", lambda recording: abort_rescale(recording, lag_window_s=None)),
+    ("P4 report", lambda recording: abort_rescale(recording, outcome_reason="")),
+    ("P4 report", lambda recording: abort_rescale(recording, outcome="requested")),
+    ("event time", lambda recording: reject_delayed_event(recording, 3999)),
+    ("immutable output", lambda recording: restore_backup(recording, 0.85)),
+    ("P1 wrong", lambda recording: restore_backup(recording, 0.7, (4, 4))),
+    ("P1 wrong", lambda recording: restore_backup(recording, 0.7, (5,))),
+    ("liveness", lambda recording: recording.requests.append(Request(0, "pipeline", "rewind", {}))),
     ("P3 one rescale", lambda recording: insert_rescale(recording, 2, rescale_id="second")),
     ("P3 one rescale", lambda recording: insert_rescale(recording, 2, outcome="aborted")),
     ("P4 freshness", lambda recording: delay_last_record(recording, "user-output", 5.5)),
@@ -197,3 +264,34 @@ def test_violation_is_detected(promise, mutate_recording):
     recording = build_recording()
     mutate_recording(recording)
     assert promise in verify_recording(recording)
+
+
+def build_steady_recording(compute_lag):
+    """Return 100 s of steady load in which the event of time_s is received after compute_lag(time_s)."""
+    times_s = [1 + index / 10 for index in range(1000)]
+    lines = [msgspec.json.encode({"record": {"id": index}}) for index in range(len(times_s))]
+    output = Output(lines, [time_s + compute_lag(time_s) for time_s in times_s])
+    events = [Event(index, 0, "user", 0, 7, 0) for index in range(len(times_s))]
+    return Recording(10, events, times_s, steady_periods=[(0.9, 100)], outputs={"small-0/count-output": output})
+
+
+@pytest.mark.parametrize(
+    ("compute_lag", "is_violation"),
+    [
+        (lambda time_s: max(1, 9 - time_s / 2), False),
+        (lambda time_s: max(1, min(3 + time_s, 40 - 0.9 * (time_s - 37))), True),
+        (lambda time_s: 6, True),
+    ],
+)
+def test_lag_must_fall_before_a_job_has_caught_up(compute_lag, is_violation):
+    assert any(check_catch_up(build_steady_recording(compute_lag))) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "reported_s", "expected_promises"),
+    [(1, 2, []), (8, 8, []), (8, 2, ["freshness understated"]), (1, 6, ["freshness overstated"])],
+)
+def test_reported_freshness_is_compared_with_the_output(lag_s, reported_s, expected_promises):
+    recording = build_steady_recording(lambda _: lag_s)
+    recording.samples.append(JobSample(50.0, "small-0", "running", "", {}, {}, reported_s, 50.0))
+    assert [promise for promise, _ in check_reported_freshness(recording)] == expected_promises
