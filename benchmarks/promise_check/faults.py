@@ -147,5 +147,7 @@ class FaultInjector:
         for name, future in list(self._active.items()):
             if future.done() or name == "everything":
                 self._active.pop(name).result()
+        if role == "etcd-leader" and "etcd" in self._active:  # there may be no leader to find
+            return None
         targets = [target for target in self._catalog.list_targets(role, action) if target.name not in self._active]
         return self._target_random.choice(targets) if targets else None

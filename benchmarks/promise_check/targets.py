@@ -58,7 +58,7 @@ class TargetCatalog:
             case "controllers":
                 return [combine_targets(role, self.list_targets("controller", action))]
             case "etcd-leader":
-                return [] if "etcd" in self._active else [create_member_target(etcd, etcd.get_leader_index(), action)]
+                return [create_member_target(etcd, etcd.get_leader_index(), action)]
             case "etcd-cluster":
                 members = [create_member_target(etcd, index, action) for index in range(MEMBER_COUNT)]
                 return [combine_targets("etcd", members)]
