@@ -71,7 +71,11 @@ class Observer:
         """Return once they no longer need a controller."""
         for follower in self._followers:
             follower.start()
-        wait_until(lambda: all(follower.has_output for follower in self._followers), 120, "output after a restore")
+        try:
+            wait_until(lambda: all(follower.has_output for follower in self._followers), 60)
+        except AssertionError:
+            commands = [follower.process.args[3:] for follower in self._followers if not follower.has_output]
+            self._recording.liveness_failures.append(f"no output within 60 s of a restore from {commands}")
 
     def sample_jobs(self):
         self._recording.load_samples.append((time.time(), os.getloadavg()[0] / os.cpu_count()))
