@@ -45,6 +45,12 @@ def create_tables(postgres):
     return dsn
 
 
+def allow_node_connections(dsn):
+    [(path,)] = run_sql(dsn, "SHOW hba_file")
+    Path(path).write_text("host all all 127.0.0.0/8 trust\n")
+    run_sql(dsn, "SELECT pg_reload_conf()")
+
+
 @contextmanager
 def start_deployment(directory, seed):
     create_network()
@@ -58,6 +64,7 @@ def start_deployment(directory, seed):
             server.start()
             stack.callback(stop)
         dsn = create_tables(postgres)
+        allow_node_connections(dsn)
         options = LocalClusterOptions(
             metadata_url=etcd.url,
             store_url=minio.create_url(),
