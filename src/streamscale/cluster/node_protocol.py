@@ -127,7 +127,7 @@ class NodeStatus(msgspec.Struct):
     capacity: NodeCapacity
     jobs: dict[str, HostedJob]  # of all coordinators
     is_accepting: bool = True  # False once the node is being released, or its agent is terminating
-    store_error: str = ""  # empty unless the node's latest probes of the checkpoint store are unanswered or failed
+    store_error: str = ""  # empty unless the node's latest probes of the checkpoint store have failed
 
 
 class NodeReport(msgspec.Struct, array_like=True):

@@ -14,6 +14,9 @@ def test_unanswered_reads_are_reported_until_one_succeeds():
     is_answering = threading.Event()
     store = mock.Mock(get=lambda _: is_answering.wait(60))
     monitor = StoreMonitor(store)
+    for _ in range(36):
+        monitor.run_tick(is_blocked=True)
+    assert not monitor.error  # the link may only be saturated
     run_ticks_until(monitor, lambda: "no reply" in monitor.error)
     is_answering.set()
     run_ticks_until(monitor, lambda: not monitor.error)

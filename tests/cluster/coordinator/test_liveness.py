@@ -98,3 +98,19 @@ def test_store_fault_is_confirmed_only_while_the_store_works_for_others(suspects
     assert detector.faults.keys() == expected_nodes
     detector.record_status("c", "", driver.now_s)
     assert not detector.faults
+
+
+@pytest.mark.parametrize(
+    ("suspect_sets", "expected_waits_s"), [(["a", "b", "c", "d"], [0.5, 2, 16, 128]), (["abcd"], [128])]
+)
+def test_overloaded_store_delays_further_verdicts(suspect_sets, expected_waits_s):
+    driver = Driver("abcd")
+    detector, waits_s = StoreFaultDetector(driver.detector, lambda: 50), []
+    for suspects in suspect_sets:
+        start_s = driver.now_s
+        for node_id in suspects:
+            detector.record_status(node_id, "timed out", start_s)
+        while not detector.record_write(True, driver.now_s):
+            driver.run_checks("abcd", 0.1)
+        waits_s.append(driver.now_s - start_s)
+    assert waits_s == pytest.approx(expected_waits_s, abs=0.2)

@@ -9,7 +9,9 @@ from streamscale.storage.base import ObjectStore
 # The calls of run_tick between probes. Counting them instead of reading a clock leaves out pauses of the node.
 _IDLE_TICK_COUNT = 20
 _BLOCKED_TICK_COUNT = 2
-# Any one request can be slow by chance, so an unanswered probe is followed by several at once.
+# Probes queue behind the node's own transfers on a saturated link, so only a long silence counts as an error.
+_UNANSWERED_TICK_COUNT = 40
+# An unanswered probe is followed by several at once. Some of them need a new connection, which fails sooner.
 _RETRY_PROBE_COUNT = 3
 _MAX_RUNNING_PROBE_COUNT = 7
 
@@ -23,12 +25,12 @@ class StoreMonitor:
         self._executor = ThreadPoolExecutor(2 * _MAX_RUNNING_PROBE_COUNT, "store-probe")
         self._probe = probe_read
         self._requests: list[Future[None]] = []  # since the last success
-        self._tick_count = 0  # since the last success
+        self._tick_count = 0  # since the first of those requests or, without any, since the last success
 
     def test_writes(self) -> None:
         """Probe with writes until one succeeds."""
         if self._probe is not probe_write:
-            self._probe, self._requests = probe_write, []
+            self._probe, self._requests, self._tick_count = probe_write, [], 0
             self._start_probes(1)
 
     def run_tick(self, is_blocked: bool) -> None:
@@ -40,9 +42,12 @@ class StoreMonitor:
         elif self._requests:
             self._requests = [request for request in self._requests if request not in errors]
             messages = (get_error_message(error) for error in errors.values() if error)
-            self.error = next(messages, self.error or "its requests get no reply")
+            self.error = next(messages, self.error)
+            if self._tick_count >= _UNANSWERED_TICK_COUNT:
+                self.error = self.error or "its requests get no reply"
             self._start_probes(1 if errors else _RETRY_PROBE_COUNT)
         elif self._tick_count >= (_BLOCKED_TICK_COUNT if is_blocked else _IDLE_TICK_COUNT):
+            self._tick_count = 0
             self._start_probes(1)
 
     def _start_probes(self, count: int) -> None:

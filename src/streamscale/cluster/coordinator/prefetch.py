@@ -32,7 +32,9 @@ MIN_CONCURRENT_READ_COUNT = 4
 # Bounds the copies that a slow new owner holds in memory, and the old owners' time for encoding them.
 MAX_PEER_COPY_BYTES = 256 << 20
 # The changes during a shorter copy are left to the switch.
-_MAX_LAST_COPY_DURATION_S = 2.0
+MAX_LAST_COPY_DURATION_S = 2.0
+# Assumed for all of a job's reads together. They share the store with its checkpoints, while copies use many links.
+STORE_BYTES_PER_S = 300e6
 _NEW_NODE_COPY_BYTES_PER_S = 100e6
 _RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
@@ -112,6 +114,8 @@ class PrefetchRounds:
         total_bytes, worker_bytes, node_bytes, copy_duration_s = self._estimate_remainder(reads)
         # A worker that needs a small part of a segment reads the rest too, or spends a request on that part.
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
+        store_duration_s = total_bytes / STORE_BYTES_PER_S
+        prefers_peers = is_request_bound or copy_duration_s <= max(MAX_LAST_COPY_DURATION_S, store_duration_s)
         if worker_bytes <= MAX_HANDOVER_BYTES and node_bytes <= MAX_NODE_HANDOVER_BYTES:
             # The first round also announces the generation, so it is needed even without segments.
             if not self._round_count:
@@ -120,8 +124,8 @@ class PrefetchRounds:
         elif len(durations_s) >= MAX_ROUND_COUNT or (len(durations_s) >= 4 and durations_s[-1] > 0.8 * durations_s[-3]):
             if durations_s[-1] > MAX_FINAL_ROUND_S:
                 self.failure = "the state changes faster than its new owners can prefetch it"
-        elif self._has_copied_from_peers or (is_request_bound and worker_bytes <= MAX_PEER_COPY_BYTES):
-            self._has_copied_from_peers, self._is_last_round = True, copy_duration_s <= _MAX_LAST_COPY_DURATION_S
+        elif self._has_copied_from_peers or (prefers_peers and worker_bytes <= MAX_PEER_COPY_BYTES):
+            self._has_copied_from_peers, self._is_last_round = True, copy_duration_s <= MAX_LAST_COPY_DURATION_S
             peer_copy = PeerCopy(self.epoch, copy_duration_s, math.ceil(worker_bytes / COPY_PART_BYTES))
             self._start_round(committed_epoch, {}, peer_copy, now_s)
         else:
