@@ -40,8 +40,13 @@ the whole network would then have the controller replace most nodes. One interru
 
 **The store.** A timeout cannot tell a node without the store from a slow store: with delays of 0 to 1.2 s, three probes
 all miss 0.75 s in 17% of the cases (calculated). So the node's probes race against five consecutive writes by the
-coordinator, which needs no knowledge of the store's latency. With one slow request in 500, two probes would raise a
-false alarm every few node-days, so an unanswered probe is followed by three.
+coordinator, which needs no knowledge of the store's latency.
+
+That was not enough. It assumed that a slow store is slow for everyone. On 60 machines, 49 nodes uploaded 3 GB through
+links of 200 MB/s in all. Their probes queued behind their own uploads, while the coordinator's did not. 21 attempts in
+a row ended with a false verdict, each restarting the uploads. Now only a failed probe, or 10 s without a reply, makes
+a suspect, and every other suspect or recent verdict multiplies the wait by 8. The price is that silently dropped packets
+to the store take 5 to 10 s to detect (calculated from the client's timeouts).
 
 **Stopped workers.** Silence cannot tell a stopped worker from a long call, but the process state can. The worker is
 replaced on its own slot, since leaving the node would cost capacity for a node's start-up time.
@@ -54,7 +59,7 @@ One run, with right output. The figures before are those of the reproductions.
 | A silent node, for comparison (another run; dropped after 1.45 s) | Over 3 s | 2.8 s | 3.3 s |
 | One worker stopped | 62 s | 2.4 s | 4.1 s |
 | Packets dropped one way | 132 s | 2.9 s | 3.9 s |
-| No route to the store | Until the agent was killed | 4.5 s, of which 2.5 s after the detection | 5.6 s |
+| No route to the store, first version | Until the agent was killed | 4.5 s, of which 2.5 s after the detection | 5.6 s |
 | A rescale onto a node whose packets are dropped | A pause of 9.5 s | A pause of 0.14 s | 1.3 s |
 | Scale-ups beside an idle node without the store, at up to 160 events/s | 9 of 9 aborted | The node was tried once, as the last one, and refused in 0.02 s | 1.4 s |
 

@@ -24,6 +24,10 @@ Measured on 32 cores, one run each: 200 MB were prefetched in 0.7 and 0.9 s, in 
 rescale of `deep-day` took 4.3 s. Smaller segments and more download threads landed at the same time, so the limiter's
 own gain was not isolated.
 
+On 60 machines the store's link gave 50 to 190 MB/s, so prefetches of 0.4 to 2.4 GB took 3.8 to 12.5 s and slowed the
+commits. Old owners were used only to save requests. They now also send the state whenever that is quick, or faster than
+the store's measured rate.
+
 ## Small moves
 
 `python -m benchmarks.wide_transitions`: a real coordinator, with 750 model agents that answer at once. CPU time on a busy

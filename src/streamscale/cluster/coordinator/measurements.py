@@ -26,6 +26,7 @@ class JobMeasurements:
         self.state_bytes = state_bytes  # by forward group; replaced, never modified
         self.last_commit_time_s = last_commit_time_s
         self._new_report_times_s: dict[Slot, float] = {}  # oldest first
+        self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
         self._key_groups: dict[str, KeyGroupStats] = {}
         self._rate_sample: JobMetrics | None = None
@@ -104,3 +105,6 @@ class JobMeasurements:
 
     def record_checkpoint(self, now_s: float) -> None:
         self.last_commit_time_s = now_s
+
+    def record_store_prefetch(self, size_bytes: int, duration_s: float) -> None:
+        self.store_bytes_per_s = size_bytes / duration_s if duration_s else None

@@ -33,7 +33,7 @@ MIN_CONCURRENT_READ_COUNT = 4
 MAX_PEER_COPY_BYTES = 256 << 20
 # The changes during a shorter copy are left to the switch.
 MAX_LAST_COPY_DURATION_S = 2.0
-# Assumed for all of a job's reads together. They share the store with its checkpoints, while copies use many links.
+# Of all of a job's reads together, until it is measured. They share the store with checkpoints; copies use many links.
 STORE_BYTES_PER_S = 300e6
 _NEW_NODE_COPY_BYTES_PER_S = 100e6
 _RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
@@ -89,6 +89,8 @@ class PrefetchRounds:
             self._loaded_bytes[slot] = reply.loaded_bytes
             if not self._loading:
                 self._durations_s.append(now_s - self._round_started_at_s)
+                if self._round_count == 1 and not (self._has_copied_from_peers or self._is_last_round):
+                    self._context.measurements.record_store_prefetch(self.get_loaded_bytes(), self._durations_s[0])
                 self._context.log_message(
                     f"prefetch round {self._round_count} took {self._durations_s[-1]:.2f} s; "
                     f"{self.get_loaded_bytes() >> 20} MiB are loaded, {reply.loaded_bytes >> 20} by the last worker"
@@ -114,7 +116,7 @@ class PrefetchRounds:
         total_bytes, worker_bytes, node_bytes, copy_duration_s = self._estimate_remainder(reads)
         # A worker that needs a small part of a segment reads the rest too, or spends a request on that part.
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
-        store_duration_s = total_bytes / STORE_BYTES_PER_S
+        store_duration_s = total_bytes / (self._context.measurements.store_bytes_per_s or STORE_BYTES_PER_S)
         prefers_peers = is_request_bound or copy_duration_s <= max(MAX_LAST_COPY_DURATION_S, store_duration_s)
         if worker_bytes <= MAX_HANDOVER_BYTES and node_bytes <= MAX_NODE_HANDOVER_BYTES:
             # The first round also announces the generation, so it is needed even without segments.
