@@ -17,6 +17,7 @@ from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.resizing import Resizer, has_catch_up_subtasks, needs_resizing
 from streamscale.control.time_compression import build_timing
+from streamscale.control.transfers import TransferringNodes
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, Ledger
@@ -41,6 +42,7 @@ class ControlLoop:
         self._resizer = Resizer()
         self._migrator = OverloadMigrator(self._ledger)
         self.node_speeds = NodeSpeeds()
+        self._transfers = TransferringNodes(self._ledger)
         self._replacer = SlowNodeReplacer()
         self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
@@ -148,14 +150,17 @@ class ControlLoop:
 
     def _normalize_metrics(self, job: ManagedJob, metrics: JobMetrics, now_s: float) -> JobMetrics:
         """Update the node speeds from metrics, and return them as they would be at normal speed and equal shares."""
-        job.work.add_sample(metrics, self._get_workers_per_slot)
+        self._transfers.record_rescale(job, now_s)
+        node_ids = {work.slot.node_id for work in metrics.work}
+        transferring_ids = {node_id for node_id in node_ids if self._transfers.is_transferring(node_id, now_s)}
+        job.work.add_sample(metrics, self._get_workers_per_slot, transferring_ids)
         observations = job.work.observe_speeds(self.node_speeds.speeds) if metrics.work else {}
-        if job.view.pending_placement:  # a prefetch slows the nodes that receive state, though not by this much
-            observations = {
-                key: each for key, each in observations.items() if max(each.select_values()) < SLOW_NODE_SPEED
-            }
+        for node_id in transferring_ids & observations.keys():
+            # Without its waits for a core, an observation is only an upper bound of the speed.
+            if max(observations[node_id].select_values()) >= SLOW_NODE_SPEED:
+                del observations[node_id]
         self.node_speeds.add_observations(job.view.name, observations, now_s)
-        speeds = self.node_speeds.get_provisional_speeds({work.slot.node_id for work in metrics.work})
+        speeds = self.node_speeds.get_provisional_speeds(node_ids)
         return job.work.normalize_metrics(metrics, job.current, speeds)
 
     def _get_workers_per_slot(self, node_id: str) -> float:

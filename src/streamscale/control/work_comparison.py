@@ -2,7 +2,7 @@
 
 import statistics
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -88,7 +88,10 @@ class WorkComparison:
         self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
         self._excess_busy_s: dict[str, float] = {}  # by forward group: above that at normal speed, in this execution
 
-    def add_sample(self, metrics: JobMetrics, get_workers_per_slot: Callable[[str], float]) -> None:
+    def add_sample(
+        self, metrics: JobMetrics, get_workers_per_slot: Callable[[str], float], transferring_ids: Container[str] = ()
+    ) -> None:
+        """transferring_ids are the nodes that send or receive the state of a rescale."""
         if (execution := (metrics.attempt, metrics.generation)) != self._execution:
             self._execution, self._counters, self._excess_busy_s = execution, {}, {}
         self._intervals = defaultdict(list)
@@ -100,7 +103,10 @@ class WorkComparison:
                 contention_s = busy_s * max(0.0, get_workers_per_slot(work.slot.node_id) - 1)
                 work_s = busy_s + max(0.0, work.core_wait_s - previous.core_wait_s - contention_s)
                 cpu_s = work.cpu_s - previous.cpu_s
-                if record_count > 0 and busy_s > 0:
+                if work.slot.node_id in transferring_ids:
+                    # A transfer's threads take the cores, and hold the GIL for up to as long.
+                    work_s = max(cpu_s, busy_s - (work.core_wait_s - previous.core_wait_s))
+                if record_count > 0 and work_s > 0:
                     interval = _Interval(work.slot, elapsed_s, record_count, busy_s, cpu_s, work_s, work.has_hot_key)
                     self._intervals[work.group].append(interval)
         fired_counts = {name: each.fired_count for name, each in metrics.operators.items() if each.fired_count}

@@ -109,6 +109,17 @@ def get_transit_bytes(
     return node_bytes
 
 
+def get_transfer_bytes(
+    current: WeightedPlacement, target: WeightedPlacement, state_bytes: Mapping[str, int]
+) -> dict[str, int]:
+    """Return the state that each node's workers send and receive while a job moves from current to target."""
+    before, after = get_transit_bytes(current, current, state_bytes), get_transit_bytes(target, target, state_bytes)
+    return {
+        node_id: 2 * transit_bytes - before.get(node_id, 0) - after.get(node_id, 0)
+        for node_id, transit_bytes in get_transit_bytes(current, target, state_bytes).items()
+    }
+
+
 def get_footprints(
     current: WeightedPlacement, target: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}
 ) -> dict[str, Footprint]:
