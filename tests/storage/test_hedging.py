@@ -1,6 +1,8 @@
 import itertools
 import threading
 
+import pytest
+
 from streamscale.storage.hedging import RequestHedger
 
 
@@ -21,5 +23,9 @@ def test_repeats_are_limited_to_a_fraction_of_the_requests():
     assert [hedger._acquire_hedge(0.5, 1) for _ in range(3)] == [True, True, False]
     assert hedger._acquire_hedge(10.0, 1)
     for _ in range(21):
-        hedger.run_request(lambda: None, 1 << 40)
-    assert [hedger._acquire_hedge(0.5, 1) for _ in range(2)] == [True, False]
+        hedger.run_request(lambda: None, 0)
+    assert hedger._hedge_budget == pytest.approx(1.05)
+
+
+def test_large_transfer_on_a_saturated_link_is_not_repeated():
+    assert not RequestHedger()._acquire_hedge(60.0, unit_count=9)  # 16 MiB

@@ -13,10 +13,11 @@ Result = TypeVar("Result")
 MIN_HEDGE_DELAY_S = 0.1
 _INITIAL_UNIT_LATENCY_S = 0.07
 _MEDIAN_MULTIPLE = 3.5
-# Each request earns this fraction of a repeat, so an overloaded store gets at most that much more load.
+# Each request earns this fraction of its units for repeats, so an overloaded store gets at most that much more load.
 _HEDGES_PER_REQUEST = 0.05
-_MAX_HEDGE_BUDGET = 2.0
-# Without a budget, the delay is this many times longer.
+# In units. Every process starts with it, so it must not cover a large transfer.
+_MAX_HEDGE_BUDGET = 2.5
+# Beyond the budget, the delay is this many times longer for each unit of the request.
 _BACKOFF_MULTIPLE = 8
 # A request is modelled as one latency unit, and one more for each _UNIT_BYTES.
 _UNIT_BYTES = 2 << 20
@@ -39,7 +40,7 @@ class RequestHedger:
                 requests.append(self._executor.submit(request))
         result = next((each for each in as_completed(requests) if not each.exception()), requests[0]).result()
         with self._lock:
-            self._hedge_budget = min(_MAX_HEDGE_BUDGET, self._hedge_budget + _HEDGES_PER_REQUEST)
+            self._hedge_budget = min(_MAX_HEDGE_BUDGET, self._hedge_budget + _HEDGES_PER_REQUEST * unit_count)
             self._unit_latencies_s.append((time.monotonic() - start_s) / unit_count)
         return result
 
@@ -47,7 +48,7 @@ class RequestHedger:
         with self._lock:
             expected_s = statistics.median_high(self._unit_latencies_s) * unit_count
             delay_s = max(MIN_HEDGE_DELAY_S, _MEDIAN_MULTIPLE * expected_s)
-            if elapsed_s < delay_s * (1 if self._hedge_budget >= 1 else _BACKOFF_MULTIPLE):
+            if elapsed_s < delay_s * (1 if self._hedge_budget >= unit_count else _BACKOFF_MULTIPLE * unit_count):
                 return False
-            self._hedge_budget = max(0.0, self._hedge_budget - 1)
+            self._hedge_budget = max(0.0, self._hedge_budget - unit_count)
             return True

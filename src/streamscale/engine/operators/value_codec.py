@@ -42,20 +42,21 @@ class ValueCodec:
         state[_VALUE_COLUMN] = self.encode_values(values)
 
     def decode_values(self, contents: list[bytes]) -> list[Any]:
-        decode, prefix, values = self._decode, self._prefix, []
-        for content in contents:
-            value = None
-            if content:
-                try:
-                    value = decode(content.removeprefix(prefix))
-                    # msgspec skips unknown fields, so a value is complete only if it encodes to the same bytes.
-                    is_complete = prefix + encode_value(value) == content
-                except msgspec.DecodeError:
-                    is_complete = False
-                if not is_complete:
-                    value = self._decode_checked(content)
-            values.append(value)
-        return values
+        decode, prefix = self._decode, self._prefix
+        bodies = [content.removeprefix(prefix) for content in contents] if prefix else contents
+        try:
+            values = [decode(body) if body else None for body in bodies]
+        except msgspec.DecodeError:
+            if len(contents) == 1:
+                return [self._decode_checked(contents[0])]
+            return [self.decode_values([content])[0] for content in contents]
+        if self._scalar_types and float not in self._scalar_types:
+            return values
+        # msgspec skips unknown fields, so a value is complete only if it encodes to the same bytes.
+        return [
+            value if not content or prefix + encode_value(value) == content else self._decode_checked(content)
+            for value, content in zip(values, contents, strict=True)
+        ]
 
     def encode_values(self, values: list[Any]) -> list[bytes]:
         try:
