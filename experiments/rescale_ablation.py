@@ -18,7 +18,7 @@ CONTIGUOUS_RANGES = [
     ("graph/balancing.py", "if previous is None or ", "if True or "),
     ("graph/balancing.py", "(key_group_count) % len(slots)", "(key_group_count) * len(slots) // key_group_count"),
 ]
-UNPACED_COPIES = [("engine/state/values.py", "if self._background.is_throttled and is_sync_due:", "if False:")]
+UNPACED_COPIES = [("engine/state/background.py", "if not self.is_throttled:", "if True:")]
 VARIANTS = {
     "restart": ("restart", []),
     "lazy-restore": ("restart", LAZY_RESTORE),

@@ -60,10 +60,9 @@ One run, with right output. The figures before are those of the reproductions.
 | One worker stopped | 62 s | 2.4 s | 4.1 s |
 | Packets dropped one way | 132 s | 2.9 s | 3.9 s |
 | No route to the store, first version | Until the agent was killed | 4.5 s, of which 2.5 s after the detection | 5.6 s |
+| The same, final version, at a load average of 20 | | 2.6 s | 3.0 s |
 | A rescale onto a node whose packets are dropped | A pause of 9.5 s | A pause of 0.14 s | 1.3 s |
 | Scale-ups beside an idle node without the store, at up to 160 events/s | 9 of 9 aborted | The node was tried once, as the last one, and refused in 0.02 s | 1.4 s |
-
-The store's case still costs more than a silent node: it is noticed only when a checkpoint is late.
 
 ## Coordinators
 
