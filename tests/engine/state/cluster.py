@@ -183,7 +183,7 @@ class StoreCluster:
 
     def verify_state(self, due_limit=1000):
         for store, keys in self.route_keys(list(self.expected)):
-            rows = store.find_due_rows("due", due_limit)
+            rows = store.find_due_rows("due", due_limit).rows
             actual = dict(zip(store.read("key", rows).tolist(), read_states(store, rows), strict=True))
             expected = {key: self.expected[key] for key in keys.tolist()}
             assert len(actual) == len(rows)

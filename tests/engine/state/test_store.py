@@ -125,7 +125,7 @@ def test_rows_of_deleted_keys_are_reused(cluster):
     for start in range(0, 6000, 100):
         cluster.run_checkpoint(range(start, start + 100), delete_fraction=1)
     cluster.run_checkpoint(range(100))
-    assert max(store.find_due_rows("due", 1000).max() for store in cluster.stores) < 300
+    assert max(store.find_due_rows("due", 1000).rows.max() for store in cluster.stores) < 300
     assert sum(segment.info.row_count for segment in cluster.catalog.list_segments()) < 500
 
 

@@ -148,8 +148,8 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         return order_emitted(timers, indexes, emitted, step)
 
     def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
-        rows = self.store.find_due_rows(DUE_COLUMN, input_watermark_ms + TIMER_LOOKAHEAD_MS)
-        return np.unique(self.store.read(DUE_COLUMN, rows), return_counts=True) if len(rows) else (rows, rows)
+        times_ms = self.store.find_due_rows(DUE_COLUMN, input_watermark_ms + TIMER_LOOKAHEAD_MS).times_ms
+        return np.unique(times_ms, return_counts=True) if len(times_ms) else (times_ms, times_ms)
 
     def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
         contexts = super()._read_contexts(state)

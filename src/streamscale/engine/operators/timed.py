@@ -32,9 +32,9 @@ class TimedOperator(StatefulOperator):
         """Called when the store's key groups have been restored or moved."""
 
     def _open_due_state(self, watermark: Watermark) -> BatchState | None:
-        rows = self.store.find_due_rows(DUE_COLUMN, watermark.time_ms)
+        rows, times_ms, hashes = self.store.find_due_rows(DUE_COLUMN, watermark.time_ms)
         if len(rows) and watermark.complete_time_ms < watermark.time_ms:
-            rows = rows[watermark.select_covered(self.store.read(DUE_COLUMN, rows), self.store.read_hashes(rows))]
+            rows = rows[watermark.select_covered(times_ms, hashes)]
         return open_rows(self, rows) if len(rows) else None
 
 

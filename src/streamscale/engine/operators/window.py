@@ -73,7 +73,7 @@ class WindowOperator(TimedOperator):
 
     def reset_counts(self) -> None:
         self._open_counts.clear()
-        self._update_counts(self.store.read(DUE_COLUMN, self.store.find_due_rows(DUE_COLUMN, 2**63 - 2)), 1)
+        self._update_counts(self.store.find_due_rows(DUE_COLUMN, 2**63 - 2).times_ms, 1)
 
     @abstractmethod
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None: ...

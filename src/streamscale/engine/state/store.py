@@ -23,7 +23,7 @@ from streamscale.engine.state.layout import LIVE, TOMBSTONE, RowLayout, Rows, ge
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
-from streamscale.engine.state.table import RowTable
+from streamscale.engine.state.table import DueRows, RowTable
 from streamscale.engine.state.undo import UndoLog
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
@@ -106,9 +106,6 @@ class StateStore:
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
         return self._table.read_field(get_field_name(column), rows)
 
-    def read_hashes(self, rows: Rows) -> Hashes:
-        return self._table.read_field("hash", rows)
-
     def write(self, column: str, rows: Rows, values: ArrayLike) -> None:
         self._undo_log.stamp_rows(rows, self._epoch)
         self._table.write_field(get_field_name(column), rows, values)
@@ -132,11 +129,10 @@ class StateStore:
         hashes, tags = self._table.read_field("hash", rows), self._table.read_field("tag", rows)
         self._table.reset_rows(rows, hashes, tags, self._epoch, TOMBSTONE)
 
-    def find_due_rows(self, column: str, limit: int) -> Rows:
+    def find_due_rows(self, column: str, limit: int) -> DueRows:
         """Return the owned live rows whose int64 column is at most limit."""
         self._finish_restore()
-        rows = self._table.find_due_rows(get_field_name(column), limit)
-        return rows.compress(self._owned[self._table.read_field("key_group", rows)])
+        return self._table.find_due_rows(get_field_name(column), limit, self._owned)
 
     def get_key_group_bytes(self) -> NDArray[np.int64]:
         """Return the live bytes of each key group, or 0 if it is not owned."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,7 +18,15 @@ from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
 
 _BLOCK_ROW_COUNT = 32
+# A search gathers and verifies each row once, in chunks that stay in the CPU cache.
+_SEARCH_BLOCK_COUNT = 256
 _INT64 = np.iinfo(np.int64)
+
+
+class DueRows(NamedTuple):
+    rows: Rows
+    times_ms: NDArray[np.int64]
+    hashes: Hashes
 
 
 class RowTable:
@@ -144,18 +152,22 @@ class RowTable:
             rows = self._scan_rows(lambda records: records["status"] == TOMBSTONE)
             self.free_rows(rows[self.read_field("epoch", rows) <= epochs[self.read_field("key_group", rows)]])
 
-    def find_due_rows(self, name: str, limit: int) -> Rows:
-        """Return the live rows whose int64 field is at most limit. Only blocks that may have one are read."""
+    def find_due_rows(self, name: str, limit: int, key_groups: KeyGroupMask) -> DueRows:
+        """Return the live rows of key_groups whose int64 field is at most limit. Other blocks are not read."""
         if name not in self._block_minima:
             self._block_minima[name] = np.full(len(self._records) // _BLOCK_ROW_COUNT, _INT64.min)
-        (blocks,) = (self._block_minima[name] <= limit).nonzero()
-        if not len(blocks):
-            return blocks
-        rows: Rows = (blocks[:, None] * _BLOCK_ROW_COUNT + np.arange(_BLOCK_ROW_COUNT)).reshape(-1)
-        is_live = self.read_field("status", rows) == LIVE
-        values = np.where(is_live, self.read_field(name, rows), _INT64.max)
-        self._block_minima[name][blocks] = values.reshape(-1, _BLOCK_ROW_COUNT).min(axis=1)
-        return rows.compress(is_live & (values <= limit))
+        (due_blocks,) = (self._block_minima[name] <= limit).nonzero()
+        parts = [DueRows(due_blocks[:0], np.zeros(0, np.int64), np.zeros(0, np.uint64))]
+        for start in range(0, len(due_blocks), _SEARCH_BLOCK_COUNT):
+            blocks = due_blocks[start : start + _SEARCH_BLOCK_COUNT]
+            rows: Rows = (blocks[:, None] * _BLOCK_ROW_COUNT + np.arange(_BLOCK_ROW_COUNT)).reshape(-1)
+            records = self.get_records(rows)
+            is_live = records["status"] == LIVE
+            values = np.where(is_live, records[name], _INT64.max)
+            self._block_minima[name][blocks] = values.reshape(-1, _BLOCK_ROW_COUNT).min(axis=1)
+            is_due = is_live & (values <= limit) & key_groups.take(records["key_group"])
+            parts.append(DueRows(rows[is_due], values[is_due], records["hash"][is_due]))
+        return parts[-1] if len(parts) <= 2 else DueRows(*map(np.concatenate, zip(*parts, strict=True)))
 
     def _scan_rows(self, matches: Callable[[Records], NDArray[np.bool_]]) -> Rows:
         chunks = self._records.scan_chunks(self._end_row)
