@@ -393,6 +393,26 @@ def test_slow_node_withdraws_a_long_scale_down_and_sheds_its_load_first():
     assert (action.cause, action.reason) == ("overload", "Node n0 runs at 50% of normal speed.")
 
 
+@pytest.mark.parametrize(("off_core_s", "core_wait_s", "is_withdrawn"), [(0.15, 0.45, False), (0.5, 0.05, True)])
+def test_only_a_slowdown_that_its_own_transfer_does_not_explain_withdraws_a_rescale(
+    monkeypatch, off_core_s, core_wait_s, is_withdrawn
+):
+    cluster = start_cluster({"job": (12, 11.4)})
+    cluster.set_decision("job", 10, 9.5, state_bytes=600)
+    monkeypatch.setattr("streamscale.control.transfers.MIN_TRANSFER_BYTES_PER_SLOT", 1)
+    slots, withdrawn_jobs = cluster.get_slots("job"), []
+    for now_s in range(100, 115):
+        work = [
+            GroupWork(slot, "events", now_s, 100 * now_s, *(now_s * time_s for time_s in times_s))
+            for slot in slots
+            for times_s in [(0.4 + off_core_s, 0.4, core_wait_s) if slot.node_id == "n0" else (0.4, 0.4, 0)]
+        ]
+        cluster.loop.evaluate_job("job", JobMetrics(now_s, 1, cluster.views["job"].generation, {}, work=work), now_s)
+        withdrawn_jobs += cluster.loop.plan_cycle(list(cluster.nodes.values()), now_s).withdrawn_jobs
+    assert cluster.loop.jobs["job"].view.pending_placement
+    assert bool(withdrawn_jobs) == (cluster.loop.get_node_speed("n0") < 1) == is_withdrawn
+
+
 def test_terminating_node_is_emptied_before_its_replacement_is_ready():
     cluster = start_cluster({"job": (10, 9.5)})
     cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_terminating=True)

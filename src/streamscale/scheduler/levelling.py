@@ -21,6 +21,9 @@ LOAD_TOLERANCE = 0.01
 MAX_ABSORBED_GROWTH = 0.03
 # A subtask moves only if that lowers the norm of the excess loads by this many slots.
 _MIN_MOVE_GAIN = 0.005
+# In the ranking of moves, moving as much state as the average worker has counts as this much load.
+_MOVED_STATE_PENALTY = 0.3
+SMALL_STATE_BYTES = 16 * 2**20  # moves in a fraction of a second
 _MAX_MOVE_COUNT = 24
 _SOURCE_SUBTASK_COUNT = 12  # of the busiest workers, for which moves are ranked
 _TRIAL_COUNT = 6  # of the best-ranked moves, for which shares are computed
@@ -204,7 +207,9 @@ class _Leveller:
             moves.append(
                 (swap_loads[other] + LOAD_TOLERANCE - loads[source], [source, other], [workers[other], worker])
             )
-        for change, moved, targets in sorted(moves):
+        mean_bytes = max(self._group_bytes.sum() / len(self._slots), SMALL_STATE_BYTES)
+        penalties = _MOVED_STATE_PENALTY * self._group_bytes[groups] * shares / mean_bytes
+        for change, moved, targets in sorted(moves, key=lambda move: move[0] + penalties[move[1]].sum()):
             if change < math.inf:
                 changed_workers = workers.copy()
                 changed_workers[moved] = targets

@@ -14,7 +14,13 @@ from streamscale.scheduler.demand import (
     get_total_slots,
 )
 from streamscale.scheduler.ledger import Ledger, LedgerNode
-from streamscale.scheduler.levelling import LOAD_TOLERANCE, LevellingOptions, LevellingResult, level_job
+from streamscale.scheduler.levelling import (
+    LOAD_TOLERANCE,
+    SMALL_STATE_BYTES,
+    LevellingOptions,
+    LevellingResult,
+    level_job,
+)
 from streamscale.scheduler.placement import PlacementOptions, place_job
 
 # Unequal shares move more state, so they must save this fraction of the nodes. Node counts are tried in such steps.
@@ -90,10 +96,7 @@ class _NodeCandidates:
     def list_own_nodes(self) -> list[LedgerNode]:
         """Return the job's usable nodes, those that are best given up last."""
         nodes = (self._ledger.nodes[node_id] for node_id in self._resident if node_id in self._ledger.nodes)
-        return sorted(
-            filter(self.is_usable, nodes),
-            key=lambda node: (node.is_slow, not self._is_shared(node), -self._resident[node.node_id].final_slots),
-        )
+        return sorted(filter(self.is_usable, nodes), key=self._get_release_order)
 
     def iterate_node_sets(self, preferred_ids: Iterable[str]) -> Iterator[list[LedgerNode]]:
         """Yield growing sets of nodes that have the capacity for the job, even after the loss of one of them."""
@@ -130,6 +133,15 @@ class _NodeCandidates:
         limit = min(self.limit, max(MIN_LEVELLING_LIMIT, self._options.keep_limit * mean_load))
         move_limit = self.limit if headrooms.keys() <= self._resident.keys() else limit  # an added node gets its part
         return level_job(self._current, self._demand, headrooms, LevellingOptions(limit, move_limit=move_limit))
+
+    def _get_release_order(self, node: LedgerNode) -> tuple[bool, bool, int, float]:
+        resident = self._resident[node.node_id]
+        return (
+            node.is_slow,
+            not self._is_shared(node),
+            -(resident.state_bytes // SMALL_STATE_BYTES),
+            -resident.final_slots,
+        )
 
     def _get_order(self, node: LedgerNode) -> tuple[bool, bool, int]:
         return not node.is_ready, not self._is_shared(node), node.sequence_number
