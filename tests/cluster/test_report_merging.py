@@ -9,7 +9,7 @@ def build_report(*values):
         attempt=1,
         epoch=1,
         work_s=max(values),
-        origins={"events": OriginReport(max(values), max(values), sum(values), sum(values))},
+        origins={"events": OriginReport(max(values), max(values), sum(values), sum(values), max(values))},
         due_ranges={"count": [DueRange(5, 5, sum(values))]},
         total_records_read=sum(values),
         unread_count=sum(values),

@@ -44,6 +44,7 @@ class ReportMerger(Generic[Sender]):
             _select_load({sender: each.record_count for sender, each in parts.items()}, self._recent_records[name]),
             sum([each.total_count for each in parts.values()]),
             sum([each.backlog_count for each in parts.values()]),
+            max([each.search_s for each in parts.values()]),
         )
 
 

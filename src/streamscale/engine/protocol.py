@@ -161,6 +161,7 @@ class OriginReport(msgspec.Struct, array_like=True, gc=False):
     record_count: int = 0  # read or fired, scaled to an equal share of the load; after a merge, the most
     total_count: int = 0  # by all workers
     backlog_count: int = 0  # left unread, or due and not fired
+    search_s: float = 0.0  # spent on finding what is due, however much fires; work_s excludes it
 
 
 class DueRange(msgspec.Struct, array_like=True, gc=False):

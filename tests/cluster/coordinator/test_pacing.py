@@ -189,3 +189,12 @@ def test_long_epoch_shrinks_the_limit_only_if_it_recurs():
         limits.append(pacer.get_record_limits(2)["events"])
     assert limits[:3] == pytest.approx([1500] * 3, abs=1)
     assert limits[3] < 150
+
+
+def test_long_search_for_due_timers_enlarges_the_firing_that_follows_it():
+    pacer = EpochPacer()
+    pacer.configure(1.0, 2, {"events": 1}, 1)
+    pacer.start_epoch(100.0)
+    firing = OriginReport(0.01, 100, 100, backlog_count=10**7, search_s=0.9)
+    pacer.record_epoch(EpochDone(1, 1, 0.91, origins={"timers": firing}), span_s=1.0)
+    assert pacer.get_limit("timers", 2, 1) * 1e-4 >= 2 * firing.search_s

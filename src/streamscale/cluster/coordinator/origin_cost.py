@@ -18,6 +18,7 @@ class OriginCost:
 
     def __init__(self) -> None:
         self.fixed_cost_s = 0.0
+        self.search_s = 0.0  # the latest OriginReport.search_s: a further fixed cost, which needs no estimate
         self.is_limited = False  # whether the latest epoch left a backlog
         self.limited_work_s = 0.0  # of the latest consecutive epochs that did
         # Decayed sums over the epochs that had records.

@@ -199,7 +199,7 @@ class EpochPacer:
             return INITIAL_RECORD_LIMIT
         factor = self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
         length_s = max(self._get_min_length_s(cost), _TARGET_PIPELINE_LATENCY_S / self._depth)
-        record_count = factor * (length_s - cost.fixed_cost_s) * cost.get_record_rate() / worker_count
+        record_count = factor * (length_s - cost.fixed_cost_s - cost.search_s) * cost.get_record_rate() / worker_count
         record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
         return min(MAX_RECORD_LIMIT, math.ceil(record_count))
 
@@ -226,6 +226,7 @@ class EpochPacer:
             record_count = origin.record_count if name in self._reader_counts else origin.total_count
             reader_count = self._reader_counts.get(name, 1)
             self._costs[name].record_epoch(record_count, reader_count, origin.work_s, origin.backlog_count > 0)
+            self._costs[name].search_s = origin.search_s
             if total.download_wait_s and record_count:
                 self._restore_limits[name] = record_count * reader_count * _MAX_DOWNLOAD_WAIT_S / total.download_wait_s
         if limited_times_s := [each.work_s for each in origins.values() if each.backlog_count]:
@@ -255,8 +256,9 @@ class EpochPacer:
     def _get_min_length_s(self, *other_costs: OriginCost) -> float:
         """The fixed cost of a window's results matters only while they fire."""
         costs = [cost for origin, cost in self._costs.items() if origin in self._reader_counts or cost.is_limited]
-        fixed_cost_s = max([cost.fixed_cost_s for cost in (*costs, *other_costs)], default=0.0)
-        return max(self._min_length_s, fixed_cost_s / _MAX_FIXED_COST_FRACTION)
+        fixed_cost_s = max([cost.fixed_cost_s + cost.search_s for cost in (*costs, *other_costs)], default=0.0)
+        search_s = max([cost.search_s for cost in self._costs.values()], default=0.0)
+        return max(self._min_length_s, max(fixed_cost_s, search_s) / _MAX_FIXED_COST_FRACTION)
 
     def _adapt_epoch_length(self) -> None:
         ideal_count = self._depth * self._utilization * self._interval_s / _TARGET_PIPELINE_LATENCY_S

@@ -122,7 +122,7 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
 
     def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
         watermark = step.watermark.current
-        if (state := self._open_due_state(watermark)) is None:
+        if (state := self._open_due_state(step)) is None:
             return None
         keys: list[Key] = []
         times_ms: list[int] = []

@@ -36,6 +36,9 @@ class OperatorStep:
     count_calls: Callable[[int], None] | None = None
     dead_letters: list[DeadLetter] = field(default_factory=list)
     fired_count: int = 0
+    # Wall-clock times: of firing windows or timers, and apart from that of finding them.
+    firing_s: float = 0.0
+    search_s: float = 0.0
 
     def track_progress(self, values: Iterable[Value]) -> Iterator[tuple[int, Value]]:
         """Enumerate values in a loop that calls a user function, so that a long batch is not taken for a hang."""

@@ -1,5 +1,6 @@
 """What windows and timers share: finding the state that is due, and summarizing the state that will be."""
 
+import time
 from abc import abstractmethod
 
 import numpy as np
@@ -10,7 +11,6 @@ from streamscale.engine.operators.batch_state import DUE_COLUMN, BatchState, ope
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import DueRange
-from streamscale.graph.watermark import Watermark
 
 # A DueRange of several times holds at most this fraction of the total count, or _MIN_RANGE_COUNT if that is more.
 _MAX_RANGE_FRACTION = 1 / 32
@@ -31,10 +31,12 @@ class TimedOperator(StatefulOperator):
     def reset_counts(self) -> None:
         """Called when the store's key groups have been restored or moved."""
 
-    def _open_due_state(self, watermark: Watermark) -> BatchState | None:
+    def _open_due_state(self, step: OperatorStep) -> BatchState | None:
+        watermark, start_s = step.watermark.current, time.monotonic()
         rows, times_ms, hashes = self.store.find_due_rows(DUE_COLUMN, watermark.time_ms)
         if len(rows) and watermark.complete_time_ms < watermark.time_ms:
             rows = rows[watermark.select_covered(times_ms, hashes)]
+        step.search_s += time.monotonic() - start_s
         return open_rows(self, rows) if len(rows) else None
 
 

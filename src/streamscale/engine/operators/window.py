@@ -55,7 +55,7 @@ class WindowOperator(TimedOperator):
         watermark = step.watermark.current
         if not self._open_counts or min(self._open_counts) > watermark.time_ms:
             return None
-        if (state := self._open_due_state(watermark)) is None:
+        if (state := self._open_due_state(step)) is None:
             return None
         with state:
             ends_ms = state[DUE_COLUMN]

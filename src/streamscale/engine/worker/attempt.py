@@ -253,13 +253,18 @@ class Attempt:
             calls_s = task.counted.get_busy_s(task.calls.concurrency) if task.calls else 0.0
             epoch.add_work(self._timer.finish_task(task.counted.cpu_s) + calls_s, plan.origin_shares)
         else:
-            firing_s = self._executor.process_task(task)
+            step = self._executor.process_task(task)
             work_s = self._timer.finish_task() if is_measured else 0.0
             epoch.done.download_wait_s += self._timer.download_wait_s
-            if firing_fraction := firing_s and firing_s / (time.monotonic() - start_s):
-                counters.firing_busy_s += firing_fraction * (counters.busy_s - previous_busy_s)
+            elapsed_s = max(time.monotonic() - start_s, 1e-9)
+            firing_fraction, search_fraction = step.firing_s / elapsed_s, step.search_s / elapsed_s
+            epoch.add_work((1 - firing_fraction - search_fraction) * work_s, plan.origin_shares)
+            if step.search_s:
                 epoch.add_work(firing_fraction * work_s, {plan.name: 1.0})
-            epoch.add_work((1 - firing_fraction) * work_s, plan.origin_shares)
+                epoch.add_work(search_fraction * work_s, {})
+                epoch.get_origin_report(plan.name).search_s = search_fraction * work_s
+            if step.fired_count:
+                counters.firing_busy_s += (firing_fraction + search_fraction) * (counters.busy_s - previous_busy_s)
         self._environment.marker.set_operator("")
         # Records that were passed on without a copy stay alive until the next operator has run.
         if all(edge.shuffle for edge in plan.outputs):

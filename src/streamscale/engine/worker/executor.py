@@ -85,28 +85,25 @@ class Executor:
             done.handover_bytes += sum(map(len, chunks))
         done.handover_wait_s = max(done.handover_wait_s, time.monotonic() - wait_start_s)
 
-    def process_task(self, task: ProcessTask) -> float:
-        """Return the wall-clock time spent on firing windows or timers."""
+    def process_task(self, task: ProcessTask) -> OperatorStep:
         epoch, index = task.epoch, task.operator_index
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
-        step, records, firing_s = self._create_step(index, epoch), self._take_input(task), 0.0
+        step, records = self._create_step(index, epoch), self._take_input(task)
         counters.epoch_count += 1
         if isinstance(operator, AsyncMapOperator):
             calls = operator.start_calls(records, step, len(plan.subtask_indexes)) if records else None
             if calls:
                 calls.future.add_done_callback(lambda _: self._environment.wake())
             self._tasks.add_task(FinishCallsTask(index, epoch, calls))
-            return firing_s
+            return step
         if isinstance(operator, Operator):
             output = self._run_operator(operator, records, epoch, step)
         else:
             output = read_source(self._readers, epoch, step)
             counters.records_in += len(output or ())
         if isinstance(operator, TimedOperator):
-            start_s = time.monotonic()
             output = concatenate_ordered([output, fire_due(operator, epoch, step)])
-            firing_s = time.monotonic() - start_s if step.fired_count else 0.0
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             if isinstance(operator, StatefulOperator):
@@ -115,7 +112,7 @@ class Executor:
                     self._uploader.add_segment(epoch.done, info, content)
             elif isinstance(operator, SinkOperator) and (batch := operator.take_output()) is not None:
                 self._write_output(plan.name, batch, epoch)
-        return firing_s
+        return step
 
     def finish_calls(self, task: FinishCallsTask) -> None:
         operator = self._environment.job.vertices[task.operator_index].implementation

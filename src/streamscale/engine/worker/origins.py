@@ -1,6 +1,7 @@
 """Creates an epoch's records, from a source or from due windows and timers, and reports what is left."""
 
 import math
+import time
 from collections.abc import Mapping
 
 from streamscale.engine.operators.source import SourceReader
@@ -27,11 +28,15 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> Order
         counters.fired_count = previous_count + count
 
     step.count_calls = count_fired
+    start_s = time.monotonic()
     output = operator.fire_due(step)
+    fired_at_s = time.monotonic()
+    step.firing_s = fired_at_s - start_s - step.search_s
     step.count_calls = None
     count_fired(step.fired_count)
     due_times_ms, counts = operator.count_by_due_time(input_ms)
     epoch.done.due_ranges[name] = build_due_ranges(due_times_ms, counts)
+    step.search_s += time.monotonic() - fired_at_s
     next_index = int(due_times_ms.searchsorted(input_ms, "right"))
     origin = epoch.get_origin_report(name)
     origin.record_count = origin.total_count = step.fired_count
