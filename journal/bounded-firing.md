@@ -32,8 +32,12 @@ summarized in up to about 64 ranges, so only a larger jump waits for one more re
 buckets of time, one millisecond that holds nearly all of a bucket's timers would be crossed in one step.
 
 No report announces the timers that `on_timer` sets. Event time therefore also advances in steps, which grow or shrink
-with the number fired. A first version could shrink that step to 1 ms and never grow it again. It was found by reading,
-after a run of the random-graph test timed out.
+with the number fired. A first version could shrink that step to 1 ms and never grow it again.
+
+Finding the due rows scans all of them in every epoch. That time first counted as cost per result, so with a million
+due in a checksummed file the limit collapsed, and almost nothing fired for 30 s. The search now gathers each row once,
+which alone took that case from 53 to 23 s. It is also timed apart, and epochs grow until it is at most 30% of them. An index by
+due time would remove the scan, at a cost for every timer that is set.
 
 Bounded firing removes the backpressure that a slow stage below a window used to apply. Sources are now suspended while
 the due results exceed twice their initial number plus 20 epochs' worth. One large window never does that.

@@ -74,6 +74,7 @@ class WorkerHarness:
         self.links_opened.set_result(None)
         self.watermarks = {0: NO_WATERMARK_MS}
         self.events, self.segments, self.offsets = [], [], defaultdict(dict)
+        self.partition_states = defaultdict(dict)
         self.output = defaultdict(lambda: defaultdict(list))
 
     def build_assignment(self, parallelism, slot_count=None):
@@ -187,6 +188,8 @@ class WorkerHarness:
     def _commit_report(self, done):
         for source, offsets in done.offsets.items():
             self.offsets[source] |= offsets
+        for source, states in done.partition_states.items():
+            self.partition_states[source] |= states
         for info, content in done.pending_segments:
             (location,) = write_bundle(self.store, "state", [BundlePart("job", self.attempt, done.epoch, content)])
             self.segments.append(SegmentRef(info, location))
@@ -226,6 +229,7 @@ class WorkerHarness:
             list(self.segments) if slot in self.assignment.get_slots() else [],
             unpublished=[],
             variables={},
+            partition_states={source: dict(states) for source, states in self.partition_states.items()},
         )
         self.links["coordinator", str(slot.index)].append(deploy)
 
