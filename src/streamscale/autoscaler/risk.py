@@ -111,10 +111,10 @@ def add_plan(config: JobConfig, estimate: Estimate, size: JobSize, risk: Risk, h
     # Slots that were given up within the lead time are gone, and those requested within it are not ready.
     ready_slots = min([each.reserved_slots for each in plans], default=math.inf)
     if pooled_load > ready_slots * headroom.max_busiest_utilization:
-        # A rise that the spare slots did not cover leaves a backlog, and so enlarges the pool beyond its own size.
-        drain_load = sum([group.drain_load for group in size.groups.values()])
-        unforecast_slots = load / headroom.max_utilization - ready_slots
-        unforecast_slots += min(drain_load, unforecast_slots / 2)
+        needed_slots = load / headroom.max_utilization
+        # The more of the load is unforecast, the larger the backlog that builds up during the rescale.
+        unforecast_share = 1 - ready_slots / needed_slots
+        unforecast_slots = needed_slots * unforecast_share * (1 + unforecast_share)
     if not plans or abs(now_s - plans[-1].time_s) >= lead_s / PLANS_PER_LEAD_TIME:
         plans = (*plans, plan)
     return msgspec.structs.replace(

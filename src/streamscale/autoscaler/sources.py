@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.bursts import Bursts
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
-from streamscale.autoscaler.daily_pattern import DailyPattern
+from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO, DailyPattern
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.timing import MIN_MEASURED_S
@@ -45,6 +45,8 @@ class SourceEstimate(msgspec.Struct, frozen=True):
         outage_time_s = time_s if trend.rate < OUTAGE_FRACTION * recent_peak else self.outage_time_s
         is_outage = outage_time_s is not None and time_s - outage_time_s < timing.reversal_window_s
         returning_rate = max(bursts.get_recurring_rate(), recent_peak * is_outage)
+        if not trend.slope_margin and trend.rate <= SIMILAR_LOAD_RATIO * returning_rate:
+            trend = replace(trend, slope=0.0)  # a step to a known level is not extrapolated beyond it
         return SourceEstimate(trend, pattern, bursts, outage_time_s, returning_rate)
 
     def add_backlog(self, sample: OperatorMetrics, interval: Interval, slack_s: float) -> "SourceEstimate":

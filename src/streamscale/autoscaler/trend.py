@@ -74,6 +74,9 @@ class Trend(msgspec.Struct, frozen=True):
         if min(rates[:count]) - deficit > rate:
             rate = min(rates[: max(count - 1, 1)]) - deficit  # the oldest sample can contain the step
         margin = CONFIDENCE_DEVIATIONS * rate * math.sqrt(variance / sum(recent))
+        if rate > self.rate and len(rates) > 1 and rates[0] - max(rates[1], self.rate) > 2 * margin:
+            # The rise has not ended yet.
+            return rate, (rates[0] - max(rates[1], self.rate)) / recent[0], margin, 0.0, recent[0]
         is_step = len(samples) >= MIN_LINE_SAMPLE_COUNT  # otherwise the history has only begun
         return rate, 0.0, margin, 0.0, 0.0 if is_step else sum(recent)
 
