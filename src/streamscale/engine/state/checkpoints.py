@@ -58,9 +58,8 @@ class CheckpointWriter:
         delta_key_groups = np.ones_like(owned)
         if self._compaction is not None:
             yield from self._finish_compaction(self._compaction, epoch)
-        elif len(changes.rows) and (
-            compaction := self.planner.plan_compaction(owned, len(changes.rows), allow_new_bases)
-        ):
+        may_compact = self._compaction is None and len(changes.rows) > 0
+        if may_compact and (compaction := self.planner.plan_compaction(owned, len(changes.rows), allow_new_bases)):
             export = build_compaction_export(self._table, epoch, compaction, self.planner.base_epochs)
             drafts = list(copy_rows(self._table, export))
             size_bytes = len(export.rows) * self.planner.row_bytes + sum(draft.value_bytes for draft in drafts)

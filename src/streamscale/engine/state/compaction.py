@@ -201,7 +201,9 @@ class CompactionPlanner:
         self, owned: KeyGroupMask, cost: _RestoreCost, delta_bytes: int, allow_new_bases: bool
     ) -> _Rewrite | None:
         budget_bytes = max(MIN_BUDGET_BYTES, _BUDGET_DELTA_COUNT * delta_bytes)
-        if self._handovers and (rewrite := self._select_handovers(owned, budget_bytes)):
+        # Frequent moves must not take the credit that new bases need. Those cover the moved key groups in turn.
+        needs_bases = allow_new_bases and cost.bytes_factor > 1
+        if self._handovers and not needs_bases and (rewrite := self._select_handovers(owned, budget_bytes)):
             return rewrite
         table, sizes, live_bytes = self._table, cost.live_sizes, int(cost.live_sizes.sum())
         has_many_tombstones = table.row_count > 2 * table.live_row_count + SLACK_ROW_COUNT and not self._unpurged_bases
