@@ -105,6 +105,7 @@ class GarbageCollector:
             state_paths: set[str] = set()
             self._shards[name].roots.read_new_entries(state_paths, self._committed_output_paths)
             progress.tracked_paths |= state_paths - self._committed_output_paths
+            self._shards[name].roots.read_new_snapshot()
 
     def _list_new_bundles(self, now_s: float) -> None:
         # The names of format version 1 are hexadecimal, and sort before every stripe.

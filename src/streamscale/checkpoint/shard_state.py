@@ -188,6 +188,13 @@ class _Snapshot(msgspec.Struct):
     checksum: int = UNKNOWN_CHECKSUM
 
 
+def decode_segment_paths(snapshot_data: bytes) -> set[str]:
+    """Return the bundles that hold a snapshot's live segments, and those of its savepoints."""
+    snapshot = decode_versioned(snapshot_data, _Snapshot, FORMAT_VERSION)
+    saved = (savepoint.segments for job in snapshot.jobs.values() for savepoint in job.savepoints)
+    return {segment.location.path for segments in (*snapshot.segments.values(), *saved) for segment in segments}
+
+
 class ShardState:
     def __init__(self, snapshot_data: bytes | None = None) -> None:
         snapshot = _Snapshot(0, {}, {})
@@ -206,11 +213,6 @@ class ShardState:
         if job not in self.jobs:
             self.jobs[job], self.catalogs[job] = CommittedJob(created_sequence=self.sequence), SegmentCatalog()
         return self.jobs[job]
-
-    def get_segment_paths(self, job: str) -> set[str]:
-        """Return the bundles that hold the job's live segments, and those of its savepoints."""
-        segments = (segment for savepoint in self.jobs[job].savepoints for segment in savepoint.segments)
-        return self.catalogs[job].get_paths() | {segment.location.path for segment in segments}
 
     def apply_entry(self, entry: Manifest, checksum: int = UNKNOWN_CHECKSUM) -> None:
         applied_count = 0
