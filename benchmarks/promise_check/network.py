@@ -25,7 +25,11 @@ ROLE_ENVIRONMENT = {
     "STREAMSCALE_PRELOAD": f"{__name__}:enter_role_namespace",
     "PYTHONPATH": os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(Path(__file__).parents[2])])),
 }
-ENABLE_ROUTING = "cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet"
+# A new namespace inherits these settings from the host.
+ENABLE_ROUTING = (
+    "cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet; "
+    "for path in conf/*/arp_ignore conf/*/arp_announce conf/*/rp_filter; do echo 0 > $path; done"
+)
 
 
 def call_libc(function_name, *arguments):
