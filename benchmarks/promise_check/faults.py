@@ -136,6 +136,7 @@ class FaultInjector:
         self._undo_requested.wait(duration_s)
         fault.end_s = time.time()
         target.undo()
+        fault.undone_at_s = time.time()
 
     def _undo_faults(self):
         self._undo_requested.set()

@@ -9,7 +9,7 @@ from benchmarks.promise_check.timing_checks import FRESHNESS_TARGET_S, list_catc
 
 # The time from a commit until `read --follow` has printed it, and from the end of a store outage until its next retry.
 READ_DELAY_S = 1.5
-READ_RETRY_DELAY_S = 10.0
+READ_RETRY_DELAY_S = 5.0
 # Summaries are periodic, and a source's poll precedes the end of the producer's fsync.
 REPORT_TOLERANCE_S = 1.0
 
@@ -29,19 +29,31 @@ def list_visibility_times(event_count, records, received_at_s):
     return list(accumulate(times_s, max))
 
 
+def list_reader_outages(recording, received_at_s):
+    """Yield the periods in which `read --follow` has no store, or prints old output again after a restore."""
+    for fault in recording.faults:
+        if fault.role in ("minio", "everything"):
+            yield fault.start_s, max(fault.end_s, fault.undone_at_s) + READ_RETRY_DELAY_S
+    for restore in recording.restores:
+        resumed_at_s = next((time_s for time_s in received_at_s if time_s > restore.time_s), restore.time_s)
+        yield restore.time_s, resumed_at_s + READ_RETRY_DELAY_S
+
+
 def compare_freshness(recording):
-    outages = [fault for fault in recording.faults if fault.role in ("minio", "everything")]
     for name, records, received_at_s in list_timed_outputs(recording):
         if not records or "id" not in records[0]:
             continue
         visible_at_s = list_visibility_times(len(recording.events), records, received_at_s)
         delay_s = READ_DELAY_S if name in recording.outputs else 0.0
+        outages = list(list_reader_outages(recording, received_at_s))
         for sample in recording.samples:
             if sample.job != name.split("/")[0] or sample.freshness_s is None:
                 continue
             time_s = sample.time_s + delay_s
-            is_blocked = delay_s and any(item.start_s < time_s < item.end_s + READ_RETRY_DELAY_S for item in outages)
-            if not (is_blocked or is_abandoned(recording, time_s)):
+            is_blocked = delay_s and any(start_s < time_s < end_s for start_s, end_s in outages)
+            # The first events are older than the job, and count from its submission.
+            is_starting = sample.time_s < min(received_at_s[:1], default=0.0)
+            if not (is_starting or is_blocked or is_abandoned(recording, time_s)):
                 event_id = bisect_right(visible_at_s, time_s)
                 oldest_s = recording.appended_at_s[event_id] if event_id < len(visible_at_s) else time_s
                 yield Comparison(name, sample.time_s, sample.freshness_s, max(0.0, sample.requested_at_s - oldest_s))

@@ -26,6 +26,7 @@ class Fault(msgspec.Struct):
     start_s: float
     end_s: float
     is_isolated: bool = False  # under steady load, with no other fault and no request
+    undone_at_s: float = 0.0  # when the undo that began at end_s had restarted its servers and readers
 
 
 class Request(msgspec.Struct):
