@@ -51,14 +51,15 @@ M key updates per CPU second, medians of three alternating runs of `measure_stor
 
 | Case | b37c352 | After | Main cause |
 | --- | --- | --- | --- |
-| Counters | 3.9 | 7.6 | A batch's rows are gathered and scattered once, not 11 times |
+| Counters | 3.9 | 7.6 | A batch's rows are gathered and scattered once, not about 10 times |
 | Counters in a mapped file | 3.9 | 5.1 | The same, minus the new checksums |
 | Reading 64 bytes | 0.69 | 2.6 | One gather from a mapping instead of a system call per value |
 | Rewriting 3 bytes | 0.48 | 2.4 | Values of up to 13 bytes are in the row |
 | Rewriting 1 KB | 0.09 | 0.24 | Mapped reads, and less reclaiming while the disk is half free |
 
 On the busy machine the 64-byte case went from 1,930 to 1,240 ns by avoiding sorted reads and NumPy's indexing of
-structured arrays, which copies field by field, and to 1,130 ns with the single gather. Before that gather, packing and
+structured arrays, which copies field by field, and to 1,130 ns with the single gather (that run also used the workers'
+allocator settings, and the load varied). Before that gather, packing and
 checksums had made counters slower: 2.2 against 2.4, and 1.0 against 2.0 in a mapped file. Half of what remains is creating
 and hashing one `bytes` object per value.
 
