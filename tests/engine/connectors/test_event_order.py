@@ -79,7 +79,7 @@ def test_watermark_is_restored_without_new_records(tmp_path):
     assert job.get_watermarks_ms() == [(START_S + 9) * 1000]
 
 
-@pytest.mark.parametrize("modified_s", [START_S, round(time.time()) - 60], ids=lambda _: "future")
+@pytest.mark.parametrize("modified_s", [START_S, round(time.time()) - 60], ids=["old file", "recent file"])
 def test_time_far_beyond_the_file_time_is_delivered_but_moves_no_watermark(tmp_path, modified_s):
     expected = append_times(tmp_path / "a.jsonl", [modified_s - 1, modified_s + 8 * 3600, modified_s])
     os.utime(tmp_path / "a.jsonl", (modified_s, modified_s))
