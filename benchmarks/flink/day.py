@@ -66,13 +66,15 @@ def predict_saving(flink_url: str, prometheus_url: str, directory: Path, argumen
 def play_day(directory: Path, policies: list[str], time_scale: float, seed: int) -> None:
     curve_times_s, curve_values = np.loadtxt(CURVE_PATH, delimiter=",", skiprows=1, unpack=True)
     random = np.random.default_rng(seed)
-    slot_count = 2 * STATIC_SLOT_COUNT * len(policies)
+    slot_count = STATIC_SLOT_COUNT * (2 * len(policies) + 1)
     config = {**PIPELINE_CONFIG, "taskmanager.numberOfTaskSlots": slot_count}
     with contextlib.ExitStack() as stack:
         prometheus_url, reporter_config = stack.enter_context(run_prometheus(directory / "prometheus"))
         cluster = stack.enter_context(FlinkCluster(directory, 1, config | reporter_config))
         traffic = Traffic(directory / "traffic")
         jobs = {policy: MeasuredJob(cluster, policy, traffic) for policy in policies}
+        # The prediction reads a job that is never rescaled, as a user's is. Restarts leave dips in Prometheus' rates.
+        MeasuredJob(cluster, "unscaled", traffic)
         readers = {}
         for policy in policies:
             (directory / policy).mkdir()
@@ -96,7 +98,7 @@ def play_day(directory: Path, policies: list[str], time_scale: float, seed: int)
             lags_s = (times_s - np.interp(job.read_counts, arrived_counts, times_s))[is_measured]
             mean_slot_count = np.array(job.slot_counts)[is_measured].mean()
             rescales = readers[policy].get_rescales(policy)
-            arguments = ["--job", policy, "--policy", policy, "--time-scale", time_scale, "--history-s", duration_s]
+            arguments = ["--job", "unscaled", "--policy", policy, "--time-scale", time_scale, "--history-s", duration_s]
             prediction = predict_saving(cluster.url, prometheus_url, directory / f"{policy}-report", arguments)
             result = {
                 "slot_seconds": mean_slot_count * DAY_S / time_scale,
