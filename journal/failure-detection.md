@@ -23,7 +23,8 @@ heartbeats are 0.25 s apart, so less than 0.85 s cannot outlast two losses. The 
 Time in which the coordinator did not run is not counted. If most nodes are silent together it waits 10 s, and afterwards
 gives agents 2.5 s to reconnect; otherwise the first node to return would receive every subtask.
 
-An hour on four nodes says little about the goal of one false alarm in 750 node-days. That depends on how often a
+A job of 8 workers on four nodes ran for 61 minutes without a rollback, on 8 cores whose load average was 48 on average
+and 173 at its peak (measured once, with the first version of the store's detector). That says little about the goal of one false alarm in 750 node-days. That depends on how often a
 fleet's machines pause for over 0.75 s without warning, which was not measured.
 
 ## Partial failures

@@ -187,7 +187,7 @@ async def test_faulty_worker_is_reported_and_others_continue(start_agent, monkey
         await coordinator.set_workers("faulty", action=action)
         coordinator.start_checkpoint("faulty")
         failure = await coordinator.wait_for_event("faulty", Failed)
-        assert failure.is_persistent
+        assert failure.is_persistent and not failure.is_node_fault
         assert all(text in failure.reason for text in expected_texts), failure.reason
         coordinator.start_checkpoint("healthy")
         await coordinator.wait_for_event("healthy", EpochDone)
@@ -265,3 +265,11 @@ async def test_terminated_agent_exits_once_it_is_drained_or_at_its_timeout(start
             assert (await coordinator.set_workers("job")).addresses == addresses
             coordinator.send_commands(protocol.SetWorkers("job", 1, {}))
         await asyncio.wait_for(coordinator.agent, 60)
+
+
+async def test_failure_on_a_full_disk_is_a_fault_of_the_node(start_agent, monkeypatch):
+    monkeypatch.setattr("streamscale.cluster.agent.launcher.MIN_FREE_DISK_BYTES", 1 << 60)
+    async with start_agent() as coordinator:
+        await coordinator.set_workers("job", action="exit")
+        coordinator.start_checkpoint("job")
+        assert (await coordinator.wait_for_event("job", Failed)).is_node_fault

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import secrets
+import shutil
 from collections.abc import Callable
 from functools import lru_cache
 from pathlib import Path
@@ -16,6 +17,8 @@ from streamscale.engine.worker.config import WorkerConfig
 from streamscale.graph.assignment import Slot
 from streamscale.storage.base import ObjectStore
 from streamscale.transport.credentials import Credentials
+
+MIN_FREE_DISK_BYTES = 16 << 20
 
 
 class WorkerLauncher:
@@ -35,6 +38,13 @@ class WorkerLauncher:
         self._budget_path = f"/proc/{os.getpid()}/fd/{os.memfd_create('slot-budget')}"
         self._directory = directory
         self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
+
+    def is_disk_full(self) -> bool:
+        """A disk that cannot be examined counts as full."""
+        try:
+            return shutil.disk_usage(self._directory).free < MIN_FREE_DISK_BYTES
+        except OSError:
+            return True
 
     def create_process(self, job: str, on_event: Callable[[WorkerEvent], None]) -> WorkerProcess:
         # A replacement must not share a directory with its predecessor, which may still be exiting.

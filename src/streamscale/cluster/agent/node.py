@@ -240,6 +240,9 @@ class Node:
         if isinstance(event, EpochDone):
             for merged, is_urgent in job.epoch_reports.add_report(relayed.slot_index, event):
                 job.link.send_event(RelayedEvent(job.name, ALL_SLOTS, merged), is_urgent)
+        elif isinstance(event, Failed) and self._launcher.is_disk_full():
+            failure = msgspec.structs.replace(event, is_node_fault=True)
+            job.link.send_event(RelayedEvent(job.name, relayed.slot_index, failure))
         else:
             job.link.send_event(relayed)
             if isinstance(event, Stalled) and event.reason:

@@ -253,7 +253,7 @@ class JobMachine:
             if (peer := self.context.workers.find_slot(failure.unreachable_address)) and peer.node_id != slot.node_id:
                 self._retries.node_faults.record_closed_connection(slot.node_id, peer.node_id, now_s)
             elif failure.is_node_fault:
-                self._retries.node_faults.record_stopped_worker(slot.node_id, now_s)
+                self._retries.node_faults.record_worker_failure(slot.node_id, now_s)
         elif failure.is_persistent and not had_attempt:
             self._retries.record_cause(failure.reason)
 

@@ -1,4 +1,4 @@
-"""The connected nodes that one job avoids, because they cannot reach each other or their workers keep stopping."""
+"""The connected nodes that one job avoids, because they cannot reach each other or keep failing its workers."""
 
 from collections import Counter
 from collections.abc import Container
@@ -27,7 +27,7 @@ class NodeFaults:
         self._connected_nodes = connected_nodes
         self._faults: dict[tuple[str, ...], _Reports] = {}
         self._closed_connection_counts = Counter[str]()  # by node, since the last stable attempt
-        self._stop_times_s: dict[str, float] = {}  # by node
+        self._failure_times_s: dict[str, float] = {}  # by node
 
     def record_broken_link(self, suspect_id: str, other_id: str, now_s: float) -> None:
         is_reverse_known = (other_id, suspect_id) in self._faults
@@ -40,14 +40,14 @@ class NodeFaults:
         if counts[suspect_id] >= _MAX_CLOSED_CONNECTION_COUNT:
             self.record_broken_link(suspect_id, other_id, now_s)
 
-    def record_stopped_worker(self, node_id: str, now_s: float) -> None:
-        """The first is replaced on its own slot, which keeps the job's capacity."""
-        self._stop_times_s = {
-            each: time_s for each, time_s in self._stop_times_s.items() if now_s - time_s < FAULT_RETENTION_S
+    def record_worker_failure(self, node_id: str, now_s: float) -> None:
+        """Count a stopped worker or a full disk. After the first the job stays, which keeps its capacity."""
+        self._failure_times_s = {
+            each: time_s for each, time_s in self._failure_times_s.items() if now_s - time_s < FAULT_RETENTION_S
         }
-        if node_id in self._stop_times_s:
+        if node_id in self._failure_times_s:
             self._record_fault((node_id,), now_s)
-        self._stop_times_s[node_id] = now_s
+        self._failure_times_s[node_id] = now_s
 
     def record_stable_attempt(self, node_ids: Container[str]) -> None:
         """Forget the faults that a checkpoint of workers on node_ids disproves."""
