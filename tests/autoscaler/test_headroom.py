@@ -46,7 +46,7 @@ def test_steps_that_outrun_a_slow_rescale_add_headroom():
 
 
 @pytest.mark.parametrize(
-    ("settings", "expected_slots"), [(JobSettings(), 1.62 * (33 / 0.85 - 14.7)), (build_settings(), 0)]
+    ("settings", "expected_slots"), [(JobSettings(), 1.58 * (33 / 0.95 - 14.7)), (build_settings(), 0)]
 )
 def test_unforecast_rise_is_reported_for_one_node_start_up(settings, expected_slots):
     job = FluidJob(settings=settings, environment=Environment(node_startup_s=90), step_s=5).run_for(300)

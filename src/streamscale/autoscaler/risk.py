@@ -14,7 +14,7 @@ from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.exceedances import BUDGET_FRACTION, Exceedances
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
-from streamscale.autoscaler.size import JobSize
+from streamscale.autoscaler.size import CATCH_UP_UTILIZATION, JobSize
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 # The range of a chosen target. The headroom that remains at the top lets a job catch up after a stall.
@@ -111,7 +111,7 @@ def add_plan(config: JobConfig, estimate: Estimate, size: JobSize, risk: Risk, h
     # Slots that were given up within the lead time are gone, and those requested within it are not ready.
     ready_slots = min([each.reserved_slots for each in plans], default=math.inf)
     if pooled_load > ready_slots * headroom.max_busiest_utilization:
-        needed_slots = load / headroom.max_utilization
+        needed_slots = max(load / CATCH_UP_UTILIZATION, ready_slots)
         # The more of the load is unforecast, the larger the backlog that builds up during the rescale.
         unforecast_share = 1 - ready_slots / needed_slots
         unforecast_slots = needed_slots * unforecast_share * (1 + unforecast_share)

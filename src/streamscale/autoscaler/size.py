@@ -6,7 +6,7 @@ from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, b
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.demand import forecast_demand, get_notice_s
-from streamscale.autoscaler.estimate import SHORTFALL_SHARE, Estimate
+from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
 from streamscale.autoscaler.samples import Observation
@@ -14,6 +14,7 @@ from streamscale.graph.fitting import count_subtasks_for_state
 
 # A backlog should be gone this many times the slack, or the pause of a rescale, after its capacity is ready.
 DRAIN_FACTOR = 10.0
+CATCH_UP_UTILIZATION = 0.95
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -73,9 +74,9 @@ def size_job(
         drain_load = 0.0
         if drain_loads and drain_loads[name]:
             # Catching up uses the headroom too.
-            drain_load = max((current[name] + drain_loads[name]) * target / SHORTFALL_SHARE - planned_load, 0.0)
+            drain_load = max((current[name] + drain_loads[name]) * target / CATCH_UP_UTILIZATION - planned_load, 0.0)
             late_load = current[name] + late_share * drain_loads[name]
-            required_load = max(required_load, late_load * headroom.max_utilization / SHORTFALL_SHARE)
+            required_load = max(required_load, late_load * headroom.max_utilization / CATCH_UP_UTILIZATION)
             count = capacity.find_parallelism(planned_load + drain_load)
             constraint = "backlog" if count > steady_count else constraint
         if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:
