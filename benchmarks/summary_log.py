@@ -43,6 +43,8 @@ def print_loads(path):
                 loads[work.slot] += (
                     work.busy_s + work.core_wait_s - previous.busy_s - previous.core_wait_s
                 ) / elapsed_s
+        if not loads:
+            continue
         print(
             f"{summary.time_s:.1f} {summary.state} {summary.attempt} {summary.generation}",
             len({slot.node_id for slots in summary.placement.values() for slot in slots}),

@@ -8,6 +8,7 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings
 from streamscale.autoscaler.work import GroupWork
 from streamscale.control.loop import ControlLoop
+from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import GroupDemand, NodeCapacity
@@ -411,6 +412,19 @@ def test_only_a_slowdown_that_its_own_transfer_does_not_explain_withdraws_a_resc
         withdrawn_jobs += cluster.loop.plan_cycle(list(cluster.nodes.values()), now_s).withdrawn_jobs
     assert cluster.loop.jobs["job"].view.pending_placement
     assert bool(withdrawn_jobs) == (cluster.loop.get_node_speed("n0") < 1) == is_withdrawn
+
+
+@pytest.mark.parametrize("min_spare_slots", [0, 2])
+def test_wide_job_leaves_a_slow_node_in_one_move(min_spare_slots):
+    cluster = start_cluster({"job": (48, 47)}, max_nodes=30, min_spare_slots=min_spare_slots)
+    other_slots = {slot for slot in cluster.get_slots("job") if slot.node_id != "n0"}
+    cluster.loop.node_speeds.restore_speeds(SavedSpeeds({"n0": 0.6}, {}), cluster.now_s)
+    cluster.run_cycles(1)
+    [action] = cluster.rescales
+    added_slots = set(action.placement["events"]) ^ other_slots
+    assert len(added_slots) == min_spare_slots
+    assert all(slot.node_id != "n0" for slot in added_slots)
+    assert action.node_speeds == {"n0": 0.6}
 
 
 def test_terminating_node_is_emptied_before_its_replacement_is_ready():

@@ -214,6 +214,14 @@ def test_waits_for_a_core_count_unless_the_placement_causes_them(workers_per_slo
     assert job.run_for(10) == pytest.approx(expected_speeds, abs=0.06)
 
 
+@pytest.mark.parametrize(("core_wait_ratio", "expected_factor"), [(0, 1), (0.07, 1.07), (2, 1.1)])
+def test_short_waits_for_a_core_on_every_node_count_as_load(core_wait_ratio, expected_factor):
+    job = ScriptedJob(WIDE)
+    job.core_wait_ratios = defaultdict(lambda: core_wait_ratio)
+    assert job.run_for(100) == {}
+    assert job.normalized.operators["wide"].busy_s == pytest.approx(100 * 6 * 0.63 * expected_factor, rel=0.01)
+
+
 def test_jobs_that_each_run_on_one_node_are_pooled():
     estimator = NodeSpeeds()
     jobs = [ScriptedJob({"only": slot}, estimator, slot) for slot in WIDE["wide"].split()]

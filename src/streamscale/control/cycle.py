@@ -37,6 +37,7 @@ class Move(msgspec.Struct, frozen=True):
     rebalance_groups: tuple[str, ...] = ()
     min_node_count: int = 0  # unless equal shares fit on fewer
     max_peak_load: float = math.inf  # a placement whose busiest worker has more is rejected
+    move_limit: float = 0.0  # see PlacementOptions
 
     @property
     def evacuates_nodes(self) -> bool:
@@ -186,10 +187,8 @@ class Cycle:
             job = self.jobs[name]
             if weighted != job.current or move.rebalance_groups or move.cause == "manual":
                 loads = {group: each.subtask_slots * job.target_utilization for group, each in move.demand.items()}
-                speeds = {
-                    key: self.ledger.speeds[key]
-                    for key in sorted(self.ledger.speeds.keys() & get_node_ids(weighted.placement))
-                }
+                node_ids = get_node_ids(weighted.placement) | get_node_ids(job.current.placement)
+                speeds = {key: self.ledger.speeds[key] for key in sorted(self.ledger.speeds.keys() & node_ids)}
                 yield PlacementAction(
                     name,
                     move.cause,
@@ -216,6 +215,7 @@ class Cycle:
             packs_by_shares=packs_by_shares,
             degraded_limit=job.overload_limit if packs_by_shares and not job.fits_one_slot else math.inf,
             min_node_count=move.min_node_count,
+            move_limit=move.move_limit,
             add_node=self._add_node if may_wait else None,
         )
 

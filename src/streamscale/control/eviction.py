@@ -4,12 +4,11 @@ from collections.abc import Collection, Mapping
 
 from streamscale.control.cycle import Cycle, Move, isolate_errors
 from streamscale.control.job import ManagedJob
-from streamscale.control.migration import MIGRATION_FILL_LIMIT, try_migration
+from streamscale.control.migration import MAX_REPLACED_NODE_FRACTION, MIGRATION_FILL_LIMIT, try_migration
 from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
 
 RELAPSE_WINDOW_S = 300.0  # a node that is slow again within this time counts as slow throughout
-MAX_REPLACED_NODE_FRACTION = 0.05  # at one time, but at least one node
 
 
 class SlowNodeReplacer:

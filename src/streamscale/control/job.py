@@ -91,6 +91,12 @@ class ManagedJob:
         return decided != current and all(decided[name] <= count <= bounds[name][1] for name, count in current.items())
 
     @property
+    def needs_growth(self) -> bool:
+        """Whether a group needs more subtasks even without a backlog."""
+        groups = self.decision.groups if self.decision else {}
+        return any(group.steady_parallelism > self.demand[name].parallelism for name, group in groups.items())
+
+    @property
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 

@@ -237,7 +237,9 @@ class ControlLoop:
             for job in jobs:
                 with isolate_errors(job.view.name, cycle.errors):
                     allow_catch_up = shortages.keys() <= {job.view.name}
-                    is_selected = (allow_catch_up and has_catch_up_subtasks(job)) == is_catching_up
+                    is_selected = (
+                        allow_catch_up and has_catch_up_subtasks(job) and not job.needs_growth
+                    ) == is_catching_up
                     if is_selected and (refusal := self._resizer.plan_resize(cycle, job, allow_catch_up)):
                         refusals[job.view.name] = refusal
 

@@ -3,12 +3,15 @@
 import math
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
 from streamscale.control.cycle import Cycle, Move, isolate_errors
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import JobView
 from streamscale.graph.assignment import get_node_ids
 from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger
+from streamscale.scheduler.levelling import LOAD_TOLERANCE
 
 # An overloaded node is lowered to this reserved fraction, and moved subtasks fill other nodes up to it.
 MIGRATION_FILL_LIMIT = 0.97
@@ -18,6 +21,7 @@ URGENT_BUSY_FRACTION = 0.9
 MIN_LOAD_GAIN = 0.05
 # An optional rescale that has taken this long is aborted if a slow node needs a migration. Most end sooner.
 WITHDRAWAL_DELAY_S = 3.0
+MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at one time
 LEVELLING_BACK_OFF_S = 10.0  # unless the busiest worker's load rises by MIN_LOAD_GAIN
 
 
@@ -30,6 +34,15 @@ def reserve_replacement(cycle: Cycle, job: ManagedJob) -> None:
     if job.view.placement and not job.view.is_running:
         node_count = len(get_node_ids(job.view.placement))
         cycle.reserve_move(job, Move("overload", "A node was lost.", job.demand, min_node_count=node_count))
+
+
+def _try_leaving_nodes(cycle: Cycle, job: ManagedJob, move: Move, slow_ids: list[str]) -> bool:
+    """Empty slow nodes if the job hardly needs them. A partial shed is often too small, and each takes seconds."""
+    max_count = MAX_REPLACED_NODE_FRACTION * len(get_node_ids(job.current.placement))
+    if not (0 < len(slow_ids) <= max_count and cycle.settings.can_replace_nodes):
+        return False
+    move = replace(move, node_limits=dict.fromkeys(slow_ids, 0.0), move_limit=job.overload_limit - LOAD_TOLERANCE)
+    return cycle.level_on_ready_nodes(job, move, URGENT_BUSY_FRACTION / job.target_utilization)
 
 
 class OverloadMigrator:
@@ -112,6 +125,8 @@ class OverloadMigrator:
         is_urgent = self._is_urgent(job)
         is_due = now_s - since_s >= cycle.settings.timing.migration_delay_s
         if not (is_due or is_urgent or node_count or name in self._interim_jobs):
+            return
+        if is_urgent and _try_leaving_nodes(cycle, job, move, slow_ids):
             return
         if name not in cycle.pending_jobs:
             if not (try_migration(cycle, job, move) or cycle.reserve_move(job, move)) and peak_load:

@@ -24,6 +24,9 @@ MIN_OBSERVED_LOAD = 0.15
 MIN_CPU_FRACTION = 0.4
 # A quota stops a node at fixed times, which a worker with idle time can miss. One that is this busy cannot.
 SATURATED_LOAD = 0.9
+# A worker waits for a core while I/O threads, the agent and the kernel's network code run. Those waits are part of
+# its load, up to this fraction of its CPU time. Longer ones come from other programs, which a scale-up may not avoid.
+MAX_OVERHEAD_FRACTION = 0.1
 # A group's usual cost is the median of this many samples, so the few that precede a detection do not change it.
 COST_HISTORY_LENGTH = 21
 
@@ -38,6 +41,7 @@ class _Interval(NamedTuple):
     cpu_s: float
     work_s: float  # busy_s, and the waits for a core that the scheduler's own placement does not explain
     has_hot_key: bool
+    overhead_s: float  # see MAX_OVERHEAD_FRACTION
 
     def get_fixed_s(self, speed: float) -> float:
         return min(FIXED_LOAD * self.elapsed_s, self.work_s * speed / 2)
@@ -103,11 +107,14 @@ class WorkComparison:
                 contention_s = busy_s * max(0.0, get_workers_per_slot(work.slot.node_id) - 1)
                 work_s = busy_s + max(0.0, work.core_wait_s - previous.core_wait_s - contention_s)
                 cpu_s = work.cpu_s - previous.cpu_s
+                overhead_s = min(work_s - busy_s, MAX_OVERHEAD_FRACTION * cpu_s)
                 if work.slot.node_id in transferring_ids:
                     # A transfer's threads take the cores, and hold the GIL for up to as long.
                     work_s = max(cpu_s, busy_s - (work.core_wait_s - previous.core_wait_s))
                 if record_count > 0 and work_s > 0:
-                    interval = _Interval(work.slot, elapsed_s, record_count, busy_s, cpu_s, work_s, work.has_hot_key)
+                    interval = _Interval(
+                        work.slot, elapsed_s, record_count, busy_s, cpu_s, work_s, work.has_hot_key, overhead_s
+                    )
                     self._intervals[work.group].append(interval)
         fired_counts = {name: each.fired_count for name, each in metrics.operators.items() if each.fired_count}
         changed = fired_counts.items() - self._fired_counts.items()
@@ -154,21 +161,24 @@ class WorkComparison:
     def normalize_metrics(
         self, metrics: JobMetrics, current: WeightedPlacement, speeds: Mapping[str, float]
     ) -> JobMetrics:
-        """Return the last sample as it would be at normal speed and equal shares, which is what the policy sizes."""
-        if not (speeds or current.shares or self._excess_busy_s):
+        """Return the last sample as it would be at normal speed and equal shares, with the overhead of I/O."""
+        if not (speeds or current.shares or self._intervals or self._excess_busy_s):
             return metrics
         operators = dict(metrics.operators)
         for name, slots in current.placement.items():
             usual_cost_s = statistics.median_low(self._cost_histories.get(name) or [0.0])
-            for each in self._intervals.get(name, ()):
+            intervals = self._intervals.get(name, ())
+            overhead = sum(each.overhead_s for each in intervals) / (sum(each.busy_s for each in intervals) or 1.0)
+            for each in intervals:
                 speed = speeds.get(each.slot.node_id, 1.0)
-                normal_s = min(each.busy_s * max(speed, 1.0), each.work_s * speed)
+                load_s = each.busy_s + each.overhead_s
+                normal_s = min(load_s * max(speed, 1.0), each.work_s * speed)
                 # A slow node need not delay a subtask that waits, or one that runs between a quota's stops.
                 is_waiting = each.cpu_s < MIN_CPU_FRACTION * normal_s
                 if is_waiting or speed < SLOW_NODE_SPEED:
-                    normal_s = min(each.busy_s, max(normal_s, usual_cost_s * each.record_count))
-                if speed != 1:
-                    self._excess_busy_s[name] = self._excess_busy_s.get(name, 0.0) + each.busy_s - normal_s
+                    normal_s = min(load_s, max(normal_s, usual_cost_s * each.record_count))
+                excess_s = each.busy_s - (load_s if speed == 1 else normal_s)
+                self._excess_busy_s[name] = self._excess_busy_s.get(name, 0.0) + excess_s
             shares = get_slot_shares(slots, current.shares.get(name))
             skew = len(shares) * max(share / speeds.get(slot.node_id, 1.0) for slot, share in shares.items())
             members = {key: operators[key] for key in self._graph.groups[name].operators if key in operators}
@@ -179,7 +189,7 @@ class WorkComparison:
                     member,
                     busy_s=member.busy_s * factor,
                     firing_busy_s=member.firing_busy_s * factor,
-                    max_busy_fraction=member.max_busy_fraction / skew,
+                    max_busy_fraction=member.max_busy_fraction * (1 + overhead) / skew,
                 )
         return msgspec.structs.replace(metrics, operators=operators)
 

@@ -24,10 +24,11 @@ class PlacementOptions(msgspec.Struct, frozen=True):
     use_empty_nodes: bool = True
     use_starting_nodes: bool = False
     evacuates_nodes: bool = True
-    # These three apply to place_weighted_job.
+    # These four apply to place_weighted_job.
     packs_by_shares: bool = False  # unequal shares may save nodes
     degraded_limit: float = math.inf  # but not so many that the mean load exceeds this after the loss of a node
     min_node_count: int = 0
+    move_limit: float = 0.0  # levelling moves no subtask off a worker with at most this load
     # Adds a node to the ledger when no other has capacity, or returns None if the cluster cannot grow.
     add_node: Callable[[], LedgerNode | None] | None = None
 

@@ -132,6 +132,7 @@ class _NodeCandidates:
         mean_load = get_total_slots(self._demand) / max(capacity, 1.0)
         limit = min(self.limit, max(MIN_LEVELLING_LIMIT, self._options.keep_limit * mean_load))
         move_limit = self.limit if headrooms.keys() <= self._resident.keys() else limit  # an added node gets its part
+        move_limit = max(move_limit, self._options.move_limit)
         return level_job(self._current, self._demand, headrooms, LevellingOptions(limit, move_limit=move_limit))
 
     def _get_release_order(self, node: LedgerNode) -> tuple[bool, bool, int, float]:
