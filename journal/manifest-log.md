@@ -1,5 +1,7 @@
 # The manifest log
 
+The fences and the check after each write were later replaced by [terms](term-keyed-log.md). Commit `b37c352` has their code.
+
 ## Problem
 
 4,000 jobs commit every second. One manifest each would be 4,000 PUT/s, and a manifest that lists all live segments
