@@ -35,7 +35,7 @@ def test_sublinear_job_converges_in_three_rescales(exponent, initial_parallelism
     job.parallelism["sessions"] = initial_parallelism
     job.run_for(400)
     assert len(job.rescales) <= 3
-    assert job.decision.groups["sessions"].utilization == pytest.approx(0.75, abs=0.1)
+    assert job.decision.groups["sessions"].utilization == pytest.approx(0.75, abs=0.08)
 
 
 def test_fixed_cost_is_separated_from_the_cost_per_record():
@@ -67,7 +67,7 @@ def test_trend_starts_nodes_before_they_are_needed():
 def test_rate_that_doubles_every_15_seconds_causes_no_lag():
     job = FluidJob(environment=Environment(build_timing(480), node_startup_s=0.25), noise=0.03)
     job.rates = {"events": lambda time_s: 10_000 + 60_000 * math.exp(-(((time_s - 90) / 25) ** 2))}
-    assert job.run_for(100).max_lag_s < 1
+    assert job.run_for(100).max_lag_s < 0.55
 
 
 def test_whole_job_policy_gives_every_group_the_same_size_in_each_rescale():
@@ -80,8 +80,9 @@ def test_whole_job_policy_gives_every_group_the_same_size_in_each_rescale():
 def test_steep_fall_is_followed_within_minutes():
     job = FluidJob(environment=Environment(), noise=0.03)
     job.rates = {"events": lambda time_s: 10_000 - 8000 * min(max(time_s - 600, 0) / 300, 1)}
-    decision = job.run_for(720).decision
-    assert decision.reason.startswith("A scale-down")
+    assert job.run_for(670).decision.reason == "A scale-down waits for the arrival rate to settle."
+    decision = job.run_for(50).decision
+    assert decision.reason.startswith("A scale-down does not outweigh the cost of a rescale yet")
     assert "needs a parallelism of" in decision.groups["sessions"].detail
     assert job.run_for(360).parallelism["sessions"] <= 3
     assert len(job.rescales) <= 3
@@ -132,10 +133,10 @@ def test_arrivals_in_regular_batches_are_sized_by_their_mean():
 
 def test_pending_scale_up_follows_only_a_large_rise():
     job, sizes = FluidJob(is_applying=False).run_for(20), []
-    for rate in (50_000, 52_000, 55_000, 70_000):
+    for rate in (50_000, 52_000, 55_000, 48_000, 70_000):
         job.rates, job.gauges = {"events": rate}, {"events": {"backlog": 0}}
         sizes.append(job.run_for(60).decision.groups["sessions"].parallelism)
-    assert sizes == [47, 47, 47, 66]
+    assert sizes == [47, 47, 47, 45, 66]
 
 
 def test_drain_capacity_is_reported_apart_from_the_steady_need():

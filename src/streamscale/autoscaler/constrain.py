@@ -69,18 +69,18 @@ def reserve_slots(size: JobSize, proposal: Proposal, current: Parallelism, previ
             # Subtasks that are kept keep their slots too, or consolidation would release them at once.
             held_slots = min(count - 1, previous[name].reserved_slots) if previous else count - 1
             reserved_slots = max(reserved_slots, held_slots)
-        is_draining = size.is_catching_up and constraint != "no_scale_down_period"
+        has_catch_up_slots = size.is_catching_up and constraint != "no_scale_down_period"
         current_slots = capacity.predict_busy_slots(group.load, current[name])
         interim_slots = max(current_slots / target, previous[name].get_current_slots() if previous else 0.0)
         groups[name] = GroupDecision(
             parallelism=count,
             recommended_parallelism=count,
             steady_parallelism=min(max(group.steady_parallelism, group.state_parallelism), count)
-            if is_draining
+            if has_catch_up_slots
             else count,
             load_slots=capacity.predict_busy_slots(group.load, count),
             reserved_slots=reserved_slots,
-            drain_slots=(reserved_slots - steady_slots) * is_draining,
+            drain_slots=(reserved_slots - steady_slots) * has_catch_up_slots,
             state_bytes=group.state_bytes,
             utilization=current_slots / current[name],
             constraint=constraint,

@@ -1,0 +1,24 @@
+from streamscale.autoscaler.decision import Environment
+from tests.autoscaler.fluid_job import FluidJob
+
+
+def measure_scale_down_delays_s(low_duration_s):
+    """Lower the rate by 30% three times, and restore it low_duration_s after each scale-down."""
+    job, delays_s = FluidJob(environment=Environment(), step_s=20).run_for(1000), []
+    for _ in range(3):
+        job.rates, start_s = {"events": 7000}, job.time_s
+        while job.run_for(20).parallelism["sessions"] >= 10:
+            assert job.time_s < start_s + 3600
+        delays_s.append(job.time_s - start_s)
+        job.run_for(low_duration_s).rates = {"events": 10_000}
+        job.run_for(3000)
+    return delays_s
+
+
+def test_scale_downs_that_are_undone_delay_the_next():
+    first_s, second_s, third_s = measure_scale_down_delays_s(1000)
+    assert first_s < second_s < third_s
+
+
+def test_scale_downs_that_last_delay_nothing():
+    assert len(set(measure_scale_down_delays_s(6000))) == 1
