@@ -28,6 +28,11 @@ On 60 machines the store's link gave 50 to 190 MB/s, so prefetches of 0.4 to 2.4
 commits. Old owners were used only to save requests. They now also send the state whenever that is quick, or faster than
 the store's measured rate.
 
+Removing the limit per worker was a mistake. With values of 300 bytes, copies then stalled the pipeline, and freshness
+reached 5.5 s. A copy of 130 MB between stores of 400,000 keys took 1.06 s of the sender's compute thread and 1.15 s of the
+receiver's, so 60 MB/s needed half of each. Without the receiver's scan for each part, and with a cheaper scan, it takes
+0.87 and 0.77 s (CPU time on a busy machine). Copies are now paced to the time that records leave, and slow nodes send none.
+
 ## Small moves
 
 `python -m benchmarks.wide_transitions`: a real coordinator, with 750 model agents that answer at once. CPU time on a busy

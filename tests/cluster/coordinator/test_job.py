@@ -409,3 +409,11 @@ def test_crash_and_recovery_are_reported(cluster):
     cluster.scheduler.run_for(5)
     crash, recovery = (event for event in cluster.summary.events if event.kind != "info")
     assert (crash.kind, recovery.kind) == ("crash", "recovery") and "node b was lost" in crash.text
+
+
+@pytest.mark.parametrize(("speed", "expected_origin"), [(1.0, "the old owners"), (0.5, "the checkpoint store")])
+def test_slow_node_does_not_copy_its_state(cluster, monkeypatch, speed, expected_origin):
+    for name, limit in {"MAX_HANDOVER_BYTES": 0, "REQUEST_COST_BYTES": 1 << 40, "MAX_PEER_COPY_BYTES": 1 << 40}.items():
+        monkeypatch.setattr(f"streamscale.cluster.coordinator.prefetch.{name}", limit)
+    cluster.run_rescale(parse_placement("a0", "a1 c0"), node_speeds={"b": speed})
+    assert f"prefetch round 1 loads from {expected_origin}" in cluster.log_messages

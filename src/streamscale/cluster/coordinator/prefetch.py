@@ -11,9 +11,11 @@ from numpy.typing import NDArray
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef, concatenate_key_groups, estimate_read_cost
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.segment_distribution import OperatorReads, group_reads_by_slot, select_reads
+from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.graph.assignment import Assignment, Slot, get_node_ids
 from streamscale.graph.assignment_change import describe_change, find_involved_slots
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 # A round may take this long, plus the time to load its segments at the lowest expected rate of a worker or a read.
 ROUND_TIMEOUT_S = 60.0
@@ -35,6 +37,10 @@ MAX_PEER_COPY_BYTES = 256 << 20
 MAX_LAST_COPY_DURATION_S = 2.0
 # Of all of a job's reads together, until it is measured. They share the store with checkpoints; copies use many links.
 STORE_BYTES_PER_S = 300e6
+# What a compute thread exports or loads in a second. Copies get only the time that records leave, or the minimum.
+_THREAD_COPY_BYTES_PER_S = 130e6
+_MIN_COPY_TIME_FRACTION = 0.15
+_MAX_BUSY_FRACTION = 0.9
 _NEW_NODE_COPY_BYTES_PER_S = 100e6
 _RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
@@ -126,12 +132,17 @@ class PrefetchRounds:
         elif len(durations_s) >= MAX_ROUND_COUNT or (len(durations_s) >= 4 and durations_s[-1] > 0.8 * durations_s[-3]):
             if durations_s[-1] > MAX_FINAL_ROUND_S:
                 self.failure = "the state changes faster than its new owners can prefetch it"
-        elif self._has_copied_from_peers or (prefers_peers and worker_bytes <= MAX_PEER_COPY_BYTES):
+        elif self._has_copied_from_peers or (
+            prefers_peers and worker_bytes <= MAX_PEER_COPY_BYTES and not self._involves_slow_node()
+        ):
             self._has_copied_from_peers, self._is_last_round = True, copy_duration_s <= MAX_LAST_COPY_DURATION_S
             peer_copy = PeerCopy(self.epoch, copy_duration_s, math.ceil(worker_bytes / COPY_PART_BYTES))
             self._start_round(committed_epoch, {}, peer_copy, now_s)
         else:
             self._start_round(committed_epoch, group_reads_by_slot(reads, self._target), None, now_s)
+
+    def _involves_slow_node(self) -> bool:
+        return any(self._target.node_speeds.get(slot.node_id, 1.0) < SLOW_NODE_SPEED for slot in self._involved_slots)
 
     def _start_round(
         self, epoch: int, segments: dict[Slot, list[SegmentRef]], peer_copy: PeerCopy | None, now_s: float
@@ -175,7 +186,15 @@ class PrefetchRounds:
                     node_bytes[slot.node_id] += round(size_bytes)
         max_worker_bytes, max_node_bytes = max(worker_bytes.values(), default=0), max(node_bytes.values(), default=0)
         running_node_bytes = max(node_bytes[node_id] for node_id in get_node_ids(current.placement))
+        thread_times_s = [
+            worker_bytes[Slot(node_id, index)]
+            / _THREAD_COPY_BYTES_PER_S
+            / max(_MIN_COPY_TIME_FRACTION, _MAX_BUSY_FRACTION - reservation.cpu)
+            for node_id, node in compute_reservations(current, self._context.loads).items()
+            for index, reservation in node.items()
+        ]
         duration_s = max(
+            *thread_times_s,
             max_node_bytes / _NEW_NODE_COPY_BYTES_PER_S,
             running_node_bytes / _RUNNING_NODE_COPY_BYTES_PER_S,
         )

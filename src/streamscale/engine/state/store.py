@@ -313,7 +313,8 @@ class StateStore:
         """Drop what segments replace: any earlier copy of added, and then the key groups that have a new base."""
         replaced = added & (self.prefetched_epoch is None)
         for segment, key_groups in segments:
-            if segment.info.since_epoch == 0:
+            # The calls of a first round have disjoint key groups, so only the first needs to scan the table.
+            if segment.info.since_epoch == 0 and self.prefetched_epoch:
                 replaced |= key_groups
         yield from self._drop_key_groups(replaced)
         self._writer.planner.record_loaded(segments)

@@ -133,8 +133,11 @@ class RowTable:
         """Return the live rows and tombstones of key_groups that changed after after_epoch."""
 
         def is_selected(records: Records) -> NDArray[np.bool_]:
-            has_changed = records["epoch"] > after_epoch if after_epoch else records["status"] != FREE
-            selection: NDArray[np.bool_] = has_changed & key_groups.take(records["key_group"])
+            selection: NDArray[np.bool_] = key_groups.take(records["key_group"].astype(np.intp), mode="clip")
+            (indexes,) = selection.nonzero()
+            selection[indexes] = (
+                records["epoch"][indexes] > after_epoch if after_epoch else records["status"][indexes] != FREE
+            )
             return selection
 
         return self._scan_rows(is_selected)
