@@ -84,3 +84,15 @@ def test_rejected_records_are_committed_as_dead_letters_before_the_rest_is_publi
     assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (1, [(1,), (2,)])
     assert publish_ids(publisher, 3, 2) is None
     assert "--dead-letter 3" in publisher.stall_reason
+
+
+def test_rewind_deletes_exactly_the_rows_of_lost_commits(postgres_dsn, variables):
+    run_sql(postgres_dsn, "CREATE TABLE output (id int, streamscale_commit text); INSERT INTO output VALUES (0)")
+    sink, lineage = PostgresSink(postgres_dsn, "output"), Lineage("id").enter_term("a1", 0)
+    for epoch in (9, 10):
+        publish_ids(create_publisher(sink, lineage), epoch, epoch)
+    variables[get_rewind_variable("output")] = "a1"
+    restored = create_publisher(sink, lineage.enter_term("b2", 9))
+    # Epoch 9 was committed before the backup and published after it, so it is sent again.
+    assert [publish_ids(restored, 9, 9), publish_ids(restored, 10, 10)] == [9, 10]
+    assert run_sql(postgres_dsn, "SELECT id FROM output ORDER BY id") == [(0,), (9,), (10,)]

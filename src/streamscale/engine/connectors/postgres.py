@@ -34,7 +34,7 @@ class PostgresSink(Sink):
 
     def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
         with self._use_session(part) as session:
-            session.rewind_cursors(part, last_epochs)
+            session.rewind_cursors(part, last_epochs, self._table, self._conflict_columns)
 
     @contextmanager
     def _use_session(self, part: OutputPart) -> Iterator["PostgresSession"]:

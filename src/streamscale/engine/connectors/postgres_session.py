@@ -1,5 +1,6 @@
 """One connection of a PostgreSQL sink: its cursors and transactions. See journal/postgres-sink.md."""
 
+import sys
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
@@ -58,7 +59,7 @@ _SELECT_CURSORS = (
 )
 _REWIND_CURSORS = f"""
 UPDATE {{cursors}} SET epoch = least(epoch, {{epoch}})
-WHERE {_IS_OWN_CURSOR} AND split_part(cluster_id, '/', 2) = {{term_id}}
+WHERE {_IS_OWN_CURSOR} AND split_part(cluster_id, '/', 2) = {{term_id}};
 """
 _ADVANCE_CURSORS = """
 WITH advanced AS (
@@ -71,6 +72,10 @@ WITH advanced AS (
 )
 SELECT set_config({setting}, ARRAY(TABLE advanced)::text, true);
 """
+
+
+def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
+    return f"{part.cluster_id}/{part.job_name}/{part.sink}/{term_id}/{epoch:019}"
 
 
 class PostgresSession:
@@ -93,13 +98,19 @@ class PostgresSession:
         results.nextset()
         return dict(results.fetchall())
 
-    def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+    def rewind_cursors(
+        self, part: OutputPart, last_epochs: Mapping[str, int], table: str, conflict_columns: list[str]
+    ) -> None:
+        builder = InsertBuilder(self._connection, table, conflict_columns)
         for term_id, epoch in last_epochs.items():
-            self._connection.execute(self._format_query(_REWIND_CURSORS, part, term_id=term_id, epoch=epoch))
+            rewind = self._format_query(_REWIND_CURSORS, part, term_id=term_id, epoch=epoch)
+            commit_ids = (_format_commit_id(part, term_id, each) for each in (epoch + 1, sys.maxsize))
+            self._connection.execute(rewind + builder.build_deletion(*commit_ids))
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str]) -> None:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
         builder = InsertBuilder(connection, table, conflict_columns)
+        commit_id = _format_commit_id(part, part.term_id, part.epoch)
         advance_cursors = self._format_query(
             _ADVANCE_CURSORS,
             part,
@@ -111,11 +122,11 @@ class PostgresSession:
 
         def insert_rows(rows: slice) -> None:
             with connection.transaction():
-                connection.execute(builder.build_statements(records[rows], key_groups[rows]))
+                connection.execute(builder.build_statements(records[rows], key_groups[rows], commit_id))
 
         try:
             # One message is one transaction: the server never holds a cursor's lock while it waits for a paused worker.
-            connection.execute(advance_cursors + builder.build_statements(records, key_groups))
+            connection.execute(advance_cursors + builder.build_statements(records, key_groups, commit_id))
         except _RECORD_ERRORS:
             with connection.transaction(force_rollback=True):
                 connection.execute(advance_cursors + b"SET CONSTRAINTS ALL IMMEDIATE")

@@ -11,6 +11,8 @@ from psycopg.sql import SQL, Composable, Identifier, Literal
 
 # A transaction-local setting: the key groups whose cursors the transaction advanced, as an array.
 KEY_GROUPS_SETTING = "streamscale.key_groups"
+# If the table has this column, it gets each row's commit, so that a rewind can delete exactly the abandoned rows.
+COMMIT_COLUMN = "streamscale_commit"
 
 # Parsing text as `timestamp` would ignore its offset, so it is parsed as `timestamptz` and converted on assignment.
 _SELECT_COLUMNS = """
@@ -60,10 +62,12 @@ class InsertBuilder:
         self._verify_columns(self._constant_columns)
         self._templates: dict[frozenset[str], tuple[bytes, bytes]] = {}
 
-    def build_statements(self, records: Sequence[Any], key_groups: Sequence[int]) -> bytes:
+    def build_statements(self, records: Sequence[Any], key_groups: Sequence[int], commit_id: str) -> bytes:
         """Return a statement for each run of records with the same columns. Raise ValueError for an invalid record."""
         if not all(isinstance(record, dict) for record in records):
             raise ValueError(f"a record for table {self._table_name} is not a dictionary")
+        if COMMIT_COLUMN in self._types:
+            records = [{**record, COMMIT_COLUMN: commit_id} for record in records]
         statements, start = [], 0
         for columns, group in groupby(records, self._constant_columns.union):
             if columns not in self._templates:
@@ -74,6 +78,15 @@ class InsertBuilder:
             statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
             start += len(run)
         return b"".join(statements)
+
+    def build_deletion(self, first_commit_id: str, last_commit_id: str) -> bytes:
+        """Return a statement that deletes the rows of these commits, unless rows are upserted or name no commit."""
+        if self._conflict_columns or COMMIT_COLUMN not in self._types:
+            return b""
+        statement = SQL('DELETE FROM {} WHERE {} COLLATE "C" BETWEEN {} AND {}')
+        return statement.format(self._table, Identifier(COMMIT_COLUMN), first_commit_id, last_commit_id).as_bytes(
+            self._connection
+        )
 
     def _verify_columns(self, columns: frozenset[str]) -> None:
         if unknown_columns := columns - self._types.keys():

@@ -157,7 +157,9 @@ class Publisher:
             raise _RepairRequiredError(
                 f"is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
                 f"epoch {max(ahead.values())} from commits that the store lacks. To publish that input again, run "
-                f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(names))}`"
+                f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(names))}`. "
+                "Output that the sink cannot withdraw is then repeated, as in a PostgreSQL table without upsert_on or "
+                "a streamscale_commit column"
             )
         sink.rewind_cursors(part, {term: last_epochs.get(term, 0) for term in ahead})
 
