@@ -29,6 +29,7 @@ class Estimate(msgspec.Struct, frozen=True):
     groups: dict[str, GroupEstimate] = {}
     rescale_costs: tuple[tuple[float, float], ...] = ()  # (duration_s, pause_s) of the last few rescales
     shortfall_s: float = 0.0  # for how long the job has been falling behind, without being stalled
+    subtask_state_bytes: float = 0.0  # the mean of the forward group in which it is largest
 
     def get_rescale_cost(self, config: JobConfig) -> tuple[float, float]:
         """Return the expected (duration_s, pause_s) of a rescale. Durations vary with the state that moves."""
@@ -39,7 +40,10 @@ class Estimate(msgspec.Struct, frozen=True):
 
     def get_lead_s(self, config: JobConfig) -> float:
         """Return the time from a decision to scale up until new nodes are in use."""
-        return max(config.environment.node_startup_s + self.get_rescale_cost(config)[0], 1.0)
+        # The first few rescales can have moved much less than a subtask's state.
+        is_measured = len(self.rescale_costs) == RESCALE_COST_COUNT
+        load_s = 0.0 if is_measured else self.subtask_state_bytes / config.environment.state_load_bytes_per_s
+        return max(config.environment.node_startup_s + max(self.get_rescale_cost(config)[0], load_s), 1.0)
 
     def get_lag_s(self) -> float:
         return max([source.lag_s for source in self.sources.values()])
@@ -77,7 +81,11 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
         if name in firings or interval.newly_due_count:
             previous = firings.get(name) or Firings(Cycle(time_s - interval.duration_s))
             firings[name] = previous.add_interval(time_s, interval, sample, cost.output_ratio, timing.smoothing_s)
-    estimate = replace(estimate, sources=sources, operators=operators, firings=firings)
+    state_bytes = max(
+        sum([observation.latest[name].state_bytes for name in group.operators]) / observation.parallelism[group_name]
+        for group_name, group in config.graph.groups.items()
+    )
+    estimate = replace(estimate, sources=sources, operators=operators, firings=firings, subtask_state_bytes=state_bytes)
     estimate = replace(estimate, shortfall_s=_measure_shortfall_s(estimate, observation))
     return replace(estimate, groups=estimate.groups | _update_groups(config, estimate, observation, headroom, lead_s))
 
