@@ -189,7 +189,7 @@ def test_job_without_nodes_reports_them_and_recovers_when_one_joins(cluster):
     for node_id in "dcba":
         cluster.agents[node_id].crash()
     wait_for_state(cluster, "stalled")
-    assert cluster.summary.lost_nodes and "no node has room" in cluster.summary.reason
+    assert cluster.summary.lost_nodes and "no node has capacity" in cluster.summary.reason
     cluster.restart_agent("d")
     wait_for_state(cluster, "running")
     assert {slot.node_id for slot in cluster.get_workers()} == {"d"}

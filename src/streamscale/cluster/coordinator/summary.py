@@ -59,7 +59,7 @@ def _describe_state(
     if not context.committed.deployment.assignment.placement:
         return "pending" if context.record.desired_state == "running" else "cancelled", ""
     if retries.lost_nodes:
-        return "stalled", f"no node has room for the subtasks of lost node {', '.join(retries.lost_nodes)}"
+        return "stalled", f"no node has capacity for the subtasks of lost node {', '.join(retries.lost_nodes)}"
     if isinstance(state, WithAttempt) and (reason := state.attempt.describe_stall(now_s)):
         return "stalled", reason
     if retries.reason:
