@@ -16,7 +16,7 @@ LAZY_RESTORE = [("cluster/coordinator/transitions.py", "lazy_restore=False", "la
 KEEP_LOCAL_STATE = [("cluster/coordinator/launch.py", "if self._is_restart or ", "if ")]
 CONTIGUOUS_RANGES = [
     ("graph/balancing.py", "if previous is None or ", "if True or "),
-    ("graph/balancing.py", "(key_group_count) % len(slots)", "(key_group_count) * len(slots) // key_group_count"),
+    ("graph/balancing.py", "(key_group_count) % len(targets)", "(key_group_count) * len(targets) // key_group_count"),
 ]
 UNPACED_COPIES = [("engine/state/background.py", "if not self.is_throttled:", "if True:")]
 VARIANTS = {
