@@ -25,6 +25,9 @@ from streamscale.scheduler.weighted_placement import overcommit_job, place_weigh
 
 # Consolidation leaves this much of a shared thread free, so that noise does not split its subtasks again.
 MERGE_MARGIN = 0.1
+# Packing by shares moves state between running workers at every rescale, and leaves them no idle time to load it.
+# With more state than this, the lag costs more than the nodes that it saves. See journal/wide-runs.md.
+MAX_PACKED_STATE_BYTES = 2**30
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -207,6 +210,7 @@ class Cycle:
         may_wait &= not (move.cause == "start" and self.settings.is_growth_blocked)
         # Unequal shares rely on measured loads, and a user who sets the parallelism expects equal ones.
         packs_by_shares = job.is_measured and move.cause not in ("start", "manual")
+        packs_by_shares &= sum(group.state_bytes for group in move.demand.values()) <= MAX_PACKED_STATE_BYTES
         return PlacementOptions(
             move.node_limits,
             keep_limit=job.keep_limit,
@@ -215,7 +219,7 @@ class Cycle:
             packs_by_shares=packs_by_shares,
             degraded_limit=job.overload_limit if packs_by_shares and not job.fits_one_slot else math.inf,
             min_node_count=move.min_node_count,
-            move_limit=move.move_limit,
+            move_limit=job.keep_limit if move.cause == "policy" else move.move_limit,
             add_node=self._add_node if may_wait else None,
         )
 
