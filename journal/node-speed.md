@@ -97,5 +97,5 @@ for a planning cycle, and 70 ms for a recovery's placement and assignment.
 ## Left open
 
 - The fixed cost is assumed to be 0.02 slots per subtask, not fitted.
-- The I/O thread and the agent count only through the waits for a core that they cause.
-- Speeds are not saved. A new controller learns them again from peers, but not for groups of one subtask.
+
+`wide-runs.md` continues on real machines, where several of these simulated gains did not hold.
