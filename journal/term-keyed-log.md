@@ -34,8 +34,8 @@ suite runs, and was wrong three times. None of these lost a commit:
 | 1,898 | A follower reported a repair that had not happened | That any later term which starts before the reader's position means divergence. An abandoned term can, too |
 | 3,409 | A takeover reported damage | That the second-newest snapshot is visible. A listing during a fold can miss both the deleted and the new one |
 
-After the fixes, 20,000 seeds had no violation. Nor had any of the 27,573 schedules with up to two preemptions or faults,
-which were run before the third fix and did not find that fault (all simulated). Removing the writer's term check, the
+After the fixes, 20,000 seeds had no violation. Nor had any of the 27,573 schedules with up to two preemptions or faults
+(all simulated). That bounded search had passed before the third fix too. Removing the writer's term check, the
 reader's, or the truncation check each causes one.
 
 On real processes and MinIO, with the old coordinator's entry and its successor's first entry both delayed, and the latter

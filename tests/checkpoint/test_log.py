@@ -134,7 +134,7 @@ def test_damaged_entry_is_named_and_repaired(objects, monkeypatch, damage_object
     commit_epochs(log, range(last_epoch + 1, 9), job.attempt + 1)
     assert read_epochs(create_reader(objects)) == list(range(1, 9))
     old_lineage = second.state.jobs["a"].lineage
-    ancestors = [epoch for epoch in range(1, 7) if job.lineage.contains(old_lineage.get_term_id(epoch), epoch, 8)]
+    ancestors = [epoch for epoch in range(1, 7) if job.lineage.get_term_id(epoch) == old_lineage.get_term_id(epoch)]
     assert ancestors == epochs
     with pytest.raises(LogDivergedError):
         read_epochs(follower)
@@ -218,7 +218,7 @@ def test_log_of_format_1_continues_without_its_void_entry_and_is_sealed(objects)
         decode_versioned(objects.store.get(get_entry_path(objects, LEGACY_TERM.number, 6)), LegacyManifest, 1)
     commit_epochs(log, range(3, 12), attempt=2)
     assert read_epochs(create_reader(objects)) == list(range(1, 12))
-    assert [log.state.jobs["a"].lineage.contains("", epoch, 11) for epoch in (2, 3)] == [True, False]
+    assert [log.state.jobs["a"].lineage.get_term_id(epoch) == LEGACY_TERM.term_id for epoch in (2, 3)] == [True, False]
     assert [list_candidate_shards(objects.store, job) for job in ("a", "unknown")] == [[SHARD], []]
 
 

@@ -33,10 +33,6 @@ class Lineage(msgspec.Struct, frozen=True):
         index = bisect_right(self.terms, epoch, key=lambda term: term.first_epoch)
         return self.terms[index - 1].term_id if index else LEGACY_TERM_ID
 
-    def contains(self, term_id: str, epoch: int, head_epoch: int) -> bool:
-        """Return whether the checkpoint (term_id, epoch) is the committed head_epoch or one of its ancestors."""
-        return epoch <= head_epoch and self.get_term_id(epoch) == term_id
-
     def enter_term(self, term_id: str, head_epoch: int) -> Self:
         """Return the lineage in which term_id commits the epochs after head_epoch."""
         if self.get_term_id(head_epoch + 1) == term_id:
