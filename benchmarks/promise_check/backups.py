@@ -7,7 +7,6 @@ import time
 from benchmarks.promise_check.recording import Restore
 from benchmarks.promise_check.workload import JOBS
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
-from tests.support.services import run_sql
 
 RESTORE_ACTIONS = ("restore-both-stores", "restore-metadata", "restore-both-stores", "lose-metadata")
 
@@ -25,7 +24,6 @@ class BackupOperator:
         self._administrator = administrator
         self._directory = deployment.cluster.directory.root.parent
         self._backup_time_s = 0.0
-        self._last_row_position = 0
 
     def stop_cluster(self):
         cluster = self._deployment.cluster
@@ -64,13 +62,11 @@ class BackupOperator:
         self._backup_time_s = time.time()
         copy_directory(self._directory / "etcd", self._directory / "backup/etcd")
         copy_directory(self._directory / "minio/data", self._directory / "backup/minio")
-        [(self._last_row_position,)] = run_sql(self._deployment.dsn, "SELECT coalesce(max(position), 0) FROM items")
 
     def _restore_checkpoint_store(self):
         self._observer.stop_followers()
         copy_directory(self._directory / "backup/minio", self._directory / "minio/data")
         with self._observer.table_lock:
-            run_sql(self._deployment.dsn, "DELETE FROM items WHERE position > %s", [self._last_row_position])
-            upserted_counts = dict(run_sql(self._deployment.dsn, "SELECT key, count FROM totals"))
+            snapshot = self._observer.query_snapshot()
             snapshot_count = len(self._recording.table_snapshots)
-            self._recording.restores.append(Restore(self._backup_time_s, time.time(), snapshot_count, upserted_counts))
+            self._recording.restores.append(Restore(self._backup_time_s, time.time(), snapshot_count, snapshot))

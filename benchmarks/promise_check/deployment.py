@@ -40,7 +40,7 @@ class RoutedCluster(LocalCluster):
 def create_tables(postgres):
     """Return the connection string of a new database with the tables of the pipeline job."""
     dsn = postgres.create_database()
-    run_sql(dsn, f"CREATE TABLE items ({INSERTION_COLUMNS}, key integer, {COLUMNS})")
+    run_sql(dsn, f"CREATE TABLE items ({INSERTION_COLUMNS}, key integer, {COLUMNS}, streamscale_commit text)")
     run_sql(dsn, f"CREATE TABLE totals (key integer PRIMARY KEY, {COLUMNS})")
     return dsn
 

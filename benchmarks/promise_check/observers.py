@@ -30,7 +30,10 @@ SELECT key, row_count, highest_count, coalesce(totals.count, 0)
 FROM (SELECT key, count(*) AS row_count, max(count) AS highest_count FROM items GROUP BY key) AS inserted
 LEFT JOIN totals USING (key)
 """
-ROWS_QUERY = "SELECT (to_jsonb(items) - 'position' - 'inserted_at_s')::text, inserted_at_s FROM items ORDER BY position"
+ROWS_QUERY = """
+SELECT (to_jsonb(items) - 'position' - 'inserted_at_s' - 'streamscale_commit')::text, inserted_at_s
+FROM items ORDER BY position
+"""
 
 
 def reduce_commit(commit):
@@ -103,8 +106,10 @@ class Observer:
                     self._recording.file_modified_at_s[path.name] = path.stat().st_mtime
                     self._recording.file_checksums[path.name] = {zlib.crc32(path.read_bytes())}
         with self.table_lock, suppress(psycopg.OperationalError):
-            rows = run_sql(self._deployment.dsn, SNAPSHOT_QUERY)
-            self._recording.table_snapshots.append({row[0]: row[1:] for row in rows})
+            self._recording.table_snapshots.append(self.query_snapshot())
+
+    def query_snapshot(self):
+        return {row[0]: row[1:] for row in run_sql(self._deployment.dsn, SNAPSHOT_QUERY)}
 
     def read_final_state(self):
         recording, dsn = self._recording, self._deployment.dsn

@@ -225,13 +225,15 @@ def check_tables(recording):
         for key, (row_count, highest_count, _) in snapshot.items():
             if row_count != highest_count:
                 yield "PostgreSQL", f"a query saw {row_count} rows of key {key}, with counts up to {highest_count}"
-        if any(restore.snapshot_count == index for restore in restores):  # the operator has deleted rows
-            continue
         for key, old_values in previous.items():
-            if any(restore.upserted_counts.get(key) == old_values[2] for restore in restores):
-                old_values = (*old_values[:2], 0)
             values = snapshot.get(key, (0, 0, 0))
-            if any(value < old_value for value, old_value in zip(values, old_values, strict=True)):
+            abandoned = [restore.table_snapshot.get(key, (0, 0, 0)) for restore in restores]
+            if any(restore.snapshot_count == index for restore in restores):
+                abandoned.append(old_values)
+            if any(
+                values[column] < old_value and all(old_value != other[column] for other in abandoned)
+                for column, old_value in enumerate(old_values)
+            ):
                 yield "PostgreSQL", f"key {key} went back from {old_values} to {values}"
 
 

@@ -54,7 +54,7 @@ class Restore(msgspec.Struct):
     backup_s: float
     time_s: float
     snapshot_count: int  # the table snapshots that precede it
-    upserted_counts: dict[int, int]  # by key; these rows stay until they are written again
+    table_snapshot: dict[int, tuple[int, int, int]]  # its values stay until a sink is rewound, and may then fall
 
 
 class AbandonedOutput(msgspec.Struct):

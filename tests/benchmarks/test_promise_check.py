@@ -171,7 +171,7 @@ def abort_rescale(recording, has_cause=True, is_applied=False, **entry_fields):
 
 def restore_backup(recording, backup_s, abandoned_indexes=(4, 5)):
     """The abandoned output and file date from 0.8 s."""
-    recording.restores.append(Restore(backup_s, 0.9, 2, {7: 6}))
+    recording.restores.append(Restore(backup_s, 0.9, 2, {7: (6, 6, 6)}))
     lines = [msgspec.json.encode(get_lines(recording, "user-output")[index]) for index in abandoned_indexes]
     recording.outputs["pipeline/user-output"].abandoned.append(AbandonedOutput(4, lines, 0.8))
     recording.file_checksums["abandoned.jsonl"], recording.file_modified_at_s["abandoned.jsonl"] = {1, -1}, 0.8
