@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.submission import SourcePosition, StoredSubmission
 from streamscale.engine.connectors.base import Source
-from streamscale.engine.operators.source import verify_positions
+from streamscale.engine.operators.source_verification import verify_positions
 from streamscale.engine.packaging import find_literal_job_name, package_job
 from streamscale.engine.program import create_import_directory, get_loaded_jobs, load_job
 from streamscale.engine.protocol import JobProgram

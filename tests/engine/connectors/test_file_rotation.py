@@ -16,6 +16,7 @@ from streamscale.connectors import JsonLinesSource
 from streamscale.engine.connectors import followed_file
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError
 from streamscale.engine.operators import source
+from streamscale.engine.operators.source_verification import verify_positions
 from tests.support.source_job import SourceJob
 
 HEADER_ID = -1
@@ -61,6 +62,33 @@ def test_two_rotations_with_equal_first_lines_keep_every_record_in_order(log, in
         log.append_ids(HEADER_ID, value)
     interrupt(log)
     assert log.read_ids(record_limit=3) == [*range(1, 20), HEADER_ID, 20, HEADER_ID, 21]
+
+
+@pytest.mark.parametrize("interrupt", [lambda log: None, Log.restart, Log.rescale])
+def test_rotated_file_is_followed_until_its_writer_stops_and_is_finished_once(log, monkeypatch, interrupt):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log.rotate_file()
+    log.append_ids(100)
+    interrupt(log)
+    assert (log.read_ids(), log.read_ids()) == ([100], [])
+    assert log.offsets[0] != DELETED_OFFSET
+    log.append_ids(1, name="events.jsonl.1")
+    assert log.read_ids() == [1]
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    for _ in range(2):
+        interrupt(log)
+        assert (log.read_ids(), log.read_ids(), log.offsets[0]) == ([], [], DELETED_OFFSET)
+
+
+@pytest.mark.parametrize("interrupt", [Log.restart, Log.rescale])
+@pytest.mark.parametrize("name", ["events.jsonl.1", "archive.log"])
+def test_new_reader_does_not_continue_in_an_older_file_with_the_same_start(log, interrupt, name):
+    log.append_ids(1)
+    log.path.rename(log.directory / name)
+    log.append_ids(HEADER_ID, 0, 9, 9, name="events.jsonl.2")
+    os.utime(f"{log.path}.2", (1, 1))
+    interrupt(log)
+    assert log.read_ids() == [1]
 
 
 def compress_file(path):
@@ -279,7 +307,7 @@ def test_partition_count_is_not_limited(log, monkeypatch):
 
 def test_positions_of_a_savepoint_are_verified(log):
     log.append_ids(1)
-    source.verify_positions(JsonLinesSource(log.directory), log.names, log.offsets, log.states)
+    verify_positions(JsonLinesSource(log.directory), log.names, log.offsets, log.states)
     log.path.unlink()
     with pytest.raises(ValueError, match="was deleted"):
-        source.verify_positions(JsonLinesSource(log.directory), log.names, log.offsets, log.states)
+        verify_positions(JsonLinesSource(log.directory), log.names, log.offsets, log.states)

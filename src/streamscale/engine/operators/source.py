@@ -1,16 +1,11 @@
-"""Cuts the partitions that a worker owns into epochs, and tracks their backlog and watermarks."""
+"""Cuts the partitions that a worker owns into epochs, and tracks their backlog."""
 
-import math
 import time
-from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
-from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
-from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import (
     DELETED_OFFSET,
     DeadLetter,
@@ -20,24 +15,17 @@ from streamscale.engine.connectors.base import (
     Source,
     SourceBatch,
 )
-from streamscale.engine.connectors.event_clock import EventClock
 from streamscale.engine.operators.source_merge import EventTimeMerger
 from streamscale.engine.operators.source_partition import (
-    TIME_SAMPLE_COUNT,
-    TOLERANCE_MS,
     Partition,
-    find_latest_inlier,
-    mask_implausible_times,
     plan_ranges,
 )
+from streamscale.engine.operators.source_times import EventTimeTracker
 from streamscale.engine.ordering import (
     MAX_OFFSET,
     MAX_PARTITION_COUNT,
     OrderedBatch,
-    order_merged_records,
-    order_source_records,
 )
-from streamscale.engine.protocol import NO_WATERMARK_MS
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
@@ -46,7 +34,6 @@ BLOCKED_WARNING_DELAY_S = 10.0
 # A new owner may see an older end offset than the previous one did. For this long that is not a truncation.
 _HANDOVER_LAG_S = 2.0
 _RECORD_SIZE_DECAY = 0.9  # per read
-_VERIFICATION_TIMEOUT_S = 10.0
 
 
 class Cut(NamedTuple):
@@ -72,16 +59,10 @@ class SourceReader:
         self._tombstones: list[Partition] = []  # at DELETED_OFFSET, and polled only after a discovery
         self._tombstone_watermark_ms: int | None = None
         self._source = source
-        self._source_index = source_index
-        self._delay_ms = round(source.max_delay_s * 1000)
-        self._clock = EventClock()
+        self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(self._read_ranges, self._estimate_records)
         self._names: set[str] = set()
         self._series: dict[str, int] = {}
-        self._series_times_ms: dict[int, int] = {}
-        self._sampled_times_ms = defaultdict[int, deque[int]](lambda: deque(maxlen=TIME_SAMPLE_COUNT))  # by series
-        self._backlog_limits_ms: dict[int, int] = {}  # by partition index
-        self._first_merged_epoch = math.inf  # from which records are ordered by order_merged_records
         self._changed: dict[int, Partition] = {}
         self._blocked: Mapping[str, str] = {}
         self._discovered: dict[str, float] = {}  # each with the Unix time of the last discovery without it, or 0
@@ -96,7 +77,7 @@ class SourceReader:
             partition.offset = offsets.get(partition.index)
             if state := states.get(partition.index):
                 partition.restore_state(state)
-                self._raise_watermark(partition, partition.max_time_ms)
+                self._times.raise_watermark(partition, partition.max_time_ms)
         self._acquire_partitions(restored)
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
@@ -150,7 +131,7 @@ class SourceReader:
                     offsets[partition.index] = advanced[partition.name] = next_offset
                     if append_watermark_ms is None:
                         self._changed[partition.index] = partition
-            records, dead_letters = self._order_records(partitions, result, epoch), list(result.dead_letters)
+            records, dead_letters = self._times.order_records(partitions, result, epoch), list(result.dead_letters)
         self._update_proofs(advanced)
         unread = [partition for partition in unread if partition.get_unread_offsets() > 0]
         for partition in unread:
@@ -162,10 +143,10 @@ class SourceReader:
             if self._tombstones:
                 self._tombstone_watermark_ms = append_watermark_ms
         elif self._source.merges_by_event_time:
-            self._limit_backlog_watermarks(unread)
+            self._times.limit_backlog_watermarks(unread, self._merger)
         for partition, time_ms in self._merger.list_next_times():
-            self._raise_watermark(partition, time_ms)
-        self._probe_successors(unread, has_read_times=append_watermark_ms is not None)
+            self._times.raise_watermark(partition, time_ms)
+        self._times.probe_successors(unread, has_read_times=append_watermark_ms is not None)
         return Cut(records, offsets, fraction < 1 and bool(unread), dead_letters)
 
     def take_states(self) -> dict[int, bytes]:
@@ -174,21 +155,8 @@ class SourceReader:
         return {index: partition.encode_state() for index, partition in changed.items()}
 
     def get_watermarks_ms(self, *, idle: bool) -> list[int]:
-        """Return the watermarks of the idle partitions, or of the active ones.
-
-        A watermark does not pass the arrival time of the next unread record, less max_delay_s. A producer whose clock
-        is slightly ahead therefore makes no record late.
-        """
-        timeout_s, now_ms = self._source.idle_timeout_s, self._clock.get_time_ms()
-        watermarks_ms = []
-        for each in self.partitions:
-            if (each.idle_s > timeout_s) == idle:
-                arrival_ms = math.ceil(each.covered_at_s * 1000) or now_ms
-                limit_ms = min(now_ms, arrival_ms, self._backlog_limits_ms.get(each.index, now_ms))
-                watermarks_ms.append(min(each.watermark_ms, limit_ms - self._delay_ms))
-        if idle and self._tombstone_watermark_ms is not None:
-            watermarks_ms.append(min(self._tombstone_watermark_ms, now_ms - self._delay_ms))
-        return watermarks_ms
+        """Return the watermarks of the idle partitions, or of the active ones."""
+        return self._times.get_watermarks_ms(self.partitions, self._tombstone_watermark_ms, idle)
 
     def get_unread_since_s(self) -> float | None:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
@@ -235,14 +203,12 @@ class SourceReader:
             added[-1].covered_at_s = self._discovered.get(name, 0.0)
             self._names.add(name)
         if len(self._names) > MAX_PARTITION_COUNT or (self._source.merges_by_event_time and len(self._series) > 1):
-            self._first_merged_epoch = min(self._first_merged_epoch, first_epoch)
+            self._times.enable_merged_order(first_epoch)
         return _select_partitions(added, owned)
 
     def _acquire_partitions(self, added: list[Partition]) -> None:
         self._source.acquire_partitions({each.name: Position(each.offset, each.proof) for each in added})
-        for each in added:
-            time_ms = self._series_times_ms.get(each.series, NO_WATERMARK_MS)
-            self._series_times_ms[each.series] = max(time_ms, each.max_time_ms)
+        self._times.acquire_partitions(added)
         self.partitions = sorted(self.partitions + added, key=lambda partition: partition.index)
 
     def _set_partitions(self, partitions: list[Partition]) -> None:
@@ -310,7 +276,9 @@ class SourceReader:
         """Return the epoch's records, and the partition of each of their ranges."""
         needs_merge = self._source.merges_by_event_time and fraction < 1 and len({each.series for each in unread}) > 1
         if needs_merge or self._merger.has_records():
-            return self._merger.take_records(unread, self._series_times_ms, record_limit, self._clock.get_time_ms())
+            return self._merger.take_records(
+                unread, self._times.series_times_ms, record_limit, self._times.clock.get_time_ms()
+            )
         ranges = plan_ranges(unread, fraction)
         return ([partition for partition, _ in ranges], self._read_ranges(ranges)) if ranges else None
 
@@ -337,114 +305,11 @@ class SourceReader:
             self._recent_records = _RECORD_SIZE_DECAY * self._recent_records + record_count
         return result
 
-    def _order_records(self, partitions: list[Partition], result: SourceBatch, epoch: int) -> OrderedBatch | None:
-        """Advance the partitions' event times, and return the records with their order."""
-        counts, indexes = list(map(int, result.record_counts)), [partition.index for partition in partitions]
-        times_ms, latest_times_ms, implausible_counts = self._measure_times(partitions, result)
-        letter_counts = result.dead_letter_counts or _count_dead_letters(partitions, result.dead_letters)
-        is_merged = epoch >= self._first_merged_epoch
-        merge_times_ms = np.zeros(len(times_ms) if is_merged else 0, np.int64)
-        for partition, count, end, latest_ms, implausible_count, letter_count in zip(
-            partitions, counts, accumulate(counts), latest_times_ms, implausible_counts, letter_counts, strict=True
-        ):
-            partition.count_records(count + letter_count, implausible_count + letter_count)
-            series_time_ms = self._series_times_ms[partition.series]
-            if is_merged and self._source.merges_by_event_time:
-                rows = slice(end - count, end)
-                np.maximum.accumulate(np.maximum(times_ms[rows], max(0, series_time_ms)), out=merge_times_ms[rows])
-            if latest_ms != NO_WATERMARK_MS:
-                partition.max_time_ms, partition.idle_s = max(partition.max_time_ms, latest_ms), 0.0
-                self._series_times_ms[partition.series] = max(series_time_ms, latest_ms)
-                self._raise_watermark(partition, latest_ms)
-                if partition.get_unread_offsets() > 0 and self._source.merges_by_event_time:
-                    step = math.ceil(count / TIME_SAMPLE_COUNT)
-                    sample_ms = times_ms[end - count + (count - 1) % step : end : step]
-                    self._sampled_times_ms[partition.series].extend(sample_ms.tolist())
-        if not len(times_ms):
-            return None
-        if is_merged:
-            return order_merged_records(
-                result.batch, self._source_index, indexes, counts, result.offsets, merge_times_ms
-            )
-        return order_source_records(result.batch, self._source_index, indexes, counts, result.offsets)
-
-    def _measure_times(self, partitions: list[Partition], result: SourceBatch) -> tuple[Array, list[int], list[int]]:
-        """Return the masked times of the records, and each range's latest time and number of implausible times."""
-        times_ms, append_times_ms, now_ms = result.batch.times_ms, result.append_times_ms, self._clock.get_time_ms()
-        counts = list(map(int, result.record_counts))
-        latest_times_ms, implausible_counts = _find_latest_times(times_ms, counts), [0] * len(counts)
-        if max(latest_times_ms) > now_ms + TOLERANCE_MS or (
-            append_times_ms is not None and np.any(times_ms > append_times_ms + TOLERANCE_MS)
-        ):
-            times_ms = times_ms.copy()
-            for index, end in enumerate(accumulate(counts)):
-                rows = slice(end - counts[index], end)
-                clock_ms = None if append_times_ms is None else append_times_ms[rows]
-                times_ms[rows] = mask_implausible_times(times_ms[rows], clock_ms, partitions[index].max_time_ms, now_ms)
-                implausible_counts[index] = int(np.count_nonzero(times_ms[rows] == NO_WATERMARK_MS))
-            latest_times_ms = _find_latest_times(times_ms, counts)
-        return times_ms, latest_times_ms, implausible_counts
-
-    def _limit_backlog_watermarks(self, unread: list[Partition]) -> None:
-        """Bound the event time of each series that has unread input by the records around its read position.
-
-        In a backlog, a time can be hours ahead of the records that follow it and still be behind every clock.
-        """
-        self._backlog_limits_ms = {}
-        for series, head in {partition.series: partition for partition in reversed(unread)}.items():
-            next_times_ms = self._merger.get_next_times_ms(series)
-            limit_ms = min(next_times_ms) if next_times_ms else find_latest_inlier(self._sampled_times_ms[series])
-            self._backlog_limits_ms[head.index] = max(limit_ms, NO_WATERMARK_MS + self._delay_ms)
-
-    def _probe_successors(self, unread: list[Partition], has_read_times: bool) -> None:
-        """Give the partitions that wait for an earlier one of their series the watermark of their next record.
-
-        With has_read_times, that record's time will follow the series' latest one, so it need not be read.
-        """
-        heads = {partition.series: partition for partition in reversed(unread)}
-        for partition in unread:
-            if partition is heads[partition.series] or partition.offset is None:
-                continue
-            if has_read_times:
-                self._raise_watermark(partition, self._series_times_ms[partition.series])
-            elif partition.watermark_ms == NO_WATERMARK_MS:
-                result = self._source.read([OffsetRange(partition.name, partition.offset, partition.offset + 1)])
-                self._raise_watermark(partition, self._measure_times([partition], result)[1][0])
-
-    def _raise_watermark(self, partition: Partition, time_ms: int) -> None:
-        partition.watermark_ms = max(partition.watermark_ms, time_ms - self._delay_ms)
-
     def _update_proofs(self, offsets: Mapping[str, int]) -> None:
         if proofs := self._source.take_proofs(offsets):
             for partition in self.partitions + ([] if proofs.keys() <= offsets.keys() else self._tombstones):
                 if partition.name in proofs:
                     partition.proof, self._changed[partition.index] = proofs[partition.name], partition
-
-
-def verify_positions(source: Source, names: list[str], offsets: Mapping[int, int], states: Mapping[int, bytes]) -> None:
-    """Raise as a job would that resumed at these positions, if input after them is no longer available."""
-    reader = SourceReader(source, 0, names, offsets, np.ones(1, bool), states)
-    deadline_s = time.monotonic() + _VERIFICATION_TIMEOUT_S
-    try:
-        reader.cut_epoch(0, 0)
-        ranges = [each._replace(end=min(each.end, each.start + 1)) for _, each in plan_ranges(reader.partitions, 1.0)]
-        while ranges and time.monotonic() < deadline_s:
-            next_offsets = source.read(ranges).next_offsets
-            ranges = [each for each, offset in zip(ranges, next_offsets, strict=True) if offset == each.start]
-    finally:
-        source.release_partitions(names)
-
-
-def _find_latest_times(times_ms: Array, counts: list[int]) -> list[int]:
-    """Return the maximum of each range, which has counts[i] consecutive elements of times_ms."""
-    starts = [end - count for end, count in zip(accumulate(counts), counts, strict=True) if count]
-    latest_times_ms = iter(np.maximum.reduceat(times_ms, starts).tolist() if starts else ())
-    return [next(latest_times_ms) if count else NO_WATERMARK_MS for count in counts]
-
-
-def _count_dead_letters(partitions: list[Partition], letters: Sequence[DeadLetter]) -> list[int]:
-    counts = Counter(letter.partition for letter in letters)
-    return [counts[partition.name] for partition in partitions]
 
 
 def _select_partitions(partitions: list[Partition], mask: KeyGroupMask) -> list[Partition]:
