@@ -64,7 +64,7 @@ class WideStubWorker(lightweight_agents.StubWorker):
         if start.reports_loads:
             done.loads = {self._group: self._load}
         if self._group == "0":
-            done.records_read, done.offsets = 100, {"0": dict.fromkeys(self._partitions, 10 * start.epoch)}
+            done.total_records_read, done.offsets = 100, {"0": dict.fromkeys(self._partitions, 10 * start.epoch)}
         elif start.is_checkpoint:
             since_epoch, self._checkpoint_epoch = self._checkpoint_epoch * (random.random() > 0.08), start.epoch
             done.segments = [SegmentRef(SegmentInfo(self._group, since_epoch, start.epoch, self._key_groups), LOCATION)]

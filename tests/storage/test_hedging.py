@@ -29,3 +29,10 @@ def test_repeats_are_limited_to_a_fraction_of_the_requests():
 
 def test_large_transfer_on_a_saturated_link_is_not_repeated():
     assert not RequestHedger()._acquire_hedge(60.0, unit_count=9)  # 16 MiB
+
+
+@pytest.mark.parametrize(("latency_s", "expected_delay_s"), [(0.001, 0.1), (1.0, 3.5)])
+def test_delay_follows_the_median_latency(latency_s, expected_delay_s):
+    hedger = RequestHedger()
+    hedger._unit_latencies_s.extend([latency_s] * 10 + [60.0] * 2)
+    assert [hedger._acquire_hedge(factor * expected_delay_s, 1) for factor in (0.99, 1.01)] == [False, True]

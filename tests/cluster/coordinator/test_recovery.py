@@ -44,6 +44,11 @@ def test_survivors_keep_their_key_groups_and_divide_the_lost_ones():
     assert recover_job("x0 a0 b0", "ab") == "aabbab"
 
 
+def test_spare_slot_and_survivors_divide_two_lost_subtasks():
+    node_ids = recover_job("x0 x1 a0 b0", "abc")
+    assert (Counter(node_ids), node_ids[2:4]) == (dict.fromkeys("abc", 2), "ab")
+
+
 def test_slow_survivor_gets_no_lost_key_group():
     assert recover_job("x0 a0 b0", "ab", node_speeds={"a": 0.5}) == "babbab"
 

@@ -30,7 +30,7 @@ def operator(tmp_path, monkeypatch):
 def test_rewrites_add_less_than_the_deltas(operator):
     uploaded, _, rows, _ = np.transpose(operator.run_checkpoints(70)[30:])
     assert uploaded.mean() < 1.8 * uploaded.min()
-    assert rows.max() < compaction.MAX_ROWS_RATIO + 1.1
+    assert rows.max() < compaction.MAX_ROWS_RATIO + 0.5
 
 
 def test_new_bases_that_are_due_on_all_workers_at_once_are_spread_evenly(operator, monkeypatch):
@@ -38,7 +38,7 @@ def test_new_bases_that_are_due_on_all_workers_at_once_are_spread_evenly(operato
     monkeypatch.setattr(compaction, "MAX_BYTES_RATIO", 0.9)
     monkeypatch.setattr(compaction, "SLACK_BYTES", 0)
     uploaded, *_ = np.transpose(operator.run_checkpoints(200))
-    assert uploaded.max() < 16 * uploaded.min()  # all bases together are about 100 deltas
+    assert uploaded.max() < 8 * uploaded.min()  # all bases together are about 100 deltas
     assert all(store._writer.planner.base_epochs.max() > 1 for store in operator.stores)
 
 
@@ -54,5 +54,5 @@ def test_former_owners_segments_are_superseded_while_a_rescale_is_in_flight(oper
         monkeypatch.setattr(compaction, name, 100)
     operator.run_checkpoints(2)
     operator.run_rescale(1)
-    _, segment_counts, _, _ = np.transpose(operator.run_checkpoints(160, allow_new_bases=False))
+    _, segment_counts, _, _ = np.transpose(operator.run_checkpoints(120, allow_new_bases=False))
     assert segment_counts.min() < WORKER_COUNT / 2

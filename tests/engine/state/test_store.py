@@ -106,9 +106,15 @@ def test_handover_carries_only_the_changes_after_the_prefetch(cluster):
     cluster.verify_state()
 
 
-@pytest.mark.parametrize(("key_count", "rewrite_fraction"), [(3, 0), (60, 0), (3, 1), (60, 1)])
-def test_stored_and_local_bytes_stay_proportional_to_live_state(cluster, monkeypatch, key_count, rewrite_fraction):
-    monkeypatch.setattr(values, "_RELAXED_GARBAGE_RATIO", values._MAX_GARBAGE_RATIO)  # as on a half-full disk
+@pytest.mark.parametrize(
+    ("key_count", "rewrite_fraction", "is_disk_half_full"),
+    [(3, 0, True), (60, 0, True), (3, 1, True), (60, 1, True), (60, 1, False)],
+)
+def test_stored_and_local_bytes_stay_proportional_to_live_state(
+    cluster, monkeypatch, key_count, rewrite_fraction, is_disk_half_full
+):
+    if is_disk_half_full:
+        monkeypatch.setattr(values, "_RELAXED_GARBAGE_RATIO", values._MAX_GARBAGE_RATIO)
     cluster.run_checkpoint(range(300), payload_bytes=300)
     for _ in range(120):
         keys = cluster.random.choice(300, key_count, replace=False)
@@ -117,7 +123,9 @@ def test_stored_and_local_bytes_stay_proportional_to_live_state(cluster, monkeyp
         assert len(segments) < 120
         assert sum(segment.location.length for segment in segments) < 4 * cluster.get_live_bytes()
         assert sum(segment.info.row_count for segment in segments) < 5 * 300
-    cluster.poll_until(lambda: cluster.get_disk_bytes() < 1.4 * cluster.get_live_bytes())
+    cluster.poll_until(
+        lambda: cluster.get_disk_bytes() < (1.4 if is_disk_half_full else 1.9) * cluster.get_live_bytes()
+    )
     cluster.verify_state()
 
 
@@ -405,8 +413,9 @@ def test_restore_of_one_key_group_reads_little_else(cluster, monkeypatch):
     monkeypatch.setattr("streamscale.engine.state.segments.REQUEST_COST_BYTES", 1200)
     monkeypatch.setattr(loading, "REQUEST_COST_BYTES", 1200)
     cluster.restore(ALL_ON_FIRST_WORKER)
-    (segment,) = cluster.run_checkpoint(range(100), payload_bytes=1)
+    monkeypatch.setattr("streamscale.engine.state.exports.SEGMENT_BYTES", 1 << 20)
+    (segment,) = cluster.run_checkpoint(range(1000), payload_bytes=1)
     lengths = record_reads(cluster, monkeypatch)
     cluster.restore((np.arange(KEY_GROUP_COUNT) == 3).astype(np.int64), lazy=False)
     cluster.verify_state()
-    assert 0 < sum(lengths) < 0.5 * segment.location.length  # the header and the index are 0.46
+    assert 0 < sum(lengths) < 0.2 * segment.location.length
