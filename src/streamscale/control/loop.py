@@ -16,7 +16,6 @@ from streamscale.control.migration import OverloadMigrator, reserve_replacement
 from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.resizing import Resizer, has_catch_up_subtasks, needs_resizing
-from streamscale.control.time_compression import build_timing
 from streamscale.control.transfers import TransferringNodes
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint
@@ -177,7 +176,7 @@ class ControlLoop:
     def _build_environment(self, view: JobView) -> Environment:
         settings, capacity = self.settings, self.settings.node_capacity
         environment = Environment(
-            timing=build_timing(settings.time_scale),
+            timing=settings.policy_timing,
             node_startup_s=settings.node_startup_s,
             disk_per_node_bytes=capacity.disk_bytes,
         )

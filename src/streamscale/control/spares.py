@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO
 from streamscale.autoscaler.spares import SpareSizer, count_failover_slots, uses_spare_slots
 from streamscale.control.job import ManagedJob
-from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings
 
 
@@ -26,7 +25,7 @@ class SparePool:
                 load_slots = sum([group.load_slots for group in decision.groups.values()])
                 demand_slots += load_slots / decision.headroom.target_utilization
                 unforecast_slots += decision.unforecast_slots
-        self.sizer = self.sizer.add_demand(now_s, demand_slots, unforecast_slots, build_timing(settings.time_scale))
+        self.sizer = self.sizer.add_demand(now_s, demand_slots, unforecast_slots, settings.policy_timing)
         # Nodes that are requested count as held, so a cluster near the limit needs hysteresis.
         basis_slots = held_slots / (1 if self._failover_slots else SIMILAR_LOAD_RATIO)
         self._failover_slots = count_failover_slots(basis_slots, settings.node_capacity.slot_count)

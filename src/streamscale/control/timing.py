@@ -1,10 +1,6 @@
 """The control loop's durations that follow the pace of the traffic."""
 
-from functools import cache
-
 import msgspec
-
-from streamscale.control.time_compression import compress_duration
 
 
 class ControlTiming(msgspec.Struct, frozen=True):
@@ -24,24 +20,3 @@ class ControlTiming(msgspec.Struct, frozen=True):
     growth_cooldown_s: float = 600.0  # from a node request to the next consolidation
     small_job_cooldown_s: float = 300.0  # from a job's move to its next consolidation
     large_job_cooldown_s: float = 1800.0  # its own rescales consolidate it
-
-
-# Metrics arrive once a second and a rescale takes seconds, however fast a scenario plays its traffic.
-_MIN_TIMING = ControlTiming(
-    migration_delay_s=4,
-    slow_node_timeout_s=15,
-    refusal_back_off_s=2,
-    shortage_hold_s=15,
-    reservation_hold_s=15,
-    consolidation_interval_s=1,
-    consolidation_retry_s=3,
-    growth_cooldown_s=10,
-    small_job_cooldown_s=5,
-    large_job_cooldown_s=10,
-)
-
-
-@cache
-def build_control_timing(time_scale: float) -> ControlTiming:
-    durations_s = zip(msgspec.structs.astuple(ControlTiming()), msgspec.structs.astuple(_MIN_TIMING), strict=True)
-    return ControlTiming(*(compress_duration(curve_s, minimum_s, time_scale) for curve_s, minimum_s in durations_s))

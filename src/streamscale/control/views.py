@@ -4,7 +4,8 @@ import msgspec
 
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings
-from streamscale.control.timing import ControlTiming, build_control_timing
+from streamscale.autoscaler.timing import Timing
+from streamscale.control.timing import ControlTiming
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
@@ -16,15 +17,12 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     min_nodes: int = 0
     node_startup_s: float = 0.0
     min_billing_s: float = 0.0
-    time_scale: float = 1.0  # curve seconds per wall-clock second
+    timing: ControlTiming = ControlTiming()
+    policy_timing: Timing = Timing()
     # True while nodes that have no NodeView, and cannot be released yet, keep the cluster at max_nodes.
     is_growth_blocked: bool = False
     min_spare_slots: int = 0
     can_replace_nodes: bool = True  # False if a new node is unlikely to be better than a slow one
-
-    @property
-    def timing(self) -> ControlTiming:
-        return build_control_timing(self.time_scale)
 
 
 class NodeView(msgspec.Struct, frozen=True):

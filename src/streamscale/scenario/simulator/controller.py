@@ -34,6 +34,7 @@ class Controller:
         coordinator: Coordinator,
         nodes: NodePool,
         duration_s: float,
+        time_scale: float,
     ) -> None:
         self._settings, self._dataflow, self._coordinator, self._nodes = settings, dataflow, coordinator, nodes
         self._views = {view.name: view for view in views}
@@ -45,6 +46,7 @@ class Controller:
         self.refused: Counter[str] = Counter()
         self.suspended_until_s = -math.inf
         self._duration_s = duration_s
+        self._time_scale = time_scale
         self._evaluation_phases = np.arange(len(views)) / len(views)
         self._previous_cycle_s = 0.0
 
@@ -123,7 +125,7 @@ class Controller:
         busy_count = max(int(is_busy.sum()), 1)
         intervals_s = np.minimum(
             self._duration_s * np.where(is_busy, busy_count / BUSY_EVALUATION_BUDGET, len(is_busy) / EVALUATION_BUDGET),
-            np.where(is_busy, BUSY_EVALUATION_INTERVAL_S, MAX_EVALUATION_INTERVAL_S) / self._settings.time_scale,
+            np.where(is_busy, BUSY_EVALUATION_INTERVAL_S, MAX_EVALUATION_INTERVAL_S) / self._time_scale,
         )
         previous_counts, counts = (
             np.floor(time_s / intervals_s + self._evaluation_phases) for time_s in (self._previous_cycle_s, now_s)

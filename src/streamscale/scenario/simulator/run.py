@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, PolicyName
+from streamscale.control.time_compression import build_control_timing, build_timing
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.scenario.measurements import CAPACITY_INTERVAL_S, RunMeasurements
 from streamscale.scenario.model import Scenario
@@ -60,7 +61,8 @@ class Simulation:
             table.cluster.max_nodes,
             node_startup_s=table.cluster.node_startup_s / table.time_scale,
             min_billing_s=table.cluster.min_billing_s / table.time_scale,
-            time_scale=table.time_scale,
+            timing=build_control_timing(table.time_scale),
+            policy_timing=build_timing(table.time_scale),
         )
         restarts = self._rescale_mode == "restart"
         views = [
@@ -77,7 +79,7 @@ class Simulation:
         self._dataflow = dataflow = Dataflow(table, topology, self.step_s, self.step_count)
         self._nodes = nodes = NodePool(scenario, settings, clock)
         self._coordinator = coordinator = Coordinator(table, self._capacity, restarts, dataflow, nodes, clock)
-        self._controller = Controller(settings, views, dataflow, coordinator, nodes, table.duration_s)
+        self._controller = Controller(settings, views, dataflow, coordinator, nodes, table.duration_s, table.time_scale)
         self._faults = FaultInjector(scenario, clock, dataflow, nodes, coordinator, self._controller)
         self._controller.start_jobs()
         self._initial_parallelism = {name: job.get_operator_parallelism() for name, job in coordinator.jobs.items()}
