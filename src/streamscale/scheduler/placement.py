@@ -122,7 +122,9 @@ class _PlacementDraft:
         """Empty the nodes that only this job uses, as long as their subtasks fit other nodes in use."""
         open_drafts = self._get_open_drafts(self._drafts.values())
         failure_count = 0
-        for draft in self._sort_emptiest_first(draft for draft in self._drafts.values() if not draft.is_shared):
+        drafts = self._sort_emptiest_first(draft for draft in self._drafts.values() if not draft.is_shared)
+        # Of the nodes that are most likely to fit elsewhere, the one with the least state moves soonest.
+        for draft in sorted(drafts, key=self._get_evacuation_order):
             removed = list(draft.subtasks)
             self._remove_subtasks(draft, removed)
             added = self._fill_nodes([other for other in open_drafts if other is not draft], use_empty_nodes=False)
@@ -185,6 +187,10 @@ class _PlacementDraft:
             return draft.is_shared, size, -draft.node.sequence_number
 
         return sorted((draft for draft in drafts if draft.subtasks), key=get_key)
+
+    def _get_evacuation_order(self, draft: NodeDraft) -> tuple[int, int]:
+        state_bytes = sum(self._demand[name].subtask_bytes for name, _, _ in draft.subtasks)
+        return len({index for _, index, _ in draft.subtasks}), state_bytes
 
     def _remove_subtasks(self, draft: NodeDraft, subtasks: list[Subtask]) -> None:
         for subtask in subtasks:

@@ -36,7 +36,7 @@ MAX_PEER_COPY_BYTES = 256 << 20
 # The changes during a shorter copy are left to the switch.
 MAX_LAST_COPY_DURATION_S = 2.0
 # Of all of a job's reads together, until it is measured. They share the store with checkpoints; copies use many links.
-STORE_BYTES_PER_S = 300e6
+STORE_BYTES_PER_S = 80e6
 # What a compute thread exports or loads in a second. Copies get only the time that records leave, or the minimum.
 _THREAD_COPY_BYTES_PER_S = 130e6
 _MIN_COPY_TIME_FRACTION = 0.15
