@@ -25,7 +25,8 @@ It did shorten an epoch's latency behind a worker at half speed, from 1.8 to 1.3
 
 ## What the real runs showed
 
-The time went in the first 5 s after output resumed. These changes were not measured alone on the cluster.
+The time went in the first 5 s after output resumed. Only the last change was measured nearly alone: with it, one lost node
+cost 0 s over the target instead of 8.2 s (one run each, a few commits apart).
 
 | Observation | Change |
 | --- | --- |
@@ -42,3 +43,8 @@ epoch, and 8 checkpoints may wait beyond those in flight.
 
 In steady state the peak freshness per second had a median of 1.9 s and a 99th percentile of 3.2 s. The tail comes from single
 store requests of 1.5 s, so it needs hedged requests, not shorter epochs.
+
+## Result
+
+At `a600ee8`, together with the changes to hedging, failure detection and restores, in one run each on 32 cores with S3's
+latency: `deep-day` had a 99th percentile of 1.97 s, against 3.2 s at `b37c352`, and `deep-faults` was over its target for 0.3 s.
