@@ -5,10 +5,12 @@ route_localnet, so the servers of the test suite work unchanged. Nothing connect
 """
 
 import ctypes
+import itertools
 import json
 import os
 import subprocess
 import sys
+from contextlib import contextmanager
 from pathlib import Path
 
 from benchmarks.promise_check.disks import mount_disk
@@ -30,6 +32,8 @@ ENABLE_ROUTING = (
     "cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet; "
     "for path in conf/*/arp_ignore conf/*/arp_announce conf/*/rp_filter; do echo 0 > $path; done"
 )
+# `ip rule delete` treats an omitted selector as a wildcard, so each rule is deleted by a priority of its own.
+_rule_priorities = itertools.count(1)
 
 
 def call_libc(function_name, *arguments):
@@ -95,6 +99,10 @@ def enter_role_namespace():
     spec_path.with_suffix(".new").replace(spec_path)
 
 
-def set_packet_drops(selectors, is_enabled):
-    """Start or stop discarding the packets that match the `ip rule` selectors. Their sender gets no error."""
-    run_ip_commands("router", [f"rule {'add' if is_enabled else 'delete'} {item} blackhole" for item in selectors])
+@contextmanager
+def drop_packets(selectors):
+    """Discard the packets that match the `ip rule` selectors. Their sender gets no error."""
+    rules = [f"priority {next(_rule_priorities)} {selector} blackhole" for selector in selectors]
+    run_ip_commands("router", [f"rule add {rule}" for rule in rules])
+    yield
+    run_ip_commands("router", [f"rule delete {rule}" for rule in rules])

@@ -9,7 +9,7 @@ from benchmarks.promise_check.backups import BackupOperator
 from benchmarks.promise_check.deployment import start_deployment
 from benchmarks.promise_check.faults import FaultInjector
 from benchmarks.promise_check.observers import Observer
-from benchmarks.promise_check.recording import Recording, get_event_outputs
+from benchmarks.promise_check.recording import Recording, Request, get_event_outputs
 from benchmarks.promise_check.targets import TargetCatalog
 from benchmarks.promise_check.timing_checks import FRESHNESS_TARGET_S, has_caught_up
 from benchmarks.promise_check.workload import JOBS, Producer
@@ -85,6 +85,7 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
             if not process.is_running():
                 recording.liveness_failures.append(f"{process.name} exited without a fault")
         for name in JOBS:
+            recording.requests.append(Request(time.time(), name, "cancel", {}, "accepted"))
             cluster.create_client().cancel_job(name)
         observer.read_final_state()
         observer.read_history()

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import psutil
 
 from benchmarks.promise_check.disks import corrupt_files, fill_disk
-from benchmarks.promise_check.network import SERVICE_ADDRESS, get_address, set_packet_drops
+from benchmarks.promise_check.network import SERVICE_ADDRESS, drop_packets, get_address
 from benchmarks.promise_check.workload import INITIAL_PARTITION_COUNT
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
 from streamscale.scenario.bench.fault_operations import get_member_operations, get_process_operations
@@ -63,7 +63,7 @@ class TargetCatalog:
                 members = [create_member_target(etcd, index, action) for index in range(MEMBER_COUNT)]
                 return [combine_targets("etcd", members)]
             case "minio" | "output" if action == "full-disk":
-                return [create_disk_target(role, cluster.directory.root.parent / role)]
+                return [create_context_target(role, fill_disk(cluster.directory.root.parent / role))]
             case "input":
                 rotate_file = partial(self._producer.rotate_file, action=action)
                 return [
@@ -84,14 +84,14 @@ class TargetCatalog:
 
     def _create_role_target(self, process, action):
         if action == "full-disk":
-            return create_disk_target(process.name, process.data_directory)
+            return create_context_target(process.name, fill_disk(process.data_directory))
         if action == "corrupt-files":
             return Target(process.name, partial(corrupt_files, process.data_directory, self._random))
         if not action.startswith("partition"):
             operations = get_process_operations(self._cluster, process, self._random.uniform(*SLOW_SPEED_RANGE))
             return Target(process.name, *operations[action])
         if selectors := self._list_packet_selectors(process.name, action):
-            return Target(process.name, *(partial(set_packet_drops, selectors, value) for value in (True, False)))
+            return create_context_target(process.name, drop_packets(selectors))
         return None
 
     def _list_packet_selectors(self, name, action):
@@ -114,9 +114,9 @@ class TargetCatalog:
         }[action]
 
 
-def create_disk_target(name, directory):
+def create_context_target(name, context_manager):
     stack = ExitStack()
-    return Target(name, lambda: stack.enter_context(fill_disk(directory)), stack.close)
+    return Target(name, partial(stack.enter_context, context_manager), stack.close)
 
 
 def list_workers(agent):
