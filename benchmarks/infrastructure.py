@@ -20,9 +20,10 @@ from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.connectors import JsonLinesSource, PostgresSink
 from streamscale.engine.operators.source import SourceReader
+from streamscale.scenario.bench import request_log
+from streamscale.scenario.bench.wrapping import wrap_modules
 from streamscale.storage import hedging
 from streamscale.storage.factory import open_store
-from streamscale.storage.write_log import WRITE_LOG_VARIABLE, read_write_totals
 from streamscale.transport.certificates import create_certificates
 from streamscale.transport.credentials import create_credentials
 from streamscale.transport.endpoints import connect, listen
@@ -54,17 +55,21 @@ async def measure_transport(directory):
 
 def measure_uploads(name, store):
     latencies_ms = []
-    with tempfile.NamedTemporaryFile() as write_log, mock.patch.dict(os.environ, {WRITE_LOG_VARIABLE: write_log.name}):
+    with tempfile.TemporaryDirectory() as log_directory:
+        os.environ[request_log.REQUEST_LOG_VARIABLE] = f"{log_directory}/{request_log.REQUEST_LOG_NAME}"
         for index in range(300):
             start_s = time.monotonic()
             store.put(f"state/{index}", bytes(10_000))
             latencies_ms.append(1000 * (time.monotonic() - start_s))
-        put_count, _ = read_write_totals(Path(write_log.name))
+        put_count = request_log.count_requests(Path(log_directory)).put_count
+        os.environ[request_log.REQUEST_LOG_VARIABLE] = os.devnull
     median_ms = statistics.median(latencies_ms)
     print(f"{name}: median {median_ms:.1f} ms, max {max(latencies_ms):.0f} ms, {put_count} PUTs")
 
 
 async def measure_store(directory):
+    os.environ[request_log.REQUEST_LOG_VARIABLE] = os.devnull
+    wrap_modules(request_log.WRAPPERS)
     measure_uploads("directory", open_store(str(directory / "store")).initialize())
     minio = MinioServer(directory / "minio")
     minio.start()

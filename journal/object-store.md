@@ -52,4 +52,4 @@ are not hedged, and obstore does not retry them: a second request would report t
 ## Counting writes
 
 `bench` needs the writes of processes that it kills, whose counters die with them. With
-`STREAMSCALE_STORE_WRITE_LOG`, each write appends 8 bytes to one file. It is off otherwise, because the file only grows.
+the wrappers of `scenario/bench/request_log.py`, each request appends 9 bytes to one file. The stores have no code for it.

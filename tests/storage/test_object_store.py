@@ -10,11 +10,12 @@ import numpy as np
 import pytest
 
 from streamscale.errors import InvalidInputError
+from streamscale.scenario.bench import request_log
+from streamscale.scenario.bench.wrapping import wrap_modules
 from streamscale.storage import s3
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, StoreUnavailableError
 from streamscale.storage.directory import DirectoryStore
 from streamscale.storage.factory import open_store
-from streamscale.storage.write_log import WRITE_LOG_VARIABLE, read_write_totals
 from streamscale.transport.proxy import TcpProxy
 
 
@@ -183,10 +184,16 @@ def stalling_store(s3_url, minio_server, monkeypatch):
     proxy.close()
 
 
-def test_stalled_upload_is_hedged(stalling_store, tmp_path, monkeypatch):
-    monkeypatch.setenv(WRITE_LOG_VARIABLE, str(tmp_path / "writes"))
+@pytest.fixture
+def count_requests(tmp_path, monkeypatch):
+    monkeypatch.setenv(request_log.REQUEST_LOG_VARIABLE, str(tmp_path / request_log.REQUEST_LOG_NAME))
+    wrap_modules(request_log.WRAPPERS, monkeypatch.setattr)
+    return lambda: request_log.count_requests(tmp_path)
+
+
+def test_stalled_upload_is_hedged(stalling_store, count_requests):
     stalling_store.put("a", b"content")
-    assert (stalling_store.get("a"), read_write_totals(tmp_path / "writes")[0]) == (b"content", 2)
+    assert (stalling_store.get("a"), count_requests().put_count) == (b"content", 2)
 
 
 def test_stalled_listing_is_hedged(stalling_store):
@@ -221,12 +228,12 @@ def test_full_disk_leaves_no_partial_object(object_store, monkeypatch):
     assert [name for _, _, names in os.walk(object_store.url) for name in names] == []
 
 
-def test_writes_are_counted_across_stores(tmp_path, monkeypatch):
-    monkeypatch.setenv(WRITE_LOG_VARIABLE, str(tmp_path / "writes"))
+def test_writes_are_counted_across_stores(tmp_path, count_requests):
     first, second = open_store(str(tmp_path / "store")).initialize(), open_store(str(tmp_path / "store"))
     first.put("a", [b"ab", b"c"])
     second.create("b", b"de")
-    assert read_write_totals(tmp_path / "writes") == (2, 5)
+    assert (second.get("a"), len(first.list_objects(""))) == (b"abc", 2)
+    assert count_requests() == (2, 5, 1, 1)
 
 
 @pytest.mark.parametrize("fixture", ["object_store", "s3_url"])

@@ -9,11 +9,10 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from pathlib import Path
 from typing import Self
 
-from streamscale.buffers import Buffer, count_bytes
+from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
 from streamscale.storage.base import ObjectInfo, ObjectStore
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
-from streamscale.storage.write_log import record_write
 
 _STAGING_DIRECTORY = ".staging"
 # A staged file this old belongs to a killed process. If its writer is only paused, that write fails and is retried.
@@ -64,7 +63,6 @@ class DirectoryStore(ObjectStore):
         try:
             self._prepare_directory(target.parent)
             write_new_file(staged, buffers)
-            record_write(count_bytes(buffers))
             yield staged
             sync_directory(target.parent)
         except FileNotFoundError as error:

@@ -18,7 +18,6 @@ from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore
 from streamscale.storage.hedging import RequestHedger
-from streamscale.storage.write_log import record_write
 
 if TYPE_CHECKING:
     from obstore import GetResult
@@ -62,14 +61,12 @@ class S3Store(ObjectStore):
 
     def _put(self, path: str, buffers: Sequence[Buffer]) -> None:
         content = b"".join(buffers)
+        self._write_hedger.run_request(lambda: self._send_put(path, content), len(content))
 
-        def upload() -> None:
-            record_write(len(content))
-            self._client.put(
-                path, content, use_multipart=len(content) > _PART_BYTES, chunk_size=_PART_BYTES, max_concurrency=2
-            )
-
-        self._write_hedger.run_request(upload, len(content))
+    def _send_put(self, path: str, content: bytes) -> None:
+        self._client.put(
+            path, content, use_multipart=len(content) > _PART_BYTES, chunk_size=_PART_BYTES, max_concurrency=2
+        )
 
     def _create(self, path: str, buffers: Sequence[Buffer]) -> bool:
         content = b"".join(buffers)
@@ -89,7 +86,6 @@ class S3Store(ObjectStore):
         raise failure
 
     def _send_conditional_put(self, path: str, content: bytes) -> bool:
-        record_write(len(content))
         try:
             self._conditional_client.put(path, content, mode="create", use_multipart=False)
         except AlreadyExistsError as error:

@@ -1,9 +1,9 @@
 import asyncio
-import importlib
 
 import pytest
 
 from streamscale.scenario.bench import partition
+from streamscale.scenario.bench.wrapping import wrap_modules
 from streamscale.storage.base import StoreUnavailableError
 from streamscale.transport.endpoints import connect, listen
 from tests.support.cluster import CountingJob, start_cluster
@@ -15,8 +15,7 @@ from tests.transport.test_connection import CREDENTIALS, Recorder
 @pytest.fixture
 def set_partitioned(monkeypatch):
     """A function that partitions or heals the test process."""
-    for module in list(map(importlib.import_module, partition.WRAPPERS)):
-        partition.wrap_module(module, monkeypatch.setattr)
+    wrap_modules(partition.WRAPPERS, monkeypatch.setattr)
 
     def set_state(is_partitioned):
         monkeypatch.setattr(partition, "_is_partitioned", lambda: is_partitioned)

@@ -14,13 +14,11 @@ from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.errors import InvalidInputError
 from streamscale.scenario.bench.pinning import CorePinner
-from streamscale.scenario.bench.read_log import build_preload_environment
+from streamscale.scenario.bench.request_log import build_preload_environment
 from streamscale.scenario.format import FAULT_ACTIONS, EventTable
 from streamscale.scenario.model import Scenario
-from streamscale.storage.write_log import WRITE_LOG_VARIABLE
 
 MAX_COORDINATOR_COUNT = 3
-STORE_WRITE_LOG_NAME = "store-writes"
 
 
 @dataclass(frozen=True)
@@ -61,8 +59,7 @@ def start_local_cluster(
         options = LocalClusterOptions(
             metadata_url=etcd.url if etcd else None,
             store_url=store_url and f"{store_url.rstrip('/')}/bench-{uuid.uuid4().hex[:12]}",
-            environment={WRITE_LOG_VARIABLE: str(directory.resolve() / STORE_WRITE_LOG_NAME)}
-            | build_preload_environment(
+            environment=build_preload_environment(
                 directory.resolve(), any(event.action == "partition" for event in table.events)
             ),
             node_size=NodeSize(

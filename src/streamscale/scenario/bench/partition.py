@@ -9,13 +9,13 @@ import os
 import sys
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing, contextmanager
 from functools import lru_cache, partial, wraps
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
-from types import ModuleType
 from typing import TYPE_CHECKING, Any
+
+from streamscale.scenario.bench.wrapping import Function, WrapperTable, wrap_on_import
 
 if TYPE_CHECKING:
     from streamscale.cluster.processes import RoleProcess
@@ -26,8 +26,6 @@ PARTITION_ENVIRONMENT = {"STREAMSCALE_PRELOAD": f"{__name__}:install_wrappers"}
 POLL_INTERVAL_S = 0.02
 STORE_TIMEOUT_S = 5.0
 _FLAG_SUFFIX = ".partitioned"
-
-Function = Callable[..., Any]
 
 _held_actions: "dict[Connection, deque[Callable[[], None]]]" = {}
 
@@ -133,7 +131,7 @@ def _wrap_shut_down(shut_down: Function) -> Function:
 
 
 # Module -> qualified name of a function -> its wrapper.
-WRAPPERS: dict[str, dict[str, Callable[[Function], Function]]] = {
+WRAPPERS: WrapperTable = {
     "streamscale.transport.connection": {
         "Connection._write_chunks": _wrap_connection_method,
         "Connection._deliver_frame": _wrap_connection_method,
@@ -149,27 +147,5 @@ WRAPPERS: dict[str, dict[str, Callable[[Function], Function]]] = {
 }
 
 
-def wrap_module(module: ModuleType, set_attribute: Callable[[Any, str, Any], None] = setattr) -> None:
-    for qualified_name, wrap_function in WRAPPERS[module.__name__].items():
-        class_name, _, name = qualified_name.rpartition(".")
-        owner = getattr(module, class_name) if class_name else module
-        set_attribute(owner, name, wrap_function(getattr(owner, name)))
-
-
-class _WrappingLoader(SourceFileLoader):
-    def exec_module(self, module: ModuleType) -> None:
-        super().exec_module(module)
-        wrap_module(module)
-
-
-class _WrappingFinder:
-    def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None) -> ModuleSpec | None:
-        if name not in WRAPPERS or not (spec := PathFinder.find_spec(name, path)):
-            return None
-        spec.loader = _WrappingLoader(name, spec.origin or "")
-        return spec
-
-
 def install_wrappers() -> None:
-    """Each module is wrapped when it is imported, so that no process imports more than it otherwise would."""
-    sys.meta_path.insert(0, _WrappingFinder())
+    wrap_on_import(WRAPPERS)

@@ -4,14 +4,12 @@ import dataclasses
 
 import numpy as np
 
-from streamscale.scenario.bench.cluster import STORE_WRITE_LOG_NAME
-from streamscale.scenario.bench.read_log import count_requests
+from streamscale.scenario.bench.request_log import count_requests
 from streamscale.scenario.bench.run import BenchRun
 from streamscale.scenario.bench.trace import JobTrace
 from streamscale.scenario.checker.log_checker import check_committed_output
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.measurements import FaultMeasurement, NodeInterval, RescaleMeasurement, RunMeasurements
-from streamscale.storage.write_log import read_write_totals
 
 # Not a divisor of a second, so that samples see every phase of a checkpoint interval.
 SAMPLE_INTERVAL_S = 0.047
@@ -62,9 +60,9 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
         measurements.over_capacity_count = run.resources.count_over_capacity()
         measurements.control_plane_cpu_s = run.resources.get_control_cpu_s()
         measurements.node_figures = run.resources.get_node_figures()
-        write_log_path = run.cluster.local.directory.root / STORE_WRITE_LOG_NAME
-        measurements.store_put_count, measurements.store_bytes_written = read_write_totals(write_log_path)
-        measurements.store_get_count, measurements.store_list_count = count_requests(run.cluster.local.directory.root)
+        totals = count_requests(run.cluster.local.directory.root)
+        measurements.store_put_count, measurements.store_bytes_written = totals.put_count, totals.bytes_written
+        measurements.store_get_count, measurements.store_list_count = totals.get_count, totals.list_count
     return measurements
 
 
