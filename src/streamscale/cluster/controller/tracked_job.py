@@ -223,15 +223,13 @@ class TrackedJob:
 
     def get_cached_status(self, now_s: float) -> JobStatus | None:
         """Return the last result of build_status, with the latest freshness, if the job has run unchanged since."""
-        return self._running_status if now_s - self._summary_received_at_s <= LATE_SUMMARY_S else None
+        is_recent = now_s - self._summary_received_at_s <= LATE_SUMMARY_S
+        return self._add_summary_age(self._running_status, now_s) if self._running_status and is_recent else None
 
     def build_status(self, reserved_slots: float, pending_reason: str, now_s: float) -> JobStatus:
         state, reason = self._get_state(now_s)
         is_measured = state not in ("cancelled", "unknown", "pending", "failing")
         freshness_s = self.summary.freshness_s if self.summary and self.is_active else None
-        summary_age_s = now_s - self._summary_received_at_s
-        if freshness_s is not None and (summary_age_s > LATE_SUMMARY_S or state not in ("running", "rescaling")):
-            freshness_s += summary_age_s
         warnings = list(describe_input_warnings(self.summary)) if self.summary and is_measured else []
         if state == "pending" and not self.request:
             reason = pending_reason
@@ -256,7 +254,13 @@ class TrackedJob:
             has_input_warning=bool(warnings),
         )
         self._running_status = status if state == "running" else None
-        return status
+        return self._add_summary_age(status, now_s)
+
+    def _add_summary_age(self, status: JobStatus, now_s: float) -> JobStatus:
+        """Nothing may have been committed since the summary."""
+        if status.freshness_s is None:
+            return status
+        return msgspec.structs.replace(status, freshness_s=status.freshness_s + now_s - self._summary_received_at_s)
 
     def _get_state(self, now_s: float) -> tuple[str, str]:
         if self.record.desired_state == "deleted":
