@@ -58,7 +58,7 @@ row has 8 coordinators and the others 10. All ran on 32 cores.
 | With a shorter GIL switch interval | Heavy | 89 s | 8.5 s | 1.55 s | 2,950 | After a failover each new leader lost its lease; 80 bundles per node |
 | `9cd5a8b`: bounded bookings, batched archive, collector | None | 76 s | 7.5 s | 0.74 s | 3,002 | A bug in the benchmark lost the commit gaps |
 | `5c0489b`: polled nodes | The vCPUs waited 1,636 s in 290 s | 118 s | 11.2 s | 1.70 s | 4,919 | One lost term, 8,893 expired node leases, 747 rollbacks; timed out |
-| `26d02b7` | Others at its start | 57 s | 7.5 s | 0.67 s | 2,824 | No lost term, node lease or heartbeat; see [Scale](../docs/scale.md) |
+| `26d02b7` | Others at its start | 57 s | 7.5 s | 0.67 s | 2,824 | No lost term, node lease or heartbeat; see [the first round's results](first-round-results.md) |
 
 So the earlier conclusion, that the controller's CPU alone kept 10,000 jobs from starting, was wrong. They started when
 the nodes had joined first. What failed was the lease, under bursts of work.
