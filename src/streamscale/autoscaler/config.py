@@ -17,7 +17,7 @@ class JobConfig(msgspec.Struct, frozen=True):
     environment: Environment
     timing: Timing
     bounds: dict[str, tuple[int, int]]  # (min_parallelism, max_parallelism) by forward group
-    slack_s: float  # the lag that the freshness target leaves room for
+    slack_s: float  # the lag that the freshness target allows
 
 
 def build_config(graph: JobGraph, settings: JobSettings, environment: Environment) -> JobConfig:

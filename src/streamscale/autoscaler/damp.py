@@ -74,10 +74,10 @@ def damp_sizes(
         step_s = min(max(now_s - damping.time_s, 0.0), config.timing.smoothing_s)
         saving_s = max(saving_s + saving_fraction * step_s / (1 + damping.undone_count) ** UNDONE_COST_EXPONENT, 0.0)
         if all(groups[name].parallelism >= count for name, count in current.items()):
-            is_stuck = estimate.get_lag_s() > config.slack_s and not size.is_catching_up
+            is_lag_persistent = estimate.get_lag_s() > config.slack_s and not size.is_catching_up
             reason = (
                 "The job lags, and no permitted scale-up would help."
-                if is_stuck
+                if is_lag_persistent
                 else "No forward group needs another size within its bounds."
             )
         elif not (reason := _find_scale_down_delay(config, estimate, size, saving_fraction, saving_s)):

@@ -4,7 +4,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import DAY_S
 
-# The shortest time over which a rate or a cost is believed.
+# The shortest time over which a rate or a cost is accepted.
 MIN_MEASURED_S = 2.5
 
 
