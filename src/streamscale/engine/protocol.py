@@ -15,6 +15,8 @@ from streamscale.graph.watermark import Watermark
 TIMER_LOOKAHEAD_MS = 10_000
 # A peer copy is sent in parts: records wait while one is encoded, and behind it on the connection.
 COPY_PART_BYTES = 4 << 20
+# An element of dropped_state: every field that the state type does not declare. Release 0.1 skipped them.
+UNDECLARED_FIELDS = "*"
 
 # Source name -> partition index -> the next offset to read.
 Offsets = dict[str, dict[int, int]]
@@ -36,7 +38,8 @@ class JobProgram(msgspec.Struct, frozen=True):
     files: dict[str, bytes] = {}
     # Files that the job read by a relative path while `submit` loaded it.
     working_files: dict[str, bytes] = {}
-    dropped_state: tuple[str, ...] = ()  # paths of dropped state fields, append-only
+    # Paths of dropped state fields, append-only. Only a program that release 0.1 stored is run with the default.
+    dropped_state: tuple[str, ...] = (UNDECLARED_FIELDS,)
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):

@@ -26,6 +26,8 @@ from streamscale.graph.key_groups import get_partition_key_group
 _CONNECT_TIME_PER_WORKER_S = 0.03
 # Divided among a node's workers. A tiny share of a round is bound by the store's latency, and must not end last.
 _MIN_NODE_READ_CONCURRENCY = 0.25
+# Copies that are behind their schedule would otherwise take nearly all of the compute thread's time.
+_MAX_COPY_TIME_FRACTION = 0.4
 
 
 @dataclass
@@ -94,6 +96,7 @@ class NextGeneration:
         self._incoming_copies: dict[int, _IncomingCopies] = {}  # by operator index, until they are complete
         self._copy_receivers: set[str] = set()  # addresses
         self._unsent_copies: list[_ScheduledCopy] = []  # of the unanswered round, latest first
+        self._resume_copies_at_s = 0.0
         new_owners = {address for handover in self.handovers.values() for address in handover.moved}
         node_worker_count = sum(slot.node_id == environment.slot.node_id for slot in addresses)
         self._min_read_concurrency = _MIN_NODE_READ_CONCURRENCY / node_worker_count
@@ -120,11 +123,12 @@ class NextGeneration:
         if self._incoming_copies and received_copies:
             self._load_copies([copy for copy in received_copies if copy.generation == self.generation])
             received_copies[:] = [copy for copy in received_copies if copy.generation > self.generation]
-        if self._unsent_copies and self._unsent_copies[-1].due_s <= time.monotonic():
+        if self._get_next_copy_time_s() <= (start_s := time.monotonic()):
             self._send_copy(self._unsent_copies.pop())
+            self._resume_copies_at_s = start_s + (time.monotonic() - start_s) / _MAX_COPY_TIME_FRACTION
         if self._unanswered and self._links_opened.done() and not (self._incoming_copies or self._unsent_copies):
             self._answer_if_loaded(self._unanswered)
-        return self._unsent_copies[-1].due_s if self._unsent_copies else math.inf
+        return self._get_next_copy_time_s()
 
     def report_lost_copies(self, loss: MessagesLost) -> None:
         if loss.address in self._copy_receivers:
@@ -134,6 +138,9 @@ class NextGeneration:
     def cancel_prefetch(self) -> None:
         for index in self._receiving:
             self._environment.stores[index].cancel_prefetch()
+
+    def _get_next_copy_time_s(self) -> float:
+        return max(self._unsent_copies[-1].due_s, self._resume_copies_at_s) if self._unsent_copies else math.inf
 
     def _plan_handover(self, current: WorkerPlan, index: int, has_content: KeyGroupMask) -> HandoverPlan:
         graph = self._environment.graph
@@ -169,7 +176,7 @@ class NextGeneration:
         self._environment.send([(copy.address, message)])
 
     def _load_copies(self, copies: list[StateCopy]) -> None:
-        """Load about COPY_PART_BYTES at a time: each load scans the store's table."""
+        """Load about COPY_PART_BYTES at a time, since each load has a fixed cost."""
         command = self._unanswered
         assert command is not None and command.peer_copy is not None
         for copy in copies:
