@@ -5,7 +5,7 @@
 `bench` checks synthetic jobs against a sequential run that replays the engine's own cuts, and its faults come one at
 a time. That leaves out what users touch (file input, per-record state, timers, external sinks, `read`, manual
 rescales, upgrades) and every overlap of faults. `benchmarks/promise_check` was written from the design and the docs,
-by a model that had written none of the system. [Guarantees](../docs/guarantees.md#promise-check) lists its checks.
+by a model that had written none of the system. [Its page](../docs/promise-check.md) lists its checks.
 
 ## The oracle
 
@@ -165,3 +165,39 @@ At 1,000 events/s unless stated, with the stricter checks:
 A seed fixes the random draws but not the timing, so a repeated seed does not replay a failure. The lost dead letters
 occurred twice in 1,016 faults, so one clean run is weak evidence for that fix; its regression test is the stronger.
 The same holds for the replaced fence, which occurred once: nothing shows that MinIO repeated it in the last run.
+
+## Second round: after the rewrite of the log, state, connectors and failure detection
+
+Another model that had written none of the system extended the check.
+
+### Weak checks that were replaced
+
+| Before | Why it was weak | Now |
+| --- | --- | --- |
+| P4 began when a job first caught up | Lag could grow to 40 s under steady load before that, and pass | Lag may grow by 10 s, and must then fall by 0.25 s per second. The same holds after each isolated fault |
+| Operators of a forward group had equal parallelism in the API | The API has one value per group, so it was compared with itself | Two forward-linked operators write their process IDs into each record. Distinct IDs per checkpoint are also bounded by the logged parallelism |
+| Only completed rescales were examined | An aborted one could commit its assignment, or report no pause. A history entry could stay `requested` | All three are violations, as is an abort with no fault or request near it |
+| Any event with a delay could be late | Only delays of 0 and 20 s were sent | 10% of the events are delayed, many within 20 ms of `max_delay_s`. One may be late only if its own partition's earlier events allow a watermark past its window |
+| `status` was not examined | | Every sample of its freshness is compared with `read`, the files and PostgreSQL |
+
+### Dropping packets
+
+| Option | Verdict |
+| --- | --- |
+| Processes hold their own traffic, as in `bench` | Rejected: the kernel still acknowledges, so detection by retransmissions and probes is not exercised |
+| `tc` with a drop action, or `netem` | The test machine's kernel has neither |
+| A blackhole route in the sender's namespace | Not tried: the sender would get an error at once |
+| `ip rule ... blackhole` in a router namespace | Chosen. It is silent, one-way, and matches ports |
+
+The namespaces use routed addresses in 127.0.0.0/8, so the test suite's servers and the local node provider work
+unchanged. The cost is that TLS is not exercised.
+
+### Mistakes in the check itself
+
+- PostgreSQL trusted only 127.0.0.1, so the pipeline stalled in the first runs.
+- New namespaces inherited `arp_ignore=1` on other hosts, and six runs did not start.
+- `ip rule delete` treats a missing selector as a wildcard, and removed another fault's rule. That ended several runs.
+- The final events were an hour ahead, which no longer moves a watermark. The last 773 window and timer entries of seed
+  500 were reported as lost.
+- Freshness was compared with a reader that was still starting, or printing old output after a restore.
+- The final cancellations were not recorded, so the migrations that they aborted had no cause.
