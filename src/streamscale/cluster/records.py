@@ -12,7 +12,7 @@ from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, JobSettings
 from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.cluster.config import NodeSize
-from streamscale.engine.protocol import JobProgram
+from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
@@ -83,7 +83,7 @@ class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     deployed_at_s: float = 0.0
     rolled_back_to: int | None = None
     has_restored_state: bool = False
-    dropped_state: tuple[str, ...] = ()  # a copy of JobProgram.dropped_state
+    dropped_state: tuple[str, ...] = (UNDECLARED_FIELDS,)  # a copy of JobProgram.dropped_state, with its default
     # The --include and --exclude options, which the next submission keeps.
     included_paths: tuple[str, ...] = ()
     excluded_names: tuple[str, ...] = ()

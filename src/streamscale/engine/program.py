@@ -36,7 +36,7 @@ def read_program(path: Path, parameters: dict[str, str]) -> JobProgram:
         source_code = importlib.util.decode_source(path.read_bytes())
     except (OSError, SyntaxError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"cannot read job file {path}: {error}") from error
-    return JobProgram(path.name, source_code, parameters, str(Path.cwd()))
+    return JobProgram(path.name, source_code, parameters, str(Path.cwd()), dropped_state=())
 
 
 def load_job(program: JobProgram, directory: Path | None = None, read_paths: set[str] | None = None) -> Job:

@@ -7,6 +7,7 @@ import pytest
 
 from streamscale.engine.context import get_context
 from streamscale.engine.operators.value_codec import ValueCodec
+from streamscale.engine.protocol import JobProgram
 from streamscale.engine.state.schema import encode_schema, find_state_changes
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import OperatorSpec
@@ -115,3 +116,13 @@ def test_dropped_field_does_not_return_and_its_name_can_be_reused(create_codec, 
     codec = create_codec(new, "sum.a")
     stored += codec.encode_values([new("text", kept)])
     assert repr(codec.decode_values(stored)) == repr([new(None, kept), new("text", kept)])
+
+
+def test_field_removed_under_release_0_1_is_skipped_only_in_the_values_of_that_release(create_codec):
+    dropped_paths = msgspec.convert({"file_name": "job.py", "source_code": ""}, JobProgram).dropped_state
+    state_type = define_class(kept=int)
+    codec = create_codec(list[state_type], *dropped_paths)
+    values = codec.decode_values([msgspec.msgpack.encode([{"kept": 1, "removed": 2}])])
+    assert values == codec.decode_values(codec.encode_values(values)) == [[state_type(1)]]
+    with pytest.raises(TypeError, match=r"sum\[\]\.kept"):
+        create_codec(list[define_class()], *dropped_paths).decode_values(codec.encode_values(values))

@@ -29,7 +29,7 @@ from streamscale.cluster.records import (
     encode_program,
 )
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
-from streamscale.engine.protocol import JobProgram
+from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
@@ -55,7 +55,7 @@ class Upgrades:
                 base = JobRecord(name, request.graph, ProgramRef(""), shard, submitted_at_s=time.time())
                 base = await asyncio.to_thread(recover_record, self._store, base)
                 await self._require_parameters(base, request.program)
-            dropped_state = base.origin.dropped_state + await self._check_compatibility(base, request)
+            dropped_state = _inherit_dropped_state(base, request) + await self._check_compatibility(base, request)
             program, content = encode_program(replace(request.program, dropped_state=dropped_state), name)
             origin = VersionOrigin(
                 time.time(),
@@ -207,6 +207,16 @@ def _find_version(record: JobRecord, versions: tuple[CodeVersion, ...], version:
             return code
     available = ", ".join(str(code.version) for code in record.versions) or "none"
     raise NotFoundError(f"job {record.name!r} has no earlier version {version}; it has {available}")
+
+
+def _inherit_dropped_state(base: JobRecord, request: SubmitRequest) -> tuple[str, ...]:
+    """Without the previous state types, an undeclared field may be one that request removes, so it is not dropped."""
+    if not base.program.path:
+        return ()
+    if request.previous_graph or any(operator.state_schema for operator in base.graph.operators):
+        return base.origin.dropped_state
+    # Stored values refer to the elements by index.
+    return tuple("" if path == UNDECLARED_FIELDS else path for path in base.origin.dropped_state)
 
 
 def _complete_schemas(stored: JobGraph, rebuilt: JobGraph | None) -> JobGraph:

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import inspect
 
+from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import CLASS_TYPES, is_positional, list_union_members
 from streamscale.engine.tagged_values import get_attributes
 
@@ -23,6 +24,7 @@ class ValueBuilder:
 
     def __init__(self, dropped_paths: Collection[str], builds_classes: bool) -> None:
         self._dropped_paths = dropped_paths
+        self._skips_undeclared = UNDECLARED_FIELDS in dropped_paths
         self._builds_classes = builds_classes
         self._enclosing_paths: dict[type, str] = {}
 
@@ -63,7 +65,7 @@ class ValueBuilder:
 
     def _build_array(self, value: Any, member: Any, path: str) -> Any:
         tag_count = int(bool(getattr(member, "tag_field", None)))
-        if len(value) - tag_count > len(member.fields):
+        if len(value) - tag_count > len(member.fields) and not self._skips_undeclared:
             raise TypeError(f"stored state {path} has more fields than the {len(member.fields)} of its class")
         elements = self._build_elements(value[tag_count:], [field.type for field in member.fields], path)
         fields = {field.name: element for field, element in zip(member.fields, elements, strict=False)}
@@ -75,7 +77,8 @@ class ValueBuilder:
         types = {field.encode_name: field.type for field in member.fields} | {getattr(member, "tag_field", None): _ANY}
         fields = {}
         for name, element in value.items():
-            if (field_path := f"{path}.{name}") in self._dropped_paths:
+            field_path = f"{path}.{name}"
+            if field_path in self._dropped_paths or (self._skips_undeclared and name not in types):
                 continue
             if name not in types:
                 raise TypeError(

@@ -14,6 +14,8 @@ from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_value
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
+from streamscale.engine.protocol import UNDECLARED_FIELDS
+from streamscale.engine.state.schema import has_class_fields
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged, list_nested_types
 
 _VALUE_COLUMN = "value"
@@ -32,6 +34,7 @@ class ValueCodec:
         self._operator = operator
         self._dropped_paths = get_context().dropped_state
         has_dropped_fields = any(path.startswith((f"{operator}.", f"{operator}[")) for path in self._dropped_paths)
+        has_dropped_fields |= UNDECLARED_FIELDS in self._dropped_paths and has_class_fields(state_type)
         self._prefix = _HEADER.pack(_MARKER, False, len(self._dropped_paths)) if has_dropped_fields else b""
 
     def read_values(self, state: BatchState) -> list[Any]:

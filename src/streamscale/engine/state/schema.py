@@ -104,6 +104,12 @@ def encode_schema(state_type: Any) -> str:
     return msgspec.json.encode(_Schema([index for index in root if nodes[index].kind != "none"], nodes)).decode()
 
 
+def has_class_fields(state_type: Any) -> bool:
+    """Return whether state_type has a class or a fixed-length tuple at any depth."""
+    schema = msgspec.json.decode(encode_schema(state_type), type=_Schema)
+    return any(node.kind in ("object", "array") for node in schema.nodes)
+
+
 def find_state_changes(before: OperatorSpec, after: OperatorSpec) -> list[StateChange]:
     """Return the changes by which after would drop, misread or fail to read state that before has stored."""
     descriptions: dict[str, str] = {}
