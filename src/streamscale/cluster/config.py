@@ -81,7 +81,7 @@ class AgentConfig(msgspec.Struct, frozen=True, kw_only=True, tag="agent"):
     size: NodeSize = NodeSize()
     hang_timeout_s: float = DEFAULT_HANG_TIMEOUT_S  # a worker that sends nothing for this long is killed
     port: int = 0
-    worker_ports: tuple[int, int] | None = None  # the first and the last; None picks free ports
+    worker_ports: tuple[int, int] | None = None  # the first and the last; None selects free ports
     drain_timeout_s: float = 0.0  # after SIGTERM, the longest wait for the node's subtasks to move
 
 

@@ -39,7 +39,7 @@ class _PeakDelay:
 
 @dataclass(slots=True)
 class _Node:
-    heard_at_s: float
+    last_heartbeat_s: float
     commanded_at_s: float
     sent_at_s: float  # of the latest command or keepalive
     peak_delay: _PeakDelay = field(default_factory=_PeakDelay)
@@ -50,11 +50,11 @@ class _Node:
 
     def get_silence_s(self, now_s: float) -> float:
         """Return the time since the last heartbeat, without the interval between polls."""
-        return now_s - self.heard_at_s - (KEEPALIVE_INTERVAL_S if self.is_polled else 0.0)
+        return now_s - self.last_heartbeat_s - (KEEPALIVE_INTERVAL_S if self.is_polled else 0.0)
 
     def record_message(self, is_poll: bool, now_s: float) -> None:
         if self.is_polled and not is_poll:
-            self.heard_at_s = now_s  # its heartbeats are due only from now
+            self.last_heartbeat_s = now_s  # its heartbeats are due only from now
         self.is_polled, self.sent_at_s = is_poll, now_s
 
 
@@ -81,7 +81,7 @@ class SilenceDetector:
     def record_heartbeat(self, node_id: str, now_s: float) -> None:
         node = self._nodes[node_id]
         node.peak_delay.record_delay(node.get_silence_s(now_s) - HEARTBEAT_INTERVAL_S, now_s)
-        node.heard_at_s = self._heard_any_at_s = now_s
+        node.last_heartbeat_s = self._heard_any_at_s = now_s
         node.is_probed = node.has_answered_probe = False
 
     def record_command(self, node_id: str, now_s: float) -> None:
@@ -118,7 +118,7 @@ class SilenceDetector:
         if stall_s > HEARTBEAT_INTERVAL_S:
             # Heartbeats that arrived while this process was not running are still unread.
             for node in self._nodes.values():
-                node.heard_at_s = min(now_s, node.heard_at_s + stall_s)
+                node.last_heartbeat_s = min(now_s, node.last_heartbeat_s + stall_s)
         suspects = {node_id: node for node_id, node in self._nodes.items() if node.get_silence_s(now_s) > _SUSPICION_S}
         is_isolated = len(suspects) > 1 and 2 * _count_unpolled(suspects) > _count_unpolled(self._nodes)
         self._suspects = {} if is_isolated else suspects
@@ -138,7 +138,7 @@ class SilenceDetector:
         return min(MAX_SILENCE_TIMEOUT_S, max(MIN_SILENCE_TIMEOUT_S, _GAP_MULTIPLE * gap_s))
 
     def get_heartbeat_time_s(self, node_id: str) -> float:
-        return self._nodes[node_id].heard_at_s
+        return self._nodes[node_id].last_heartbeat_s
 
     def is_responsive(self, node_id: str, now_s: float) -> bool:
         return self._nodes[node_id].get_silence_s(min(now_s, self._checked_at_s)) < MIN_SILENCE_TIMEOUT_S

@@ -2,7 +2,7 @@
 
 import time
 
-# An event time or a clock step of more than this is implausible, and a step is believed once it has lasted this long.
+# An event time or a clock step of more than this is implausible, and a step is accepted once it has lasted this long.
 TOLERANCE_S = 600.0
 _MAX_ADJUSTMENT_S = 1.0
 
