@@ -85,6 +85,7 @@ class Upgrades:
             else:
                 losses = [loss for loss in find_data_losses(base.graph, target.graph) if not loss.is_removal]
                 dropped_paths = accept_data_losses(base.name, losses, request.dropped_state)
+                dropped_paths += _select_uncomparable_fields(target.graph, request.dropped_state)
                 program = replace(program, dropped_state=base.origin.dropped_state + dropped_paths)
             reference, content = encode_program(program, base.name)
             origin = replace(
@@ -217,6 +218,12 @@ def _inherit_dropped_state(base: JobRecord, request: SubmitRequest) -> tuple[str
         return base.origin.dropped_state
     # Stored values refer to the elements by index.
     return tuple("" if path == UNDECLARED_FIELDS else path for path in base.origin.dropped_state)
+
+
+def _select_uncomparable_fields(graph: JobGraph, paths: tuple[str, ...]) -> tuple[str, ...]:
+    """Return the paths of fields of operators without a schema, whose removal find_data_losses cannot detect."""
+    prefixes = tuple(each.name + separator for each in graph.operators if not each.state_schema for separator in ".[")
+    return tuple(path for path in paths if path.startswith(prefixes))
 
 
 def _complete_schemas(stored: JobGraph, rebuilt: JobGraph | None) -> JobGraph:

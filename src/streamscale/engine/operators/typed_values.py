@@ -83,7 +83,7 @@ class ValueBuilder:
             if name not in types:
                 raise TypeError(
                     f"a key's state has the field {field_path}, which the state type lacks. Declare the field; "
-                    f"a later submit with --drop-state {field_path} can then remove it"
+                    f"a later submit or rollback with --drop-state {field_path} can then remove it"
                 )
             fields[name] = self.build_value(element, types[name], field_path)
         if is_outermost:
