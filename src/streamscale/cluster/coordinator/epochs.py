@@ -31,7 +31,6 @@ class CheckpointDraft:
     epoch: int = 0
     generation: int = 0
     cut_time_s: float = 0.0
-    unread_count: int = 0  # at cut_time_s
     unread_since_s: float | None = None  # when the oldest unread record arrived
     due_since_s: float | None = None  # when the oldest window or timer that has not fired became due
     cuts: list[EpochCut] = field(default_factory=list)
@@ -120,7 +119,6 @@ class EpochTracker:
         draft, start = self._draft, epoch.start
         draft.epoch, draft.generation = start.epoch, start.generation
         draft.cut_time_s = epoch.started_at_s
-        draft.unread_count = total.unread_count
         draft.unread_since_s = total.unread_since_s
         for source, states in total.partition_states.items():
             draft.partition_states.setdefault(source, {}).update(states)
