@@ -119,6 +119,7 @@ def test_freshness_includes_the_age_of_a_late_summary():
     job = TrackedJob(RECORD, 1, 0)
     receive_summary(job, 0)
     assert job.build_status(0, "", 0).freshness_s == 1
+    assert job.get_cached_status(1.5).freshness_s == 2.5
     assert job.get_cached_status(5) is None
     status = job.build_status(0, "", 5)
     assert (status.state, status.freshness_s, status.condition) == ("running", 6, "lagging")

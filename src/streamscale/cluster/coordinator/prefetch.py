@@ -41,6 +41,7 @@ STORE_BYTES_PER_S = 80e6
 _THREAD_COPY_BYTES_PER_S = 130e6
 _MIN_COPY_TIME_FRACTION = 0.15
 _MAX_BUSY_FRACTION = 0.9
+_MAX_COPY_LAG_S = 0.6  # of the records' own time that a copy may take as well; a late scale-up would cost more
 _NEW_NODE_COPY_BYTES_PER_S = 100e6
 _RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
@@ -187,8 +188,7 @@ class PrefetchRounds:
         max_worker_bytes, max_node_bytes = max(worker_bytes.values(), default=0), max(node_bytes.values(), default=0)
         running_node_bytes = max(node_bytes[node_id] for node_id in get_node_ids(current.placement))
         thread_times_s = [
-            worker_bytes[Slot(node_id, index)]
-            / _THREAD_COPY_BYTES_PER_S
+            (worker_bytes[Slot(node_id, index)] / _THREAD_COPY_BYTES_PER_S - _MAX_COPY_LAG_S)
             / max(_MIN_COPY_TIME_FRACTION, _MAX_BUSY_FRACTION - reservation.cpu)
             for node_id, node in compute_reservations(current, self._context.loads).items()
             for index, reservation in node.items()
