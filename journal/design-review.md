@@ -52,6 +52,7 @@ option, the job fails and names the field.
 | Hedging | Nothing checked the delay against the latency | Added |
 | File rotation | Lost: appends after a rename, finishing once across restarts, an older file with the same start | Added |
 | Recovery | Lost: two subtasks on the lost node | Added |
+| Garbage collection | A duplicate upload of committed output is no longer deleted | None: deliberate and documented. It costs space, not data |
 | Policy | Three cases were lost or weakened | Restored |
 | Lag while the rate doubles | 0.3 s to 1 s; simulated 0.52 s | 0.55 s: the new policy is slower here |
 | Utilization of a sublinear job | Tolerance 0.075 to 0.1 | 0.08 |
