@@ -1,7 +1,7 @@
 # Comparing with Flink's rules
 
 The target was half the node time above the ideal of any `flink-rules` setting that is 99.9% fresh with no more rescales
-than ours. `docs/simulation.md` has the figures, all simulated.
+than ours. [The first round's results](first-round-results.md#policies-compared) have the figures, all simulated.
 
 We expected the ideal to be a lower bound. It is not: it sizes for the scenario's target utilization, and the search at
 once found settings that run hotter. On `day` the first 46 settings already gave one 8% below the ideal.
