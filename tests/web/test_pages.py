@@ -154,3 +154,11 @@ def test_report_is_one_file_with_the_charts(page, tmp_path):
     traffic.locator(".plot").hover()
     expect(traffic.locator(".tooltip")).to_contain_text("1K records/s")
     assert requests == [page.url]
+
+
+def test_flink_report_lists_the_job_with_its_saving(page, tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO + "flink.slot_count = 4\n")
+    assert run_command("simulate", tmp_path / "scenario.toml", "--output", tmp_path).returncode == 0
+    page.goto((tmp_path / "report.html").as_uri())
+    expect(page.get_by_role("button", name=MARKUP)).to_be_visible()
+    expect(page.get_by_role("cell", name="3.0 (75%)")).to_be_visible()
