@@ -101,7 +101,7 @@ class FaultInjector:
                     target.apply()
                     self._recording.faults.append(fault)
                     self._active[target.name] = executor.submit(self._undo_fault, target, fault, duration_s)
-                    due_s += gap_s
+                    due_s = max(due_s + gap_s, time.monotonic())  # no burst follows a slow restart
                     if action == "backup":  # so that jobs commit output for the restore to abandon
                         self._undo_faults()
                         time.sleep(TIME_AFTER_BACKUP_S)
