@@ -11,6 +11,7 @@ from contextlib import contextmanager, nullcontext
 from typing import Any, TypeVar
 
 from streamscale.checkpoint.references import ObjectRange
+from streamscale.engine.state.core_pacer import CorePacer
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.storage.base import ObjectStore, StoreUnavailableError
 
@@ -46,6 +47,7 @@ class BackgroundIo:
         self._disk_wait_time_s = self._disk_read_time_s = -math.inf
         self._compute_thread_id = threading.get_ident()
         self._pacing_lock = threading.Lock()
+        self._core_pacer = CorePacer()
         self._unsynced_bytes = 0
         self._completed = threading.Event()
         self._closed = threading.Event()
@@ -114,7 +116,7 @@ class BackgroundIo:
     def has_recent_disk_read(self) -> bool:
         return time.monotonic() - self._disk_read_time_s < _UNCACHED_HORIZON_S
 
-    def pace_copies(self, descriptor: int, size_bytes: int, disk_time_s: float) -> None:
+    def pace_copies(self, descriptor: int, size_bytes: int, disk_time_s: float, is_download: bool) -> None:
         """Block a thread that has completed a copy into descriptor until it may start the next."""
         with self._pacing_lock:
             self._unsynced_bytes += size_bytes
@@ -126,7 +128,11 @@ class BackgroundIo:
                 os.fdatasync(descriptor)
                 disk_time_s += time.monotonic() - start_s
             ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
-            self._closed.wait(min(_MAX_BACKOFF_S, ratio * disk_time_s))
+            pause_s = ratio * disk_time_s
+            # Only a prefetch has a limiter. The downloads of a restore save its records slower reads.
+            if is_download and self._limiter is not None:
+                pause_s = max(pause_s, self._core_pacer.compute_pause_s(size_bytes))
+            self._closed.wait(min(_MAX_BACKOFF_S, pause_s))
 
     def read_ranges(
         self, location: ObjectRange, limiter: ReadLimiter | None, ranges: Sequence[tuple[int, int]]

@@ -52,7 +52,8 @@ class ValueCopy:
         start_s = time.monotonic()
         if self.run_copy():
             disk_time_s = time.monotonic() - start_s if self.source.is_local else 0.0
-            background.pace_copies(self.target.descriptor, self.size_bytes, disk_time_s)
+            is_download = self.source.source.is_in_checkpoint_store
+            background.pace_copies(self.target.descriptor, self.size_bytes, disk_time_s, is_download)
 
     def cancel_copy(self) -> None:
         """End the copy unless it has started. Its source's object may be deleted once no row refers to it."""
