@@ -14,7 +14,7 @@ class DiskQuota:
 
     def __init__(self, directory: Path, disk_bytes: int) -> None:
         self.is_exceeded = False
-        self.is_half_free = False
+        self.free_ratio = 0.0  # free bytes per used byte
         self.max_unmeasured_bytes = max(1, int(_MAX_UNMEASURED_FRACTION * disk_bytes))
         self._directory = directory
         self._limit_bytes = int(_USABLE_DISK_FRACTION * disk_bytes)
@@ -27,6 +27,7 @@ class DiskQuota:
             self.measure_usage()
 
     def measure_usage(self) -> None:
-        free_bytes = self._limit_bytes - measure_disk_bytes(self._directory)
-        self.is_exceeded, self.is_half_free = free_bytes < 0, free_bytes > self._limit_bytes / 2
+        used_bytes = measure_disk_bytes(self._directory)
+        free_bytes = self._limit_bytes - used_bytes
+        self.is_exceeded, self.free_ratio = free_bytes < 0, free_bytes / max(used_bytes, 1)
         self._credit_bytes = min(free_bytes // 8, self.max_unmeasured_bytes)

@@ -38,7 +38,7 @@ _MAX_FILE_BYTES = 512 << 20
 # Gigabytes of dirty pages would be written back at once, and block reads and commits (journal/uncached-state.md).
 _MIN_SYNCED_FILE_BYTES = 16 << 20
 _TARGET_FILE_COUNT = 32
-# Dead bytes per live byte. Reclaiming a byte at the lower ratio copies 8, so it applies only if the disk is half full.
+# Dead bytes per live byte. Reclaiming a byte at the lower ratio copies 8, so the limit follows DiskQuota.free_ratio.
 _MAX_GARBAGE_RATIO = 0.12
 _RELAXED_GARBAGE_RATIO = 0.6
 
@@ -221,7 +221,7 @@ class ValueLog:
                 candidates.append(file)
         garbage_bytes = sum(file.size_bytes - live_bytes[file.file_id] for file in candidates)
         # The rows count as state too, so that files of tiny values are not rewritten for a negligible gain.
-        ratio = _RELAXED_GARBAGE_RATIO if self._quota.is_half_free else _MAX_GARBAGE_RATIO
+        ratio = min(max(self._quota.free_ratio, _MAX_GARBAGE_RATIO), _RELAXED_GARBAGE_RATIO)
         allowed_bytes = ratio * (sum(live_bytes) + self._records.size_bytes)
         allowed_bytes = allowed_bytes / 2 if self._quota.is_exceeded else allowed_bytes + MIN_FILE_BYTES
         # A value that is being copied is on the disk twice, so that amount is bounded too.
