@@ -8,7 +8,6 @@ import argparse
 import hashlib
 import json
 import os
-import random
 import shutil
 import signal
 import sys
@@ -33,7 +32,9 @@ COORDINATOR_COUNT = 2
 
 
 def build_environment(arguments, credentials):
-    store_host = random.Random(arguments.host).choice(arguments.store_hosts)
+    # Consecutively numbered hosts use different servers. A random choice overloads some and leaves others idle.
+    host_number = int("0" + "".join(filter(str.isdigit, arguments.host)))
+    store_host = arguments.store_hosts[host_number % len(arguments.store_hosts)]
     return {
         "STREAMSCALE_CONTROLLER": f"https://{arguments.control_host}:{arguments.base_port}",
         "STREAMSCALE_METADATA": f"etcds://{arguments.control_host}:{arguments.base_port + 1}",
