@@ -52,8 +52,12 @@ encode_value = msgspec.msgpack.Encoder(enc_hook=_convert_numpy_value).encode
 def copy_value(value: Any) -> Any:
     """Return a copy that shares no mutable part with value."""
     value_type = type(value)
-    if value_type is dict and SCALAR_TYPES.issuperset(map(type, value.values())):
-        return value.copy()
+    if value_type is dict:
+        for element in value.values():  # for a few fields, a loop is faster than map
+            if type(element) not in SCALAR_TYPES:
+                break
+        else:
+            return value.copy()
     return value if value_type in SCALAR_TYPES else pickle.loads(_pickle_value(value))
 
 

@@ -9,8 +9,9 @@ from collections.abc import Callable, Iterable
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
-from functools import cache, cached_property
+from functools import cache, cached_property, reduce
 from itertools import chain
+from operator import iadd
 from typing import Any, NamedTuple
 from uuid import UUID
 from zoneinfo import ZoneInfo
@@ -20,6 +21,8 @@ import numpy as np
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _PLAIN_TYPES = SCALAR_TYPES | {list, dict}
+# So many small values stay in the CPU cache between the passes over them.
+_CACHED_VALUE_COUNT = 1024
 _DEFAULT_FACTORIES: dict[Any, Any] = {each.__name__: each for each in (bool, int, float, str, list, set, dict, Counter)}
 
 _encode_plain = msgspec.msgpack.Encoder().encode
@@ -79,12 +82,28 @@ decode_tagged = msgspec.msgpack.Decoder(ext_hook=_decode_extension).decode
 def encode_tagged(value: Any) -> bytes:
     """Raise TypeError, naming the type, if a part of value has no encoding."""
     try:
-        content = _encode_plain(value)  # this also refuses a cycle, on which list_nested_types would not end
-        if all(map(_PLAIN_TYPES.issuperset, list_nested_types([value]))):
+        content = _encode_plain(value)  # this also refuses a cycle, on which _are_plain would not end
+        if _are_plain([value]):
             return content
     except (TypeError, OverflowError):
         pass
     return _encode_plain(_tag_value(value))
+
+
+def _are_plain(values: list[Any]) -> bool:
+    """Return whether acyclic values consist of _PLAIN_TYPES at every depth. The list is used as the work stack."""
+    while values:
+        block = values[-_CACHED_VALUE_COUNT:]
+        del values[-_CACHED_VALUE_COUNT:]
+        types = set(map(type, block))
+        if not types <= _PLAIN_TYPES:
+            return False
+        for value_type in types - SCALAR_TYPES:
+            containers: Any = block if len(types) == 1 else [each for each in block if type(each) is value_type]
+            reduce(iadd, containers, values)
+            if value_type is dict:
+                reduce(iadd, map(dict.values, containers), values)
+    return True
 
 
 def list_nested_types(values: list[Any]) -> list[list[type]]:

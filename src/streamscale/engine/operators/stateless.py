@@ -1,13 +1,17 @@
 """Map, filter and flat-map."""
 
 import inspect
+import time
 from collections.abc import Callable, Iterable
+from operator import truth
 from typing import Any, Literal
+
+import numpy as np
 
 from streamscale.engine.batch import Batch
 from streamscale.engine.encoding import copy_value
 from streamscale.engine.operators.base import Operator
-from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.engine.operators.step import PROGRESS_INTERVAL_S, ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 
 # What a per-record function returns: the new record, whether to keep the record, or any number of records.
@@ -41,13 +45,18 @@ def call_per_record(
     function: Callable[[Any], Any], records: OrderedBatch, step: OperatorStep, on_error: ErrorPolicy
 ) -> list[Any]:
     """Return function's result for each record, or REJECTED."""
-    results = []
-    for index, record in step.track_progress(records.batch.to_records()):
+    results: list[Any] = []
+    # step.track_progress, inlined: resuming a generator costs as much as a small function does.
+    get_time_s = time.monotonic
+    due_s = get_time_s() + PROGRESS_INTERVAL_S
+    for record in records.batch.to_records():
         try:
             results.append(function(record))
         except Exception as error:
-            step.reject_record(error, on_error, records, index, record)
+            step.reject_record(error, on_error, records, len(results), record)
             results.append(REJECTED)
+        if get_time_s() >= due_s:
+            due_s = step.report_calls(len(results))
     return results
 
 
@@ -67,8 +76,10 @@ def build_output(
 ) -> OrderedBatch:
     """Turn the results of a per-record function, one for each of records, into the operator's output."""
     if result_kind == "filter":
-        indexes = [index for index, result in enumerate(results) if result and result is not REJECTED]
-        return records.order_output(records.batch.take(indexes), step.operator_index)
+        if step.dead_letters:
+            results = [result is not REJECTED and result for result in results]
+        is_kept = np.frombuffer(bytes(map(truth, results)), bool)
+        return records.order_output(records.batch.take(is_kept), step.operator_index)
     if result_kind == "map":
         if not step.dead_letters:
             return records.order_output(records.batch.with_records(results), step.operator_index)

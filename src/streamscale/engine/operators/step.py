@@ -12,7 +12,7 @@ from streamscale.engine.protocol import EpochWatermark
 Value = TypeVar("Value")
 ErrorPolicy = Literal["fail", "dead_letter"]
 
-_PROGRESS_INTERVAL_S = 0.1
+PROGRESS_INTERVAL_S = 0.1
 _MAX_REASON_LENGTH = 1000
 
 
@@ -43,14 +43,18 @@ class OperatorStep:
     def track_progress(self, values: Iterable[Value]) -> Iterator[tuple[int, Value]]:
         """Enumerate values in a loop that calls a user function, so that a long batch is not taken for a hang."""
         get_time_s = time.monotonic
-        due_s = get_time_s() + _PROGRESS_INTERVAL_S
+        due_s = get_time_s() + PROGRESS_INTERVAL_S
         for item in enumerate(values):
             yield item
             if get_time_s() >= due_s:
-                if self.count_calls:
-                    self.count_calls(item[0] + 1)
-                self.report_progress()
-                due_s = get_time_s() + _PROGRESS_INTERVAL_S
+                due_s = self.report_calls(item[0] + 1)
+
+    def report_calls(self, call_count: int) -> float:
+        """Report the progress of a loop, and return the monotonic time at which its next report is due."""
+        if self.count_calls:
+            self.count_calls(call_count)
+        self.report_progress()
+        return time.monotonic() + PROGRESS_INTERVAL_S
 
     def reject_record(
         self, error: Exception, on_error: ErrorPolicy, records: OrderedBatch, index: int, record: Any
