@@ -20,8 +20,13 @@ class TrackedRun:
         self.harness, self.random, self.cuts = harness, harness.random, []
         self._start_attempt()
 
+    def has_partial_firing(self):
+        return any(each.complete_time_ms < each.time_ms for cut in self.cuts for each in cut.watermarks.values())
+
     def start_epoch(self, **fields):
-        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice([2, 10, 100]), 0.0)
+        # Background threads vary the draws of a seed, so random limits alone would not always split a firing.
+        firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
+        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), 0.0)
         start = self.harness.start_epoch(watermarks=watermarks, record_limit=self.random.randint(1, 8), **fields)
         self._tracker.open_epoch(start, map(str, range(len(self.harness.assignment.get_slots()))), 0.0)
         self.harness.run_steps(self.random.choice([0, 20, 150]))
@@ -91,4 +96,4 @@ def test_output_equals_that_of_a_sequential_run(start_workers, seed):
     for cut, step in itertools.product(run.cuts, job.steps):
         for upstream in cut.watermarks.keys() & step.inputs if step.name in cut.watermarks else ():
             assert cut.watermarks[step.name].time_ms <= cut.watermarks[upstream].complete_time_ms
-    assert any(each.complete_time_ms < each.time_ms for cut in run.cuts for each in cut.watermarks.values())
+    assert run.has_partial_firing()
