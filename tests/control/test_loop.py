@@ -7,11 +7,14 @@ from streamscale.autoscaler.decision import Decision, GroupDecision
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings
 from streamscale.autoscaler.work import GroupWork
+from streamscale.control.cycle import Cycle, Move
 from streamscale.control.loop import ControlLoop
 from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.control.views import ClusterSettings, JobView, NodeView
+from streamscale.graph.assignment import get_node_ids
 from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import GroupDemand, NodeCapacity
+from streamscale.scheduler.ledger import Ledger
 
 CAPACITY = NodeCapacity(slot_count=2, memory_bytes=2**32, disk_bytes=1000)
 GRAPH = JobGraph((OperatorSpec("events", "source"),), 64)
@@ -425,6 +428,22 @@ def test_wide_job_leaves_a_slow_node_in_one_move(min_spare_slots):
     assert len(added_slots) == min_spare_slots
     assert all(slot.node_id != "n0" for slot in added_slots)
     assert action.node_speeds == {"n0": 0.6}
+
+
+@pytest.mark.parametrize(
+    ("state_bytes", "node_startup_s", "is_packed"),
+    [(2**29, 0, True), (2**31, 0, False), (2**31, 60, True), (2**35, 60, False)],
+)
+def test_job_is_packed_by_shares_only_if_its_state_moves_quickly(state_bytes, node_startup_s, is_packed):
+    graph = JobGraph(tuple(OperatorSpec(f"source{index}", "source") for index in range(8)), 64)
+    demand = dict.fromkeys(graph.groups, GroupDemand(3, 1.7, state_bytes // 8))
+    settings = ClusterSettings(replace(CAPACITY, disk_bytes=2**40), 20, node_startup_s=node_startup_s)
+    loop = ControlLoop(settings)
+    loop.update_job(JobView("job", graph, JobSettings(), initial_demand=demand), 0)
+    loop.jobs["job"].is_measured = True
+    cycle = Cycle(settings, Ledger(), loop.jobs, {}, 0, 0)
+    weighted = cycle.find_future_placement(loop.jobs["job"], Move("policy", "", demand))
+    assert (len(get_node_ids(weighted.placement)) < 12) == bool(weighted.shares) == is_packed
 
 
 def test_terminating_node_is_emptied_before_its_replacement_is_ready():

@@ -28,6 +28,8 @@ MERGE_MARGIN = 0.1
 # Packing by shares moves state between running workers at every rescale, and leaves them no idle time to load it.
 # With more state than this, the lag costs more than the nodes that it saves. See journal/wide-runs.md.
 MAX_PACKED_STATE_BYTES = 2**30
+# A scale-up that waits for nodes is planned that far ahead, so a transfer that is short beside the wait costs little.
+PACKED_BYTES_PER_STARTUP_S = 100e6
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -210,7 +212,8 @@ class Cycle:
         may_wait &= not (move.cause == "start" and self.settings.is_growth_blocked)
         # Unequal shares rely on measured loads, and a user who sets the parallelism expects equal ones.
         packs_by_shares = job.is_measured and move.cause not in ("start", "manual")
-        packs_by_shares &= sum(group.state_bytes for group in move.demand.values()) <= MAX_PACKED_STATE_BYTES
+        max_bytes = MAX_PACKED_STATE_BYTES + PACKED_BYTES_PER_STARTUP_S * self.settings.node_startup_s
+        packs_by_shares &= sum(group.state_bytes for group in move.demand.values()) <= max_bytes
         return PlacementOptions(
             move.node_limits,
             keep_limit=job.keep_limit,
