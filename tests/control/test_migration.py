@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.control.loop import ControlLoop
 from streamscale.control.views import ClusterSettings, JobView, NodeView
+from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import (
     GroupDemand,
@@ -56,3 +57,16 @@ def test_migration_for_overload_reduces_neither_workers_nor_throughput(node_coun
         after = plan_placement(node_count, demand, before)
         assert len(get_worker_slots(after, demand)) >= len(get_worker_slots(before, demand))
         assert compute_peak_worker_load(after, demand) <= max(1.05, compute_peak_worker_load(before, demand))
+
+
+@pytest.mark.parametrize(
+    ("reserved_slots", "state_bytes", "expected_s"), [(0.58, 0, 10), (0.58, 150e6, 60), (0.7, 150e6, 0)]
+)
+def test_mild_overload_must_outlast_the_cost_of_its_transfer(reserved_slots, state_bytes, expected_s):
+    graph = JobGraph(GRAPH.operators[:2], 1024)
+    demand = dict.fromkeys(graph.groups, GroupDemand(1, reserved_slots, int(state_bytes)))
+    loop = ControlLoop(ClusterSettings(CAPACITY, 1))
+    placement = dict.fromkeys(graph.groups, (Slot("n0", 0),))
+    loop.update_job(JobView("job", graph, JobSettings(target_utilization=0.75), placement, initial_demand=demand), 0)
+    nodes = [NodeView("n0", CAPACITY, True)]
+    assert next(now_s for now_s in range(100) if loop.plan_cycle(nodes, now_s).rescales) == expected_s

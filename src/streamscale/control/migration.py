@@ -9,7 +9,7 @@ from streamscale.control.cycle import Cycle, Move, isolate_errors
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import JobView
 from streamscale.graph.assignment import get_node_ids
-from streamscale.scheduler.demand import compute_peak_worker_load
+from streamscale.scheduler.demand import compute_peak_worker_load, get_transfer_bytes
 from streamscale.scheduler.ledger import Ledger
 from streamscale.scheduler.levelling import LOAD_TOLERANCE
 
@@ -22,6 +22,8 @@ MIN_LOAD_GAIN = 0.05
 # An optional rescale that has taken this long is aborted if a slow node needs a migration. Most end sooner.
 WITHDRAWAL_DELAY_S = 3.0
 MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at one time
+# A lesser overload causes no lag, but a transfer does. It must last a second per this many bytes of the busiest node.
+TRANSFER_BYTES_PER_OVERLOAD_S = 5e6
 LEVELLING_BACK_OFF_S = 10.0  # unless the busiest worker's load rises by MIN_LOAD_GAIN
 
 
@@ -52,6 +54,7 @@ class OverloadMigrator:
         self._node_counts_before_loss: dict[str, int] = {}  # by job name, until its lost nodes are replaced
         self._interim_jobs: set[str] = set()  # levelled while their nodes start
         self._failed_levellings = WeakKeyDictionary[ManagedJob, tuple[float, float]]()  # (time, load of the busiest)
+        self._transfer_delays = WeakKeyDictionary[ManagedJob, tuple[float, float]]()  # (start of the overload, delay)
 
     def update_load(self, job: ManagedJob, now_s: float) -> None:
         """Call it when the job's footprints have changed."""
@@ -124,7 +127,8 @@ class OverloadMigrator:
             return
         is_urgent = self._is_urgent(job)
         is_due = now_s - since_s >= cycle.settings.timing.migration_delay_s
-        if not (is_due or is_urgent or node_count or name in self._interim_jobs):
+        is_required = is_urgent or node_count or name in self._interim_jobs
+        if not (is_required or (is_due and self._is_transfer_due(cycle, job, move, since_s))):
             return
         if is_urgent and _try_leaving_nodes(cycle, job, move, slow_ids):
             return
@@ -135,6 +139,16 @@ class OverloadMigrator:
                 self._node_counts_before_loss.pop(name, None)
         if peak_load and name not in cycle.accepted and (is_urgent or name not in cycle.pending_jobs):
             self._level_job(cycle, job, move, peak_load)
+
+    def _is_transfer_due(self, cycle: Cycle, job: ManagedJob, move: Move, since_s: float) -> bool:
+        estimated_since_s, delay_s = self._transfer_delays.get(job, (None, 0.0))
+        if estimated_since_s != since_s:
+            target = cycle.find_future_placement(job, move) or job.current
+            state_bytes = {name: group.state_bytes for name, group in job.demand.items()}
+            node_bytes = max(get_transfer_bytes(job.current, target, state_bytes).values(), default=0)
+            delay_s = node_bytes / TRANSFER_BYTES_PER_OVERLOAD_S
+            self._transfer_delays[job] = since_s, delay_s
+        return cycle.now_s >= since_s + delay_s
 
     def _level_job(self, cycle: Cycle, job: ManagedJob, move: Move, peak_load: float) -> None:
         failed_at_s, failed_load = self._failed_levellings.get(job, (-math.inf, 0.0))
