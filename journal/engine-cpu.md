@@ -1,6 +1,6 @@
 # The engine's own CPU time
 
-Both targets were missed: 6 µs per event on `deep-rate`, and twice Bytewax on per-record JSON.
+Both targets were missed: 6 µs per event on `deep-rate`, and twice Bytewax on per-record JSON. `per-record-cpu.md` continues the second.
 
 ## The 40-operator graph
 

@@ -25,3 +25,25 @@ commit could be 0.25 s late (`live-rescale.md`).
 
 A bundle stays stored while any of its parts is live. Its header lists each part's job, attempt and epoch, so garbage
 collection needs no clock.
+
+## Late coordinators split a tick
+
+`benchmarks/control_plane.py` once measured 2.76 PUT or LIST per node second on an overloaded machine, against a target of 1.3.
+Three more runs with 500 jobs, on a machine that was 97%, 73% and 79% busy, measured 1.14, 1.15 and 1.17, with p99 commit gaps of 1.22,
+1.10 and 1.18 s. They did not reproduce it.
+
+`python -m experiments.bundle_schedule` does. It simulates the real `Bundler` with four jobs whose checkpoints start
+independently late, and compares it with one that knows each job's exact schedule instead of extrapolating two starts.
+
+| Simulated start delay | Bundles per second | With the exact schedule | Mean wait, s | With the exact schedule |
+| --- | --- | --- | --- | --- |
+| Up to 0.1 s | 1.00 | 1.00 | 0.03 | 0.03 |
+| Up to 0.2 s | 1.20 | 1.00 | 0.05 | 0.06 |
+| Up to 0.4 s | 2.10 | 1.48 | 0.07 | 0.10 |
+| Up to 0.8 s | 2.93 | 2.06 | 0.09 | 0.12 |
+| One coordinator's clock 0.4 s late | 2.00 | 2.00 | 0.00 | 0.19 |
+
+Two checkpoints share a request only if the first waits for the second. Once they start over 0.25 s apart, even the exact
+schedule misses the target, and only a longer wait, which delays commits, would meet it. The bundler is therefore unchanged:
+the target holds while a node's checkpoints start less than about 0.2 s apart. Sending the schedule in `StartEpoch` would save up to 30%
+of the requests under such overload and shorten its p99 gaps, but would turn clock skew into a permanent delay.
