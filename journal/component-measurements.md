@@ -63,3 +63,18 @@ behind. Each record reads from the disk, which the new node's download also uses
 
 Measured with `python -m benchmarks.unusual_scenarios bench --cases small-nodes --output DIR` on an 8-core machine
 shared with other work, a job that rewrites 1,000 values of 100 kB a second used 87 to 93% of a 50 MiB disk in 3 runs.
+
+## Size and hardware of the wide job's first runs
+
+| | `largest-job.toml` | Steady load | A day with faults |
+| --- | --- | --- | --- |
+| Subtasks | About 3,000 | 3,011 | 637 to 3,431 |
+| Worker processes, nodes | About 3,000 on 750 | 502 on 63 | One per subtask, on 14 to 73 |
+| Events/s | 1,500,000 | 225,000 | 36,000 to 180,000 |
+| Operator cost | × 1 | × 1 | × 9 |
+| State | 2 TB | 2.7 GB | 2.7 GB |
+
+All hosts are VMs with 8 vCPUs and 32 GiB. One more runs etcd, the controller, two coordinators and `bench`, and another
+runs MinIO. Connections between the roles use TLS; MinIO uses HTTP. The network is tunnelled, with a round trip of at
+least 2 ms, and the tunnels use up to about one vCPU of each host. Processor speed can differ by a factor of 2, and some
+hosts lose several vCPUs to other guests (steal time).
