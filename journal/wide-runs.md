@@ -15,7 +15,7 @@ the engine's share, steal time and waits for a core show it.
 | b37c352, on the same machines | 0 s | 3.92 s | 10,382 | 13.6 s |
 | b6a2703: node speeds and packing | 203 s | 48.6 s | 13,343 | 30.0 s |
 | a600ee8: a transfer is not a slow node; copies from old owners | 41 s | 8.14 s | 10,244 | 11.8 s |
-| 345f3bf: no packing; waits for a core count as load | 0 s | 2.77 s | 10,615 | 11.2 s |
+| 345f3bf (rebased as 56b6a7c): no packing; waits for a core count as load | 0 s | 2.77 s | 10,615 | 11.2 s |
 | 76236ed with packing turned on: copies paced to idle time | 0 s | 3.53 s | 10,235 | 7.6 s |
 | df7fa70: no packing; a copy may delay records by 0.6 s | 2.8 s | 4.87 s | 10,869 | 11.2 s |
 | **df7fa70 with the change of aa90872: mild overloads wait** | 0 s | 3.65 s | 10,710 | 7.2 s |
