@@ -56,3 +56,48 @@ In a scale-down, each busy survivor downloads 2.6 GB on the core that processes 
 | 0.80 | 6.2 s, 1.2 s | 8 s, 78 s |
 
 A lower priority for the download threads was not built: they hold the GIL, and most of the cost is outside them.
+
+## Result
+
+One run of 1,500 s with all of these changes, measured with `benchmarks.multi_host`. The output of all 11.7 million
+events equals a sequential run's. Utilizations are calculated from the first run's cost per record. The original traffic
+was not run again: it saturates the job long before the 130 s that the download needs.
+
+| Event | Utilization | Moved | Duration | Worst freshness |
+| --- | --- | --- | --- | --- |
+| Scale-up from 16 to 20 | 0.77 at the decision; saturated for the last minute | 42 GB | 239 s | 4.4 s |
+| Scale-down from 20 to 17 | 0.60 before, 0.71 after | 32 GB | 172 s | 3.1 s |
+
+Neither was followed by a rewrite or a slow node.
+
+## Lost machines
+
+The job did not return to its target in the 755 s that remained after the first of two losses.
+
+| Loss | Recovery | Bandwidth limit at 57 to 81 MB/s | Measured |
+| --- | --- | --- | --- |
+| One of 17, destroyed | 16 survivors load 0.8 GB each | 10 to 14 s | Little output for about 38 s. Freshness peaked at 36 s, and was 23 s after 200 s |
+| | A replacement prefetches 12.4 GB | 153 to 218 s | About 40 MB/s, until the second loss aborted it after 201 s |
+| One of 16, unplanned, 205 s later | One idle node restores all 13.2 GB, judging by its disk writes | 163 to 232 s | About a tenth of the normal rate for 340 s. Freshness peaked at 328 s |
+
+An earlier, abandoned run also lost one of 16 machines unplanned, and its freshness peaked at 25 s. We do not know why
+these two machines failed, and have not excluded memory exhaustion.
+
+What remains:
+
+- A restore's downloads are not paced, so they stall the records. Pacing was not built: at a utilization of 0.75 these
+  survivors have almost no CPU time to spare, and reads of single values add to the cost. It might help at lower ones.
+- Restoring a subtask on one node cost nine times the lag of spreading it. `place_lost_subtasks` spreads it only if the
+  survivors have spare time, and they were draining a backlog. It should compare that overload with the restore's duration.
+- Utilization omits the wait for a core, so this job saturates at 0.82, below the policy's limit of 0.85.
+
+## What limits 2 TB
+
+All calculated; no run had that size.
+
+- Times follow the state of one subtask, not the total. At 13 GB each, 2 TB needs 150 such machines and the times above.
+  On 750 machines, one holds 2.7 GB and loads it in 45 to 90 s.
+- A scale-up by a quarter moves 400 GB, which needs 1.7 GB/s from the store to end in 240 s. These 16 servers wrote
+  0.65 GB/s when nearly saturated, at which the initial load would take 51 minutes.
+- 32,768 key groups of the recommended 64 MB hold 2.1 TB.
+- Segments of 16 MiB make at least 120,000 entries in the coordinator's catalog.
