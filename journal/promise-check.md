@@ -201,3 +201,32 @@ unchanged. The cost is that TLS is not exercised.
   500 were reported as lost.
 - Freshness was compared with a reader that was still starting, or printing old output after a restore.
 - The final cancellations were not recorded, so the migrations that they aborted had no cause.
+- After a slow restore, the overdue faults were injected 0.1 s apart.
+
+### Findings
+
+| Symptom | Cause | Result |
+| --- | --- | --- |
+| **P1: a restore lost 512 to 772 rows of an insert-only PostgreSQL table, in 4 of 6 runs** | The manual said to delete the rows written after the backup. Publication trails commit, so that included the backup's last commits, which the rewound cursors still covered | Fixed: rows carry `streamscale_commit`, and `--rewind` deletes them itself |
+| A node was still held 90 s after all jobs were cancelled | The spare pool was sized from the recent peak of demand | Fixed: no spares for spikes without an autoscaled job |
+| `status` was up to 3 s fresher than the output while a coordinator was silent | The age of a summary was added only once it was late | Fixed: it is always added |
+| `status` is 1 to 2 s too fresh after a rotation | A file's records count only from its discovery | Open |
+| `history` shows a completed rescale as `requested` for good | The controller crashed before it saved the outcome, and summaries hold only the latest rescale | Open; documented |
+| A rescale was logged as aborted, and 23 s later as refused | Probably a restored etcd, which held the old request again. The generation check refused it | Open; seen once |
+| `status` is over the target while a job that has just caught up is within 3 s; 254 s where the next value was 55 s | Input keeps the age of an outage until all of it is read | As documented, but a loose bound |
+
+### Runs
+
+The machines had 8 cores, and most ran at a load average of 2 to 5 per core.
+
+| Commit | Seeds | Events/s | Faults | Result, without the accuracy of `status` |
+| --- | --- | --- | --- | --- |
+| `d9caf5e`, old check | 500 | 200 | 72 | The held node. The pipeline needed 175 s to catch up, at a load average of up to 16 per core |
+| `c154a38` | 502 | 200 | 33 | A latency of 5.0 s, and a slow catch-up just after a restore |
+| `c154a38` | 600 to 605 | 400 | 570 | The lost rows; 2 history entries; the rescale with two outcomes; a first start of 12 s; a slow catch-up just after a restore |
+| `0696c51` | 503 | 200 | 100 | Windows and timers after 5.7 and 6.3 s |
+| `4fca65b` | 611, 614 to 616 | 300 | 292 | 2 history entries; a gap of 7.0 s when a coordinator lost the store's responses. The rule deletion ended seeds 612 and 613 |
+| `f12b9bf` | 620, 621, 623, 625 | 300 | 700 | 3 history entries; a catch-up of 91.7 s on a full cluster. The rule deletion ended seeds 622 and 624 |
+| `306adc1` | 600 | 200 | 67 | 1 history entry |
+| `21ff138` | 622, 624 | 300 | 220 | 1 history entry |
+| `f42a6ac` | 1 | 500 | 5 power losses | Nothing |
