@@ -48,3 +48,7 @@ store requests of 1.5 s, so it needs hedged requests, not shorter epochs.
 
 At `a600ee8`, together with the changes to hedging, failure detection and restores, in one run each on 32 cores with S3's
 latency: `deep-day` had a 99th percentile of 1.97 s, against 3.2 s at `b37c352`, and `deep-faults` was over its target for 0.3 s.
+
+Three later runs of each at f7aeb81 were worse than these single ones. `deep-faults` was over its target for 27.4, 3.9 and 2.3 s, with
+3,419, 3,203 and 2,890 node seconds. `deep-day` used 2,029, 1,956 and 1,987, at a p99 of 2.0 to 2.1 s. The three runs that missed a
+limit waited 89 to 281 s for the host's CPUs, and the others at most 4.3 s. The cause was not isolated.
