@@ -146,7 +146,7 @@ developing, so they are not held out.
 
 ## On the merged code
 
-- `fleet-spikes` passes at c16ea52, and its worst job falls to 99.83% by 4fe7b1b and to 99.82% at 69268f0 (simulated).
+- `fleet-spikes` passes at c16ea52, and its worst job falls to 99.83% at 56b6a7c, which limits packing, and to 99.82% at 69268f0 (simulated).
 - At f606627 on 32 cores, without their target, `deep-slow-node` used 2,380 node seconds (limit 2,050) and `deep-faults` 3,376
   (limit 3,150), with 0 and 1.4 s over the target. In the first, the cluster grew from 10 to 14 nodes in 10 s and kept them, with no
   scale-up. Probably the spare pool takes the start-up transient for a spike. The simulator has no such transient.
