@@ -56,7 +56,7 @@ def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):
         ({}, set()),
         ({"MAX_NODE_HANDOVER_BYTES": 0}, {"store"}),
         ({"MAX_HANDOVER_BYTES": 0}, {"store"}),
-        ({"MAX_HANDOVER_BYTES": 0, "STORE_BYTES_PER_S": 1e6}, {"peers"}),
+        ({"MAX_HANDOVER_BYTES": 0, "DEFAULT_LINK_BYTES_PER_S": 1e6}, {"peers"}),
         ({"MAX_HANDOVER_BYTES": 0, "MAX_LAST_COPY_DURATION_S": 60}, {"peers"}),
         ({"MAX_HANDOVER_BYTES": 0, "REQUEST_COST_BYTES": 1 << 40}, {"peers"}),
         ({"MAX_HANDOVER_BYTES": 0, "REQUEST_COST_BYTES": 1 << 40, "MAX_PEER_COPY_BYTES": 0}, {"store"}),
@@ -65,7 +65,7 @@ def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):
 def test_size_of_the_remainder_decides_where_it_is_prefetched_from(cluster, monkeypatch, limits, expected_origins):
     unlimited = dict.fromkeys(["MAX_HANDOVER_BYTES", "MAX_NODE_HANDOVER_BYTES", "MAX_PEER_COPY_BYTES"], 1 << 40)
     for name, limit in (
-        unlimited | {"REQUEST_COST_BYTES": 0, "STORE_BYTES_PER_S": 1e12, "MAX_LAST_COPY_DURATION_S": 0} | limits
+        unlimited | {"REQUEST_COST_BYTES": 0, "DEFAULT_LINK_BYTES_PER_S": 1e12, "MAX_LAST_COPY_DURATION_S": 0} | limits
     ).items():
         monkeypatch.setattr(f"streamscale.cluster.coordinator.prefetch.{name}", limit)
     with mock.patch.object(WorkerSet, "send_segments", autospec=True, side_effect=WorkerSet.send_segments) as send:

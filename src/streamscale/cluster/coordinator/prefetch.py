@@ -15,6 +15,7 @@ from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.graph.assignment import Assignment, Slot, get_node_ids
 from streamscale.graph.assignment_change import describe_change, find_involved_slots
+from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S, estimate_transfer_s
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 # A round may take this long, plus the time to load its segments at the lowest expected rate of a worker or a read.
@@ -35,15 +36,6 @@ MIN_CONCURRENT_READ_COUNT = 4
 MAX_PEER_COPY_BYTES = 256 << 20
 # The changes during a shorter copy are left to the switch.
 MAX_LAST_COPY_DURATION_S = 2.0
-# Of all of a job's reads together, until it is measured. They share the store with checkpoints; copies use many links.
-STORE_BYTES_PER_S = 80e6
-# What a compute thread exports or loads in a second. Copies get only the time that records leave, or the minimum.
-_THREAD_COPY_BYTES_PER_S = 130e6
-_MIN_COPY_TIME_FRACTION = 0.15
-_MAX_BUSY_FRACTION = 0.9
-_MAX_COPY_LAG_S = 0.6  # of the records' own time that a copy may take as well; a late scale-up would cost more
-_NEW_NODE_COPY_BYTES_PER_S = 100e6
-_RUNNING_NODE_COPY_BYTES_PER_S = 60e6  # its records share the network and the CPUs
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
 SEND_BATCH_BYTES = 4 << 20
 _MAX_SEND_BATCH_COUNT = 8
@@ -123,7 +115,8 @@ class PrefetchRounds:
         total_bytes, worker_bytes, node_bytes, copy_duration_s = self._estimate_remainder(reads)
         # A worker that needs a small part of a segment reads the rest too, or spends a request on that part.
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
-        store_duration_s = total_bytes / (self._context.measurements.store_bytes_per_s or STORE_BYTES_PER_S)
+        # All of a job's reads share the store's link, whereas copies use many links.
+        store_duration_s = total_bytes / (self._context.measurements.store_bytes_per_s or DEFAULT_LINK_BYTES_PER_S)
         prefers_peers = is_request_bound or copy_duration_s <= max(MAX_LAST_COPY_DURATION_S, store_duration_s)
         if worker_bytes <= MAX_HANDOVER_BYTES and node_bytes <= MAX_NODE_HANDOVER_BYTES:
             # The first round also announces the generation, so it is needed even without segments.
@@ -186,18 +179,12 @@ class PrefetchRounds:
                     worker_bytes[slot] += round(size_bytes)
                     node_bytes[slot.node_id] += round(size_bytes)
         max_worker_bytes, max_node_bytes = max(worker_bytes.values(), default=0), max(node_bytes.values(), default=0)
-        running_node_bytes = max(node_bytes[node_id] for node_id in get_node_ids(current.placement))
-        thread_times_s = [
-            (worker_bytes[Slot(node_id, index)] / _THREAD_COPY_BYTES_PER_S - _MAX_COPY_LAG_S)
-            / max(_MIN_COPY_TIME_FRACTION, _MAX_BUSY_FRACTION - reservation.cpu)
+        worker_times_s = [
+            estimate_transfer_s(worker_bytes[Slot(node_id, index)], reservation.cpu)
             for node_id, node in compute_reservations(current, self._context.loads).items()
             for index, reservation in node.items()
         ]
-        duration_s = max(
-            *thread_times_s,
-            max_node_bytes / _NEW_NODE_COPY_BYTES_PER_S,
-            running_node_bytes / _RUNNING_NODE_COPY_BYTES_PER_S,
-        )
+        duration_s = max(*worker_times_s, estimate_transfer_s(max_node_bytes))
         return _Remainder(total_bytes, max_worker_bytes, max_node_bytes, duration_s)
 
 

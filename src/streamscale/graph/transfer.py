@@ -1,0 +1,30 @@
+"""The cost of moving state, for the policy, the scheduler, the coordinator and the simulator.
+
+See journal/transfer-model.md.
+"""
+
+# The busy fraction that a worker reaches under backlog. Its I/O threads, its agent and the kernel take the rest.
+MAX_BUSY_FRACTION = 0.92
+# The rate of one node's link, or of the checkpoint store, until it has been measured.
+DEFAULT_LINK_BYTES_PER_S = 100e6
+# The sender and the receiver each spend this CPU time.
+_CPU_S_PER_BYTE = 3e-9
+_CPU_S_PER_KEY = 0.5e-6
+# A transfer takes this fraction of a slot from its records if less is idle.
+_MIN_IDLE_FRACTION = 0.15
+
+
+def estimate_transfer_cpu_s(size_bytes: float, key_count: float = 0) -> float:
+    return size_bytes * _CPU_S_PER_BYTE + key_count * _CPU_S_PER_KEY
+
+
+def estimate_transfer_s(
+    size_bytes: float,
+    busy_fraction: float = 0.0,
+    slot_count: int = 1,
+    key_count: float = 0,
+    link_bytes_per_s: float = DEFAULT_LINK_BYTES_PER_S,
+) -> float:
+    """Return the time in which slot_count workers on one link, each busy_fraction busy, send or receive size_bytes."""
+    idle_slots = slot_count * max(_MIN_IDLE_FRACTION, MAX_BUSY_FRACTION - busy_fraction)
+    return max(size_bytes / link_bytes_per_s, estimate_transfer_cpu_s(size_bytes, key_count) / idle_slots)
