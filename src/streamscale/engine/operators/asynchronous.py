@@ -5,7 +5,7 @@ import inspect
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import cache
@@ -13,7 +13,7 @@ from typing import Any
 
 import uvloop
 
-from streamscale.engine.operators.stateless import REJECTED, ResultKind, build_output, copy_emitted
+from streamscale.engine.operators.stateless import REJECTED, ResultKind, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 
@@ -58,6 +58,7 @@ def is_async_function(function: object) -> bool:
 @dataclass(slots=True)
 class CallTotals:
     completed_count: int = 0
+    yield_count: int = 0
     call_s: float = 0.0  # summed over the completed calls
     cpu_s: float = 0.0
 
@@ -91,7 +92,7 @@ class AsyncMapOperator:
     ) -> None:
         self._function = function
         self._result_kind = result_kind
-        self._on_error = on_error
+        self.on_error = on_error
         self._subtask_concurrency = concurrency
         self._timeout_s = timeout_s
         self._running_count = 0
@@ -99,6 +100,7 @@ class AsyncMapOperator:
         self._task_ended = asyncio.Event()
 
     def start_calls(self, records: OrderedBatch, step: OperatorStep, subtask_count: int) -> CallBatch:
+        step.report_progress = lambda: None  # only the compute thread may report
         batch = CallBatch(records, step, self._subtask_concurrency * subtask_count, [REJECTED] * len(records))
         coroutine = self._run_batch(batch, enumerate(records.batch.to_records()))
         batch.future = asyncio.run_coroutine_threadsafe(coroutine, get_call_thread().loop)
@@ -133,22 +135,22 @@ class AsyncMapOperator:
         for index, record in inputs:
             start_s = time.monotonic()
             try:
-                batch.results[index] = await self._call_function(record)
+                batch.results[index] = await self._call_function(record, batch)
             except Exception as error:
-                batch.step.reject_record(error, self._on_error, batch.records, index, record)
+                batch.step.reject_record(error, self.on_error, batch.records, index, record)
             totals.call_s += time.monotonic() - start_s
             totals.cpu_s += thread.take_cpu_s()
             totals.completed_count += 1
 
-    async def _call_function(self, record: Any) -> Any:
+    async def _call_function(self, record: Any, batch: CallBatch) -> Any:
         try:
             async with asyncio.timeout(None if self._timeout_s == math.inf else self._timeout_s) as timeout:
                 pending = self._function(record)
                 if self._result_kind != "flat_map":
                     return await pending
                 if inspect.isasyncgen(pending):
-                    return [copy async for emitted in pending for copy in copy_emitted([emitted])]
-                return copy_emitted(await pending)
+                    return await self._collect_yielded(pending, batch, timeout)
+                return batch.step.copy_emitted(await pending)
         except asyncio.CancelledError as error:
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
@@ -157,3 +159,15 @@ class AsyncMapOperator:
             if timeout.expired():
                 raise TimeoutError(f"the call did not return within timeout_s={self._timeout_s:g}") from None
             raise
+
+    async def _collect_yielded(
+        self, generator: AsyncIterator[Any], batch: CallBatch, timeout: asyncio.Timeout
+    ) -> list[Any]:
+        """The timeout restarts at each record."""
+        records: list[Any] = []
+        async for record in generator:
+            records += batch.step.copy_emitted([record])
+            batch.totals.yield_count += 1
+            if timeout.when() is not None and not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
+        return records

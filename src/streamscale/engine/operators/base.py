@@ -4,6 +4,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
+from streamscale.engine.batch import Array, Batch
+from streamscale.engine.operators.step import ErrorPolicy
 from streamscale.engine.operators.step import OperatorStep as OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.graph.assignment import KeyGroupMask
@@ -13,6 +15,8 @@ if TYPE_CHECKING:
 
 
 class Operator(ABC):
+    on_error: ErrorPolicy = "fail"
+
     @abstractmethod
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch | None:
         """Process an epoch's input, which is not empty. It is sorted unless the operator is stateless."""
@@ -22,6 +26,11 @@ class StatefulOperator(Operator):
     schema: dict[str, str]
     # Set by the worker before the first epoch.
     store: "StateStore"
+    max_written_bytes = 0  # of the values in one write; the worker resets it
+
+    def compute_window_ends_ms(self, batch: Batch) -> Array | None:
+        """Return what identifies each record's state in addition to its key, if anything does."""
+        return None
 
     def load_initial_state(self, owned: KeyGroupMask) -> Iterator[None]:
         """Create the state that the owned key groups have before the job's first record, yielding between batches."""

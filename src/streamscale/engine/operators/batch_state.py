@@ -43,6 +43,7 @@ class BatchState:
     """
 
     def __init__(self, operator: "StatefulOperator", rows: Array, keys: Array, grouping: Grouping, is_new: Array):
+        self._operator = operator
         self._store = operator.store
         self._schema = operator.schema
         self._rows = rows
@@ -95,6 +96,7 @@ class BatchState:
             raise TypeError(f"state column {name!r} has type bytes, which cannot hold a {other_types.pop().__name__}")
         elif len(values) == len(rows):
             self._store.write_bytes(name, rows, values)
+            self._operator.max_written_bytes = max(self._operator.max_written_bytes, sum(map(len, values)))
         else:
             raise ValueError(f"state column {name!r} got {len(values)} values for {len(rows)} keys")
 
@@ -110,11 +112,15 @@ class BatchState:
             self._store.delete(self._rows[self.is_deleted])
 
 
+def compute_identities(keys: Array, window_ends_ms: Array | None) -> tuple[Array, Array]:
+    """Return the hash and the tag of each key, or of each (key, window end)."""
+    hashes, tags = hash_keys(keys)
+    return hashes, tags if window_ends_ms is None else tags ^ mix_integers(window_ends_ms)
+
+
 def open_state(operator: "StatefulOperator", keys: Array, window_ends_ms: Array | None = None) -> BatchState:
     """Find or create the state of each distinct key, or of each distinct (key, window end)."""
-    hashes, tags = hash_keys(keys)
-    if window_ends_ms is not None:
-        tags = tags ^ mix_integers(window_ends_ms)
+    hashes, tags = compute_identities(keys, window_ends_ms)
     grouping = group_identities(hashes, tags)
     representatives = grouping.get_first_indexes()
     rows, is_new = operator.store.find_rows(hashes.take(representatives), tags.take(representatives))

@@ -3,16 +3,14 @@
 import copy
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from types import GeneratorType
 from typing import Any, Generic, TypeVar
 
 import numpy as np
 
 from streamscale.engine.batch import Array, Batch, Key, build_keys
-from streamscale.engine.encoding import copy_value
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
-from streamscale.engine.operators.stateless import copy_emitted, order_emitted, validate_emitted
+from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
@@ -71,12 +69,14 @@ class RecordKeyedOperator(StatefulOperator):
     schema = VALUE_SCHEMA
 
     def __init__(self, function: RecordFunction[Any], codec: ValueCodec, on_error: ErrorPolicy) -> None:
-        self._function = function if on_error == "fail" else _restore_context_on_error(function)
+        self._function = function
         self._codec = codec
-        self._on_error = on_error
+        self.on_error = on_error
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         batch, function = records.batch, self._function
+        if self.on_error != "fail":
+            function = _restore_context_on_error(function, step)
         emitted: list[Any] = []
         indexes: list[int] = []
         with open_state(self, batch.keys) as state:
@@ -88,11 +88,11 @@ class RecordKeyedOperator(StatefulOperator):
                 try:
                     if (outputs := function(record, context)) is None:
                         continue
-                    for output in outputs if type(outputs) is GeneratorType else validate_emitted(outputs):
-                        emitted.append(copy_value(output))
+                    for output in step.copy_emitted(outputs):
+                        emitted.append(output)
                         indexes.append(index)
                 except Exception as error:
-                    step.reject_record(error, self._on_error, records, index, record)
+                    step.reject_record(error, self.on_error, records, index, record)
             self._write_contexts(state, contexts)
         return order_emitted(records, indexes, emitted, step)
 
@@ -118,12 +118,13 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         self, function: RecordFunction[Any], on_timer: TimerFunction[Any], codec: ValueCodec, on_error: ErrorPolicy
     ) -> None:
         super().__init__(function, codec, on_error)
-        self._on_timer = on_timer if on_error == "fail" else _restore_context_on_error(on_timer)
+        self._on_timer = on_timer
 
     def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
         watermark = step.watermark.current
         if (state := self._open_due_state(step)) is None:
             return None
+        on_timer = self._on_timer if self.on_error == "fail" else _restore_context_on_error(self._on_timer, step)
         keys: list[Key] = []
         times_ms: list[int] = []
         emitted: list[Any] = []
@@ -136,12 +137,12 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
                 keys.append(context.key)
                 times_ms.append(context.time_ms)
                 try:
-                    for output in copy_emitted(self._on_timer(context)):
+                    for output in step.copy_emitted(on_timer(context)):
                         emitted.append(output)
                         indexes.append(index)
                 except Exception as error:
                     timer = order_fired_records(Batch.from_columns(keys[-1:], times_ms[-1:]), step.operator_index)
-                    step.reject_record(error, self._on_error, timer, 0, {"key": keys[-1], "timer_ms": times_ms[-1]})
+                    step.reject_record(error, self.on_error, timer, 0, {"key": keys[-1], "timer_ms": times_ms[-1]})
             self._write_contexts(state, contexts)
         step.fired_count = len(keys)
         timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
@@ -175,14 +176,16 @@ def _iterate_due_timers(contexts: list[KeyContext[Any]], limits_ms: list[int]) -
             yield context
 
 
-def _restore_context_on_error(function: Callable[..., Iterable[Any] | None]) -> Callable[..., list[Any]]:
+def _restore_context_on_error(
+    function: Callable[..., Iterable[Any] | None], step: OperatorStep
+) -> Callable[..., list[Any]]:
     """Wrap a function whose last argument is a KeyContext, so that a call that raises leaves it unchanged."""
 
     def call_function(*arguments: Any) -> list[Any]:
         context = arguments[-1]
         state, timer_ms = copy.deepcopy(context.state), context.timer_ms
         try:
-            return copy_emitted(function(*arguments))
+            return step.copy_emitted(function(*arguments))
         except Exception:
             context.state, context.timer_ms = state, timer_ms
             raise

@@ -2,16 +2,15 @@
 
 import inspect
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from operator import truth
 from typing import Any, Literal
 
 import numpy as np
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import copy_value
 from streamscale.engine.operators.base import Operator
-from streamscale.engine.operators.step import PROGRESS_INTERVAL_S, ErrorPolicy, OperatorStep
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
 
 # What a per-record function returns: the new record, whether to keep the record, or any number of records.
@@ -30,12 +29,14 @@ class BatchMapOperator(Operator):
 
 class RecordMapOperator(Operator):
     def __init__(self, function: Callable[[Any], Any], result_kind: ResultKind, on_error: ErrorPolicy) -> None:
-        self._function = (lambda record: copy_emitted(function(record))) if result_kind == "flat_map" else function
+        self._function = function
         self._result_kind = result_kind
-        self._on_error = on_error
+        self.on_error = on_error
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
-        results = call_per_record(self._function, records, step, self._on_error)
+        function, copy_emitted = self._function, step.copy_emitted
+        call = (lambda record: copy_emitted(function(record))) if self._result_kind == "flat_map" else function
+        results = call_per_record(call, records, step, self.on_error)
         if inspect.iscoroutine(results[0]):
             raise TypeError("the function returned a coroutine; define it with `async def`")
         return build_output(records, results, self._result_kind, step)
@@ -48,7 +49,7 @@ def call_per_record(
     results: list[Any] = []
     # step.track_progress, inlined: resuming a generator costs as much as a small function does.
     get_time_s = time.monotonic
-    due_s = get_time_s() + PROGRESS_INTERVAL_S
+    due_s = step.progress_due_s
     for record in records.batch.to_records():
         try:
             results.append(function(record))
@@ -58,17 +59,6 @@ def call_per_record(
         if get_time_s() >= due_s:
             due_s = step.report_calls(len(results))
     return results
-
-
-def copy_emitted(emitted: Iterable[Any] | None) -> list[Any]:
-    """Copy each record when it is emitted: a function may emit an object, such as its state, and then change it."""
-    return [] if emitted is None else [copy_value(record) for record in validate_emitted(emitted)]
-
-
-def validate_emitted(emitted: Iterable[Any]) -> Iterable[Any]:
-    if isinstance(emitted, (dict, str, bytes)):
-        raise TypeError(f"the function returned a {type(emitted).__name__}; yield it or return a list of records")
-    return emitted
 
 
 def build_output(

@@ -3,16 +3,19 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from types import GeneratorType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from streamscale.engine.connectors.base import DeadLetter
+from streamscale.engine.encoding import copy_value
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochWatermark
 
 Value = TypeVar("Value")
 ErrorPolicy = Literal["fail", "dead_letter"]
 
-PROGRESS_INTERVAL_S = 0.1
+# Memory use is checked at this interval, in which a function can allocate tens of megabytes.
+_PROGRESS_INTERVAL_S = 0.01
 _MAX_REASON_LENGTH = 1000
 
 
@@ -31,7 +34,7 @@ class OperatorStep:
     operator_index: int
     watermark: EpochWatermark
     locate_record: Callable[[OrderedBatch, int], SourceLocation | None]
-    report_progress: Callable[[], None]
+    report_progress: Callable[[], None]  # it raises a BaseException to abandon the epoch
     # Receives the number of calls that the current loop has completed, before each report_progress.
     count_calls: Callable[[int], None] | None = None
     dead_letters: list[DeadLetter] = field(default_factory=list)
@@ -39,11 +42,12 @@ class OperatorStep:
     # Wall-clock times: of firing windows or timers, and apart from that of finding them.
     firing_s: float = 0.0
     search_s: float = 0.0
+    progress_due_s: float = field(default_factory=lambda: time.monotonic() + _PROGRESS_INTERVAL_S)
 
     def track_progress(self, values: Iterable[Value]) -> Iterator[tuple[int, Value]]:
         """Enumerate values in a loop that calls a user function, so that a long batch is not taken for a hang."""
         get_time_s = time.monotonic
-        due_s = get_time_s() + PROGRESS_INTERVAL_S
+        due_s = self.progress_due_s
         for item in enumerate(values):
             yield item
             if get_time_s() >= due_s:
@@ -53,8 +57,24 @@ class OperatorStep:
         """Report the progress of a loop, and return the monotonic time at which its next report is due."""
         if self.count_calls:
             self.count_calls(call_count)
-        self.report_progress()
-        return time.monotonic() + PROGRESS_INTERVAL_S
+        self._report_progress()
+        return self.progress_due_s
+
+    def copy_emitted(self, emitted: Iterable[Any] | None) -> list[Any]:
+        """Copy each record when it is emitted: a function may emit an object, such as its state, and then change it.
+
+        Each record counts as progress, so a generator may run for longer than the hang timeout.
+        """
+        copies: list[Any] = []
+        if emitted is None:
+            return copies
+        if type(emitted) is not GeneratorType and isinstance(emitted, (dict, str, bytes)):
+            raise TypeError(f"the function returned a {type(emitted).__name__}; yield it or return a list of records")
+        for record in emitted:
+            copies.append(copy_value(record))
+            if time.monotonic() >= self.progress_due_s:
+                self._report_progress()
+        return copies
 
     def reject_record(
         self, error: Exception, on_error: ErrorPolicy, records: OrderedBatch, index: int, record: Any
@@ -72,3 +92,7 @@ class OperatorStep:
         if location:
             description += f" at offset {location.offset} of partition {location.partition!r} of {location.source!r}"
         raise RecordError(description) from error
+
+    def _report_progress(self) -> None:
+        self.report_progress()
+        self.progress_due_s = time.monotonic() + _PROGRESS_INTERVAL_S

@@ -37,8 +37,12 @@ class WindowOperator(TimedOperator):
         self.size_ms = size_ms
         self._open_counts = Counter[int]()  # by window end
 
+    def compute_window_ends_ms(self, batch: Batch) -> Array:
+        ends_ms: Array = (batch.times_ms // self.size_ms + 1) * self.size_ms
+        return ends_ms
+
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
-        ends_ms = (records.batch.times_ms // self.size_ms + 1) * self.size_ms
+        ends_ms = self.compute_window_ends_ms(records.batch)
         is_late = ends_ms <= step.watermark.previous_ms
         if np.count_nonzero(is_late):
             for record, end_ms in zip(records.batch.take(is_late).to_records(), ends_ms[is_late].tolist(), strict=True):
@@ -123,7 +127,7 @@ class RecordWindowOperator(WindowOperator):
         self._add = add if on_error == "fail" else lambda value, record: add(copy.deepcopy(value), record)
         self._result = result
         self._codec = codec
-        self._on_error = on_error
+        self.on_error = on_error
 
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
         values, add = self._codec.read_values(state), self._add
@@ -135,7 +139,7 @@ class RecordWindowOperator(WindowOperator):
                     raise TypeError("the window's add function returned None; expected the new state")
                 values[key_index] = value
             except Exception as error:
-                step.reject_record(error, self._on_error, records, index, record)
+                step.reject_record(error, self.on_error, records, index, record)
         self._codec.write_values(state, values)
         if step.dead_letters:
             state.delete(np.array([value is None for value in values]))
@@ -150,6 +154,6 @@ class RecordWindowOperator(WindowOperator):
             try:
                 results.append(self._result(window, value))
             except Exception as error:
-                step.reject_record(error, self._on_error, windows, index, {**window._asdict(), "state": value})
+                step.reject_record(error, self.on_error, windows, index, {**window._asdict(), "state": value})
                 results.append(REJECTED)
         return build_output(windows, results, "map", step)

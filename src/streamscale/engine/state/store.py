@@ -81,6 +81,11 @@ class StateStore:
         """Whether an access to the rows would first wait for a restore."""
         return self._restore_task is not None
 
+    @property
+    def max_value_bytes(self) -> int:
+        """An upper bound of the bytes that one key has outside its row."""
+        return sum([value_log.max_value_bytes for value_log in self._table.value_logs.values()])
+
     def take_download_wait_s(self) -> float:
         """Return how long reads have waited for the checkpoint store since the previous call."""
         wait_s, self._background.download_wait_s = self._background.download_wait_s, 0.0
@@ -102,6 +107,10 @@ class StateStore:
             self._table.reset_rows(rows[is_new], hashes[is_new], tags[is_new], self._epoch, LIVE)
             self._table.cache_rows(rows)
         return rows, is_new
+
+    def measure_values(self, hashes: Hashes, tags: Hashes) -> NDArray[np.int64]:
+        """Return the stored bytes of each key, without creating a row."""
+        return self._layout.compute_sizes(self._table.get_records(self._table.find_rows(hashes, tags)))
 
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
         return self._table.read_field(get_field_name(column), rows)

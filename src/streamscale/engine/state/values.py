@@ -52,6 +52,7 @@ class ValueLog:
     ) -> None:
         # A rollback to an earlier epoch would need values that were deleted to free disk space.
         self.min_rollback_epoch = 0
+        self.max_value_bytes = 0  # of all values that it has held
         self._records = records
         self._field_name = field_name
         self._quota = quota
@@ -113,6 +114,7 @@ class ValueLog:
             lengths = references["length"][changed].astype(np.int64)
             np.add.at(self._live_bytes, references["location"][changed] >> OFFSET_BITS, sign * lengths)
         self._live_bytes[0] = 0
+        self.max_value_bytes = max(self.max_value_bytes, int(lengths.max()))
         for file_id, indexes in group_by_file(current["location"][changed]):
             self._files[file_id].rows.append(rows[changed[indexes]].astype(np.uint32))
             self._files[file_id].last_undo_epoch = None
