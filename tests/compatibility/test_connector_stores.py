@@ -1,7 +1,9 @@
-"""A job with every connector resumes from stores, sink files and cursors in format version 1."""
+"""A job with every connector resumes from stores, sink files and cursors in each released format."""
 
 import shutil
 from collections import Counter
+
+import pytest
 
 from tests.compatibility.external_systems import KEY_COUNT, start_external_systems
 from tests.compatibility.write_archive import ARCHIVE_DIRECTORY
@@ -30,8 +32,9 @@ def compute_window_totals():
     return sorted((*window, total) for window, total in totals.items())
 
 
-def test_job_resumes_from_its_source_positions_and_sink_cursors(tmp_path, postgres_dsn):
-    shutil.unpack_archive(ARCHIVE_DIRECTORY / "format-1-connectors.tar.gz", tmp_path)
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_job_resumes_from_its_source_positions_and_sink_cursors(tmp_path, postgres_dsn, format_version):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"format-{format_version}-connectors.tar.gz", tmp_path)
     run_sql(postgres_dsn, (tmp_path / "postgres.sql").read_text())
     balances, window_totals = compute_balances(), compute_window_totals()
     with start_external_systems(tmp_path, postgres_dsn) as systems:
