@@ -8,11 +8,11 @@ from collections.abc import Mapping
 
 import msgspec
 
-from streamscale.checkpoint.manifest import FORMAT_VERSION, JobCommit, Manifest
+from streamscale.checkpoint.manifest import JobCommit, Manifest
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
 
 # Follows the last entry of format version 1. A release that knows only that version refuses a log that has it.
-SEAL = encode_versioned(None, FORMAT_VERSION)
+SEAL = encode_versioned(None, version=2)
 
 
 class LegacyManifest(msgspec.Struct):

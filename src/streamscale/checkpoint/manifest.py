@@ -9,7 +9,7 @@ from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.watermark import Watermarks
 
-FORMAT_VERSION = 2  # of log entries, snapshots and history objects
+FORMAT_VERSION = 3  # of log entries, snapshots and history objects
 
 RescaleMode = Literal["live", "restart"]
 # A live rescale passes through reserve, prefetch, switch and commit; a restart through reserve, stop and restore.
@@ -47,6 +47,7 @@ class RescaleRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     handover_wait_s: float = 0.0  # the longest time for which a new owner's input waited for its key groups
     lag_window_s: float = 0.0  # how long the freshness estimate was over the job's target
     bytes_moved: int = 0
+    request_number: int = 0  # see RescaleRequest
 
 
 class EpochCut(msgspec.Struct, frozen=True, array_like=True):
@@ -114,6 +115,8 @@ class JobDefinition(msgspec.Struct, frozen=True, omit_defaults=True):
     restore_request_id: str = ""
     restore_version: int = 0
     is_deleted: bool = False
+    # By operator: the latest version that starts without its state or offsets. It applies after a restore.
+    reset_versions: dict[str, int] = {}
 
 
 class DefinitionChange(msgspec.Struct, frozen=True, array_like=True):

@@ -12,7 +12,7 @@ from streamscale.checkpoint.history import History, read_history
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import UNKNOWN_CHECKSUM, JobCommit, LogPosition
 from streamscale.checkpoint.references import ObjectRange, OutputRef
-from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.checkpoint.shard_state import CommittedJob, ShardState
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 
@@ -28,6 +28,13 @@ class OutputGapError(StoredFormatError):
 class OutputExpiredError(OutputGapError):
     def __init__(self, epoch: int) -> None:
         super().__init__(f"output retention has deleted the output up to epoch {epoch}")
+
+
+class JobDeletedError(StoredFormatError):
+    """Later commits under the job's name would belong to another job."""
+
+    def __init__(self, job: str) -> None:
+        super().__init__(f"job {job!r} was deleted")
 
 
 class CommitReader:
@@ -52,11 +59,14 @@ class CommitReader:
         """The last log entry whose commits have all been yielded."""
         return self._position.sequence
 
-    @cached_property
+    @property
     def initial_job(self) -> CommittedJob:
         """The job's state when it was first needed."""
-        state, _ = self._chain.read_latest_state()
-        return state.get_job(self._job or "")
+        return self._initial_state.get_job(self._job or "")
+
+    @cached_property
+    def _initial_state(self) -> ShardState:
+        return self._chain.read_latest_state()[0]
 
     def load_expiry_mark(self) -> ExpiryMark:
         """Return how far retention has deleted the job's output."""
@@ -85,6 +95,9 @@ class CommitReader:
             entries = self._chain.select_final_entries(tail)
             self.awaits_takeover = len(entries) < len(tail.entries)
             for manifest, checksum in entries:
+                for change in manifest.definitions:
+                    if change.definition.is_deleted and change.definition.job == self._job:
+                        raise JobDeletedError(self._job)
                 yield from (commit for commit in manifest.commits if self._job in (None, commit.job))
                 self._position = LogPosition(manifest.sequence, manifest.term.number, checksum)
             if tail.damage is None:
@@ -92,6 +105,7 @@ class CommitReader:
                 return
             if (history := self._read_next_history()) is None:
                 raise tail.damage
+            self._check_deletion(self.sequence + 1)
             self._check_expiry()
             yield from self._iterate_history(history)
             yield from self._read_history_batches()
@@ -106,6 +120,8 @@ class CommitReader:
         while True:
             latest = {item.last_sequence: item for item in self._objects.list_history(self.sequence, batch_size)}
             histories = self.store.map_reads(self._try_read_history, [item.path for item in latest.values()])
+            if latest:
+                self._check_deletion(max(latest))
             if any(item.revision for item in latest.values()):
                 self._check_expiry()
             for last_sequence, history in zip(latest, histories, strict=True):
@@ -139,6 +155,13 @@ class CommitReader:
         message = f"the commits in log entries {self.sequence + 1} to {last_sequence} are lost: {reason}"
         self._skip_entries(last_sequence)
         raise OutputGapError(message)
+
+    def _check_deletion(self, last_sequence: int) -> None:
+        """Call it after reading history objects, which do not show deletions."""
+        if self._job is not None and self._objects.get_fold_sequence(last_sequence) > self._initial_state.sequence:
+            state, _ = self._chain.read_latest_state()
+            if state.get_job(self._job).deleted_sequence > self.initial_job.deleted_sequence:
+                raise JobDeletedError(self._job)
 
     def _check_expiry(self) -> None:
         """Call it after reading history objects: the collector stores a mark before it removes the output."""

@@ -45,6 +45,9 @@ class Savepoint(msgspec.Struct, frozen=True):
     output_counts: dict[str, int]
     segments: list[SegmentRef]
 
+    def has_data(self, operator: str) -> bool:
+        return operator in self.offsets or any(segment.info.operator == operator for segment in self.segments)
+
 
 class CommittedJob(msgspec.Struct):
     """Everything but the state segments that is needed to start the job's next attempt."""
@@ -124,6 +127,16 @@ class CommittedJob(msgspec.Struct):
         self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
         self.partition_states = deepcopy(savepoint.partition_states)
         self.state_bytes, self.covered_until_s = dict(savepoint.state_bytes), savepoint.time_s
+        self.invalidate_local_state()
+
+    def reset_operators(self, names: set[str]) -> None:
+        """Forget their offsets and watermarks. The caller removes their segments."""
+        for name in names:
+            for positions in (self.partitions, self.offsets, self.partition_states):
+                positions.pop(name, None)
+        if not names.isdisjoint(self.watermarks):
+            self.watermarks = {name: watermark for name, watermark in self.watermarks.items() if name not in names}
+            self.watermark_ms = None
         self.invalidate_local_state()
 
     def build_tombstone(self, sequence: int) -> "CommittedJob":
@@ -262,3 +275,8 @@ class ShardState:
         if restored:
             job.restore_savepoint(restored)
             self.catalogs[name] = SegmentCatalog(restored.segments)
+        # The log skips a version that was replaced before a coordinator saw it.
+        if reset := {operator for operator, version in definition.reset_versions.items() if version > previous.version}:
+            job.reset_operators(reset)
+            segments = self.catalogs[name].list_segments()
+            self.catalogs[name] = SegmentCatalog(each for each in segments if each.info.operator not in reset)

@@ -15,13 +15,20 @@ def add_rescale_mode_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def add_drop_state_argument(parser: argparse.ArgumentParser) -> None:
+def add_state_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--drop-state",
         action="append",
         default=[],
         metavar="PATH",
-        help="drop the stored data of this OPERATOR or OPERATOR.FIELD, which the code lacks; repeatable",
+        help="drop the stored data of this OPERATOR or OPERATOR.FIELD, which the code cannot keep; repeatable",
+    )
+    parser.add_argument(
+        "--keep-state",
+        action="append",
+        default=[],
+        metavar="OPERATOR",
+        help="keep its state although its key is derived differently, because the keys are the same; repeatable",
     )
 
 

@@ -5,7 +5,7 @@ import os
 import sys
 from contextlib import chdir, redirect_stdout, suppress
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.submission import SourcePosition, StoredSubmission
@@ -49,13 +49,13 @@ def load_submission(
 
 
 def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
-    """Run the stored code, if it was submitted before graphs held the schema of each operator's state."""
-    if not any("value: bytes" in each.state_signature and not each.state_schema for each in previous.graph.operators):
+    """Run the stored code, if it was submitted before graphs held each stateful operator's schema and key."""
+    if not any(each.is_stateful and not each.key_signatures for each in previous.graph.operators):
         return None
     try:
         return load_job(previous.program).build_graph()
     except InvalidInputError as error:
-        message = f"the state types are not compared, because the previous code does not load: {error}"
+        message = f"the state types and keys are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)
         return None
 
@@ -67,7 +67,7 @@ def verify_input(program: JobProgram, positions: dict[str, SourcePosition]) -> N
         try:
             for vertex in load_job(program, directory).vertices:
                 if isinstance(vertex.implementation, Source) and (position := positions.get(vertex.spec.name)):
-                    verify_positions(vertex.implementation, position.partitions, position.offsets, position.states)
+                    verify_positions(vertex.implementation, *astuple(position))
         except Exception as error:
             raise InvalidInputError(
                 f"the input after the savepoint cannot be read: {error}. If only this host lacks access to it, "

@@ -1,14 +1,20 @@
 """`streamscale rollback` returns a job to an earlier version of its code, and `streamscale versions` lists them."""
 
 import argparse
+import sys
+import time
 from typing import TYPE_CHECKING
 
-from streamscale.cli.arguments import Subparsers, add_drop_state_argument, parse_count
+from streamscale.cli.arguments import Subparsers, add_state_arguments, parse_count
 from streamscale.cli.connection import add_client_parser, create_client
-from streamscale.errors import InvalidInputError
+from streamscale.errors import ClusterUnavailableError, InvalidInputError
 
 if TYPE_CHECKING:
     from streamscale.cluster.api import SavepointInfo, VersionInfo
+    from streamscale.cluster.client import ClusterClient
+
+COMMIT_TIMEOUT_S = 60.0
+POLL_INTERVAL_S = 0.2
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -25,7 +31,7 @@ def add_parser(subparsers: Subparsers) -> None:
         action="store_true",
         help="with --state, do not check from this host that the input still exists",
     )
-    add_drop_state_argument(parser)
+    add_state_arguments(parser)
     parser.set_defaults(run=run_rollback)
     parser = add_client_parser(subparsers, "versions", "list a job's code versions and their savepoints")
     parser.set_defaults(run=run_versions)
@@ -38,22 +44,30 @@ def run_rollback(arguments: argparse.Namespace) -> None:
     client, name = create_client(arguments), arguments.job
     *earlier, current = client.list_versions(name)
     target = _select_version(arguments, earlier, current)
-    submission = client.get_submission(name, target.version)
-    removed = sorted(client.get_job(name).graph.operators_by_name.keys() - submission.graph.operators_by_name.keys())
+    request = RollbackRequest(
+        expected_version=current.version,
+        version=target.version,
+        restores_state=arguments.state,
+        dropped_state=tuple(arguments.drop_state),
+        kept_state=tuple(arguments.keep_state),
+        accepts_deleted_partitions=True,  # verify_input tells a rotated partition from a deleted one
+    )
+    preview = client.preview_rollback(name, request)
     if arguments.state and not arguments.skip_input_check:
         from streamscale.cli.job_loading import verify_input
 
-        verify_input(submission.program, client.get_source_positions(name, target.version))
+        program = client.get_submission(name, target.version).program
+        verify_input(program, client.get_source_positions(name, target.version))
+    elif preview.deleted_partitions:
+        partitions = ", ".join(preview.deleted_partitions)
+        print(f"streamscale: warning: unless it was only rotated, this input is lost: {partitions}", file=sys.stderr)
     if not arguments.dry_run:
-        request = RollbackRequest(
-            expected_version=current.version,
-            version=target.version,
-            restores_state=arguments.state,
-            dropped_state=tuple(arguments.drop_state),
-        )
         client.roll_back_job(name, request)
+        _wait_for_commit(client, name, current.version + 1)
+    removed, reset = preview.removed_operators, preview.reset_operators
     if arguments.json:
-        print_json({"target": target, "restores_state": arguments.state, "removed_operators": removed})
+        effects = {"removed_operators": removed, "reset_operators": reset}
+        print_json({"target": target, "restores_state": arguments.state, **effects})
         return
     verb = "Would restore" if arguments.dry_run else "Restored"
     subject = "code, parameters, state and offsets" if arguments.state else "code and parameters"
@@ -62,8 +76,23 @@ def run_rollback(arguments: argparse.Namespace) -> None:
         print(f"Operators removed: {', '.join(removed)}. The savepoint of version {current.version} keeps their state.")
     if arguments.state and target.savepoint:
         print(_describe_repeated_output(target.savepoint))
+    elif reset:
+        print(f"State or offsets dropped: {', '.join(reset)}. The other operators keep theirs.")
     else:
         print("State and offsets are kept, so no output is emitted again. --state also restores them.")
+
+
+def _wait_for_commit(client: "ClusterClient", name: str, version: int) -> None:
+    deadline_s, hint = time.monotonic() + COMMIT_TIMEOUT_S, f"see `streamscale history {name}`"
+    while (latest := client.list_versions(name)[-1]).is_pending:
+        if time.monotonic() > deadline_s:
+            raise ClusterUnavailableError(
+                f"the rollback is stored as version {version}, but no coordinator committed it within "
+                f"{COMMIT_TIMEOUT_S:g} s. It takes effect when one does; see `streamscale status {name}`"
+            )
+        time.sleep(POLL_INTERVAL_S)
+    if latest.version < version:
+        raise InvalidInputError(f"the coordinator refused the rollback, and the job is unchanged; {hint}")
 
 
 def run_versions(arguments: argparse.Namespace) -> None:

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from streamscale.cli.arguments import (
     Subparsers,
-    add_drop_state_argument,
     add_rescale_mode_argument,
+    add_state_arguments,
     parse_assignment,
     parse_number,
 )
@@ -47,7 +47,7 @@ def add_parser(subparsers: Subparsers) -> None:
         metavar="NAME",
         help="do not ship this module, file or directory; repeatable; replaces the earlier list",
     )
-    add_drop_state_argument(parser)
+    add_state_arguments(parser)
     parser.add_argument(
         "--static-slots",
         type=parse_number,
@@ -85,6 +85,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
         excluded_names=submission.excluded_names,
         previous_graph=previous_graph,
         dropped_state=tuple(arguments.drop_state),
+        kept_state=tuple(arguments.keep_state),
         settings_patch=settings_patch,
         checkpoint_interval_s=arguments.checkpoint_interval_s,
         output_retention_s=arguments.output_retention_s,

@@ -119,13 +119,24 @@ class VersionInfo(msgspec.Struct, kw_only=True):
     digest: str  # of the code, its files and its parameters
     rolled_back_to: int | None = None  # set if a rollback created the version
     savepoint: SavepointInfo | None = None
+    is_pending: bool = False  # no coordinator has committed it yet
 
 
 class RollbackRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     expected_version: int  # the current one, so that a repeated request has no effect
     version: int
     restores_state: bool = False
-    dropped_state: tuple[str, ...] = ()  # state fields that the earlier code lacks, and that may be dropped
+    dropped_state: tuple[str, ...] = ()  # operators and state fields whose stored data may be dropped
+    kept_state: tuple[str, ...] = ()  # operators whose key is derived differently, with the same result
+    # Required with restores_state if RollbackPreview.deleted_partitions is not empty. Input that is gone is skipped.
+    accepts_deleted_partitions: bool = False
+
+
+class RollbackPreview(msgspec.Struct, kw_only=True):
+    removed_operators: list[str]
+    reset_operators: list[str]  # they start without state, or from the start of their input
+    # Partitions that appeared after the savepoint, and that were deleted or rotated since.
+    deleted_partitions: list[str]
 
 
 class OutputLocation(msgspec.Struct):

@@ -89,6 +89,9 @@ class ClusterClient:
     def roll_back_job(self, name: str, request: api.RollbackRequest) -> api.JobDetail:
         return self._send_request("POST", f"{_get_job_path(name)}/rollback", api.JobDetail, request)
 
+    def preview_rollback(self, name: str, request: api.RollbackRequest) -> api.RollbackPreview:
+        return self._send_request("POST", f"{_get_job_path(name)}/rollback/preview", api.RollbackPreview, request)
+
     def delete_job(self, name: str) -> api.JobDetail:
         return self._send_request("DELETE", _get_job_path(name), api.JobDetail)
 

@@ -22,6 +22,10 @@ class LoggedJob(NamedTuple):
     committed: CommittedJob
     operators_with_data: set[str]  # those with state segments, source offsets or committed output
 
+    def has_version(self, version: int) -> bool:
+        """Return whether the log has reached a version of the job's code. The metadata store can be ahead of it."""
+        return version == (self.committed.definition.version if self.committed.definition else 0)
+
 
 def record_change(record: JobRecord) -> JobRecord:
     """Return record as the successor of the one that a user's change was applied to."""
@@ -42,6 +46,7 @@ def build_definition(record: JobRecord) -> JobDefinition:
         restore_request_id=restore.request_id if restore else "",
         restore_version=restore.savepoint_version if restore else 0,
         is_deleted=is_deleted,
+        reset_versions=record.reset_versions,
     )
 
 

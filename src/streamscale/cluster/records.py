@@ -75,6 +75,8 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     shares: Shares = {}  # each subtask's fraction of its group's load
     node_speeds: dict[str, float] = {}  # of the placement's nodes whose speed is not 1; a later recovery uses them
     is_withdrawn: bool = False  # a more urgent rescale is needed; aborts this one unless its switch has begun
+    # Increases with each request of the job, which identifies one that a restored metadata store repeats. 0 is unknown.
+    request_number: int = 0
 
 
 class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -87,6 +89,8 @@ class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     # The --include and --exclude options, which the next submission keeps.
     included_paths: tuple[str, ...] = ()
     excluded_names: tuple[str, ...] = ()
+    # The sources and stateful operators that rollbacks have removed without --drop-state, each with its last version.
+    removed_operators: dict[str, int] | None = None
 
 
 class CodeVersion(msgspec.Struct, frozen=True):
@@ -123,9 +127,11 @@ class JobRecord(msgspec.Struct, frozen=True):
     job_id: str = ""  # random; a deleted and resubmitted job has a new one
     version: int = 0  # incremented by each change of program, and by each rollback
     restore: RestoreRequest | None = None
+    reset_versions: dict[str, int] = {}  # see JobDefinition
     change_count: int = 0  # of the changes that users have made
     change_ids: tuple[int, ...] = ()  # of the latest changes, which tell a descendant from a diverged record
     recovered_at_s: float = 0.0  # when the coordinator replaced an outdated record with the one in the log
+    refused_restore: RestoreRequest | None = None  # of the latest record that it replaced for lack of the savepoint
     # Read only by controllers.
     origin: VersionOrigin = VersionOrigin()
     versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first

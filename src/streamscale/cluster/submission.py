@@ -25,10 +25,11 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     initial_demand: JobDemand | None = None  # reserved until the job has been measured
     static_slots: float | None = None  # what the job would hold without autoscaling; 0 estimates it, the default
     dropped_state: tuple[str, ...] = ()  # operators and state fields whose stored data may be dropped
+    kept_state: tuple[str, ...] = ()  # operators whose key is derived differently, with the same result
     # Only recorded, for the next submission: how program.files were selected.
     included_paths: tuple[str, ...] = ()
     excluded_names: tuple[str, ...] = ()
-    # The graph that the current code builds now. It supplies the state schemas that an old record lacks.
+    # The graph that the current code builds now. It supplies the state schemas and keys that an old record lacks.
     previous_graph: JobGraph | None = None
 
 
@@ -45,3 +46,4 @@ class SourcePosition(msgspec.Struct):
     partitions: list[str]
     offsets: dict[int, int]
     states: dict[int, bytes]
+    later_partitions: list[str] = []  # that the job began to read after the savepoint

@@ -7,11 +7,13 @@ from dataclasses import dataclass, replace
 from numbers import Integral
 from typing import Any, NamedTuple, TypedDict, Unpack, get_args
 
+from msgspec import structs
 from numpy.typing import DTypeLike
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.engine.batch import Array, Batch, Key
 from streamscale.engine.connectors.base import Sink, Source
+from streamscale.engine.key_signatures import describe_key
 from streamscale.engine.operators.asynchronous import (
     DEFAULT_CONCURRENCY,
     DEFAULT_TIMEOUT_S,
@@ -104,7 +106,19 @@ class Job:
         return Stream(self, (Input(name),))
 
     def build_graph(self) -> JobGraph:
-        return JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
+        graph = JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
+        keys: dict[str, set[tuple[str, str]]] = {}
+        for vertex in self.vertices:
+            name, source = vertex.spec.name, vertex.implementation
+            keys[name] = {(name, describe_key(source.key_selector))} if isinstance(source, Source) else set()
+            for input_ in vertex.inputs:
+                new_key = input_.get_keys and describe_key(input_.get_keys)
+                keys[name] |= {(origin, new_key or key) for origin, key in keys[input_.upstream]}
+        operators = (
+            structs.replace(spec, key_signatures=tuple(sorted(keys[spec.name]))) if spec.is_stateful else spec
+            for spec in graph.operators
+        )
+        return JobGraph(tuple(operators), self.key_group_count)
 
 
 @dataclass(frozen=True)

@@ -45,6 +45,8 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     state_schema: str = ""
     # True for a sink that publishes committed output to an external system.
     publishes: bool = False
+    # Of a stateful operator: each source upstream, and how its records get their key. Empty before release 0.3.
+    key_signatures: tuple[tuple[str, str], ...] = ()
 
     @property
     def is_stateful(self) -> bool:

@@ -1,26 +1,83 @@
-"""Decides whether new code can keep what a job has stored. No I/O."""
+"""Decides what other code can keep of the data that a job has stored. No I/O. See journal/deployments.md."""
 
 import shlex
-from collections.abc import Collection, Iterator
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Iterator
+from typing import Literal, NamedTuple
 
+from streamscale.cluster.logged_records import LoggedJob
+from streamscale.cluster.records import JobRecord
 from streamscale.engine.state.schema import find_state_changes
 from streamscale.errors import InvalidInputError
-from streamscale.graph.spec import JobGraph
+from streamscale.graph.spec import JobGraph, OperatorSpec
 
 
 class DataLoss(NamedTuple):
+    # "return" is the addition of an operator whose data a rollback has removed.
+    kind: Literal["removal", "type", "key", "return"]
     operator: str
     path: str  # the argument of --drop-state that accepts it: the operator, or a field. Empty if none does
     description: str
 
-    @property
-    def is_removal(self) -> bool:
-        return self.path == self.operator
+
+class DataChange(NamedTuple):
+    dropped_fields: tuple[str, ...]
+    reset_operators: set[str]  # they lose their state or their offsets
+    removed_operators: dict[str, int]  # see VersionOrigin
+
+
+def plan_data_change(
+    record: JobRecord,
+    logged: LoggedJob,
+    graph: JobGraph,
+    dropped_paths: Collection[str],
+    kept_operators: Collection[str],
+    is_rollback: bool,
+) -> DataChange:
+    """Return the effect of replacing record.graph by graph. Raise InvalidInputError for a loss that is not accepted.
+
+    A rollback needs no --drop-state to remove operators, and keeps the offsets of sources. Their return needs it.
+    """
+    old_names, new_names = record.graph.operators_by_name.keys(), graph.operators_by_name.keys()
+    changes = list(find_data_losses(record.graph, graph))
+    # The old code can still store data before it stops. The savepoint keeps that of a removed operator, but a changed
+    # one would misread it.
+    is_stopped = record.desired_state != "running" and not logged.committed.deployment.assignment.placement
+    losses = list(_find_returning_operators(record, logged, graph, dropped_paths))
+    for loss in changes:
+        is_empty = logged.has_version(record.version) and loss.operator not in logged.operators_with_data
+        if loss.kind == "removal":
+            is_accepted = is_empty or is_rollback
+        else:
+            is_accepted = (is_empty and is_stopped) or (loss.kind == "key" and loss.operator in kept_operators)
+        if not is_accepted:
+            losses.append(loss)
+    dropped_fields = accept_data_losses(record.name, losses, dropped_paths)
+
+    removals = _select_operators_with_data(record.graph) - new_names
+    removed = get_removed_operators(record) | dict.fromkeys(sorted(removals) if is_rollback else (), record.version)
+    removed = {name: version for name, version in removed.items() if name not in {*new_names, *dropped_paths}}
+    reset_operators = {loss.operator for loss in losses if loss.kind in ("key", "return")}
+    reset_operators |= (new_names - old_names).intersection(dropped_paths)
+    reset_operators |= removals - (removed.keys() & record.graph.sources)
+    return DataChange(dropped_fields, reset_operators, removed)
+
+
+def get_removed_operators(record: JobRecord) -> dict[str, int]:
+    if record.origin.removed_operators is not None:
+        return record.origin.removed_operators
+    # Release 0.2 did not record them, and kept the offsets of every removed source.
+    versions = {name: code.version for code in record.versions for name in _select_operators_with_data(code.graph)}
+    return {name: version for name, version in versions.items() if name not in record.graph.operators_by_name}
+
+
+def plan_restore(record: JobRecord, graph: JobGraph) -> DataChange:
+    """Return the effect of restoring graph together with its savepoint."""
+    removed = get_removed_operators(record) | dict.fromkeys(_select_operators_with_data(record.graph), record.version)
+    return DataChange((), set(), {name: removed[name] for name in sorted(removed.keys() - graph.operators_by_name)})
 
 
 def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
-    """Yield the changes that would drop state, source offsets or a publication cursor, if there are any."""
+    """Yield the changes that would drop or misread state, source offsets or a publication cursor."""
     if old.key_group_count != new.key_group_count:
         raise InvalidInputError(
             f"key_groups changed from {old.key_group_count} to {new.key_group_count}, so the new code cannot keep the "
@@ -32,20 +89,71 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
         name, after = before.name, new.operators_by_name.get(before.name)
         subject = f"{before.kind} operator {name!r}"
         if after is None:
-            yield DataLoss(name, name, f"{subject} was removed or renamed")
+            yield DataLoss("removal", name, name, f"{subject} was removed or renamed")
         elif after.kind != before.kind:
-            yield DataLoss(name, "", f"{subject} became a {after.kind} operator, which needs a new name")
+            yield DataLoss("type", name, "", f"{subject} became a {after.kind} operator, which needs a new name")
         elif after.publishes != before.publishes:
-            yield DataLoss(name, name, f"{subject} no longer publishes to an external system")
-        else:
-            yield from (DataLoss(name, change.path, change.description) for change in find_state_changes(before, after))
+            yield DataLoss("removal", name, name, f"{subject} no longer publishes to an external system")
+        elif key_change := _describe_key_change(before, after):
+            yield DataLoss("key", name, name, f"the key of {subject} changed {key_change}")
+        if after and after.kind == before.kind:
+            yield from (DataLoss("type", name, *change) for change in find_state_changes(before, after))
 
 
 def accept_data_losses(job_name: str, losses: Collection[DataLoss], accepted_paths: Collection[str]) -> tuple[str, ...]:
     """Return the paths of the dropped fields. Raise InvalidInputError unless accepted_paths covers every loss."""
     if refused := [loss for loss in losses if not loss.path or loss.path not in accepted_paths]:
-        options = " ".join(f"--drop-state {shlex.quote(loss.path)}" for loss in refused if loss.path)
-        remedy = f". To drop that data, pass {options}" if options else ""
         descriptions = "; ".join(loss.description for loss in refused)
-        raise InvalidInputError(f"the code cannot keep the state of job {job_name!r}: {descriptions}{remedy}")
-    return tuple(loss.path for loss in losses if not loss.is_removal)
+        sentences = [f"the code cannot keep the state of job {job_name!r}: {descriptions}"]
+        if options := _format_options("--drop-state", (loss.path for loss in refused if loss.path)):
+            sentences.append(f"To drop that data, pass {options}")
+        if options := _format_options("--keep-state", (loss.operator for loss in refused if loss.kind == "key")):
+            sentences.append(f"If every record still gets the same key, pass {options}")
+        raise InvalidInputError(". ".join(sentences))
+    return tuple(loss.path for loss in losses if loss.kind == "type")
+
+
+def _find_returning_operators(
+    record: JobRecord, logged: LoggedJob, graph: JobGraph, dropped_paths: Collection[str]
+) -> Iterator[DataLoss]:
+    """Yield the added operators whose empty state or offsets do not match what the rest of the job has consumed."""
+    added = graph.operators_by_name.keys() - record.graph.operators_by_name
+    resumed_sources = added.intersection(logged.committed.offsets).difference(dropped_paths)
+    removed = get_removed_operators(record)
+    savepoints = {savepoint.version: savepoint for savepoint in logged.committed.savepoints}
+    for name in sorted(added - resumed_sources):
+        operator = graph.operators_by_name[name]
+        savepoint = savepoints.get(removed.get(name, -1))
+        if name in removed and (savepoint is None or savepoint.has_data(name)):
+            effect = "read its input again" if operator.kind == "source" else "start with empty state"
+            description = f"{operator.kind} operator {name!r} last ran in version {removed[name]}, and would {effect}"
+            if savepoint:
+                description += f" (`rollback --to {savepoint.version} --state` restores it)"
+            yield DataLoss("return", name, name, description)
+        elif sources := resumed_sources.intersection(source for source, _ in operator.key_signatures):
+            description = (
+                f"{operator.kind} operator {name!r} would start with empty state, but source {min(sources)!r} from its "
+                f"earlier offsets (--drop-state {min(sources)} drops those too)"
+            )
+            yield DataLoss("return", name, name, description)
+
+
+def _describe_key_change(before: OperatorSpec, after: OperatorSpec) -> str:
+    """Adding or removing an input changes no key. A graph of release 0.2 has no key signatures to compare."""
+    common_sources = sorted({source for source, _ in before.key_signatures} & dict(after.key_signatures).keys())
+    for selected in common_sources or [""]:
+        old, new = (
+            {signature for source, signature in spec.key_signatures if selected in (source, "")}
+            for spec in (before, after)
+        )
+        if old - new and new - old:
+            return f"from {min(old - new)} to {min(new - old)}"
+    return ""
+
+
+def _select_operators_with_data(graph: JobGraph) -> set[str]:
+    return {operator.name for operator in graph.operators if operator.is_stateful or operator.kind == "source"}
+
+
+def _format_options(option: str, values: Iterable[str]) -> str:
+    return " ".join(f"{option} {shlex.quote(value)}" for value in values)

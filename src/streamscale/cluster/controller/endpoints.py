@@ -191,8 +191,8 @@ async def submit_job(leader: Leader, name: str, body: SubmitRequest) -> api.JobD
     validate_name("job name", name)
     if name in leader.external.jobs:
         raise InvalidInputError(f"job name {name!r} is used by a job on another backend")
-    if description := await leader.upgrades.submit_code(name, body):
-        _record_user_action(leader, name, "submit", description)
+    if entry := await leader.upgrades.submit_code(name, body):
+        leader.archive.add_entry(name, entry)
     return await get_job(leader, name)
 
 
@@ -219,9 +219,15 @@ async def get_source_positions(leader: Leader, name: str, version: str) -> dict[
 @register_endpoint("POST", "/jobs/{name}/rollback")
 async def roll_back_job(leader: Leader, name: str, body: api.RollbackRequest) -> api.JobDetail:
     """Run an earlier version of a job's code, optionally from the state and offsets that it left."""
-    if description := await leader.upgrades.roll_back(await _read_record(leader, name), body):
-        _record_user_action(leader, name, "rollback", description)
+    if entry := await leader.upgrades.roll_back(await _read_record(leader, name), body):
+        leader.archive.add_entry(name, entry)
     return await get_job(leader, name)
+
+
+@register_endpoint("POST", "/jobs/{name}/rollback/preview")
+async def preview_rollback(leader: Leader, name: str, body: api.RollbackRequest) -> api.RollbackPreview:
+    """Get the effect of a rollback, or its refusal, without changing the job."""
+    return (await leader.upgrades.plan_rollback(await _read_record(leader, name), body)).preview
 
 
 @register_endpoint("DELETE", "/jobs/{name}")
@@ -257,7 +263,9 @@ async def update_settings(leader: Leader, name: str, body: dict[str, Any]) -> Jo
     else:
 
         def transform_record(record: JobRecord) -> JobRecord:
-            return replace(record, settings=patch_settings(record.settings, body, get_submitted_graph(record)))
+            changed = replace(record, settings=patch_settings(record.settings, body, get_submitted_graph(record)))
+            leader.upgrades.validate_bounds(record, changed)
+            return changed
 
         is_changed = await _update_job(leader, name, transform_record)
         settings = leader.table.jobs[name].record.settings

@@ -1,5 +1,7 @@
 """Validates users' changes to a job, and applies them to its record. No I/O."""
 
+from collections.abc import Collection
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -8,10 +10,20 @@ from msgspec.structs import replace
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings, get_group_bounds, validate_settings
 from streamscale.checkpoint.manifest import Bounds
-from streamscale.cluster.records import CodeVersion, JobRecord, ProgramRef, VersionOrigin, apply_bounds, get_bounds
+from streamscale.cluster.records import (
+    CodeVersion,
+    JobRecord,
+    JobSummary,
+    ProgramRef,
+    VersionOrigin,
+    apply_bounds,
+    get_bounds,
+)
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import InvalidInputError
+from streamscale.graph.fitting import count_subtasks_for_state
 from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.demand import NodeCapacity
 
 CHECKPOINT_INTERVAL_RANGE_S = (0.01, 3600.0)
 MAX_VERSION_COUNT = 5  # earlier versions of the code that a record keeps
@@ -58,9 +70,15 @@ def get_current_version(record: JobRecord) -> CodeVersion:
     return CodeVersion(record.version, record.program, get_submitted_graph(record), record.origin)
 
 
-def apply_code(record: JobRecord, program: ProgramRef, graph: JobGraph, origin: VersionOrigin) -> JobRecord:
-    """Return record running the given code. A new program, or a rollback, is a new version."""
-    if program != record.program or origin.rolled_back_to is not None:
+def apply_code(
+    record: JobRecord,
+    program: ProgramRef,
+    graph: JobGraph,
+    origin: VersionOrigin,
+    reset_operators: Collection[str] = (),
+) -> JobRecord:
+    """Return record running the given code. A new program, a reset or a rollback is a new version."""
+    if program != record.program or origin.rolled_back_to is not None or reset_operators:
         versions = (*record.versions, get_current_version(record)) if record.program.path else ()
         record = replace(record, version=record.version + 1, versions=versions[-MAX_VERSION_COUNT:], origin=origin)
     record = replace(
@@ -71,8 +89,34 @@ def apply_code(record: JobRecord, program: ProgramRef, graph: JobGraph, origin: 
         origin=replace(record.origin, included_paths=origin.included_paths, excluded_names=origin.excluded_names),
         submitted_bounds=get_bounds(graph),
         manual_parallelism=None,
+        reset_versions=record.reset_versions | dict.fromkeys(sorted(reset_operators), record.version),
     )
     return replace(record, graph=apply_bounds(graph, get_changed_bounds(record)))
+
+
+def keep_bounds_pending(previous: JobRecord, record: JobRecord) -> JobRecord:
+    """Return record without the bounds that no rescale has applied to previous. They would leave it unplaced."""
+    effective, expected = get_bounds(previous.graph), get_bounds(record.graph)
+    names = [name for name, bounds in get_changed_bounds(previous).items() if expected.get(name) == bounds]
+    with suppress(InvalidInputError):  # New code can put operators with disjoint bounds in one forward group.
+        return replace(record, graph=apply_bounds(record.graph, {name: effective[name] for name in names}))
+    return record
+
+
+def validate_bounds_fit(
+    previous: JobRecord, record: JobRecord, summary: JobSummary | None, capacity: NodeCapacity
+) -> None:
+    """Refuse new bounds that would force a forward group's state onto fewer disks than it needs."""
+    if (previous.submitted_bounds, previous.settings.bounds) == (record.submitted_bounds, record.settings.bounds):
+        return
+    for name, group in apply_bounds(record.graph, get_changed_bounds(record)).groups.items():
+        if summary and group.max_parallelism < len(summary.placement.get(name, ())):
+            state_bytes = summary.state_bytes.get(name, 0)
+            if group.max_parallelism < (min_count := count_subtasks_for_state(state_bytes, capacity.disk_bytes)):
+                raise InvalidInputError(
+                    f"the bounds of {name!r} allow {group.max_parallelism} subtasks, but its {state_bytes >> 20} MiB "
+                    f"of state need {min_count} to fit on disks of {capacity.disk_bytes >> 20} MiB"
+                )
 
 
 def restrict_settings(settings: JobSettings, graph: JobGraph) -> JobSettings:

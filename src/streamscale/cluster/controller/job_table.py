@@ -101,3 +101,7 @@ class JobTable:
             )
             notice = HistoryEntry(entry_id=f"record-{time_s}", time_s=time_s, action="recovery", reason=reason)
             self._archive.add_entry(name, notice)
+        restore = self.jobs[name].record.refused_restore
+        if restore and (rollback := self._archive.get_entry(name, restore.request_id)):
+            reason = f"the savepoint of version {restore.savepoint_version} expired before a coordinator could apply it"
+            self._archive.add_entry(name, msgspec.structs.replace(rollback, outcome="aborted", outcome_reason=reason))

@@ -67,7 +67,7 @@ class Leader:
         self.archive = Archive(store, term.revision)
         self.table = JobTable(term, self.archive)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, tasks)
-        self.upgrades = Upgrades(self.table, store)
+        self.upgrades = Upgrades(self.table, store, lambda: self.driver.loop.settings.node_capacity)
         self.external = ExternalJobs(term, self.archive)
         self.static_slots = 0.0  # see compute_static_slots
         self._loop_lock = asyncio.Lock()

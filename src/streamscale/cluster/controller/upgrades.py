@@ -2,10 +2,10 @@
 
 import asyncio
 import time
-import uuid
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -13,10 +13,23 @@ from msgspec.structs import replace
 from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster import api
-from streamscale.cluster.controller.compatibility import accept_data_losses, find_data_losses
-from streamscale.cluster.controller.job_changes import apply_code, apply_options, get_current_version, restrict_settings
+from streamscale.cluster.controller.compatibility import (
+    DataChange,
+    get_removed_operators,
+    plan_data_change,
+    plan_restore,
+)
+from streamscale.cluster.controller.job_changes import (
+    apply_code,
+    apply_options,
+    get_current_version,
+    keep_bounds_pending,
+    restrict_settings,
+    validate_bounds_fit,
+)
 from streamscale.cluster.controller.job_table import JobTable
-from streamscale.cluster.logged_records import load_logged_job, recover_record
+from streamscale.cluster.decision_history import create_entry
+from streamscale.cluster.logged_records import LoggedJob, load_logged_job, recover_record
 from streamscale.cluster.records import (
     PROGRAM_PREFIX,
     CodeVersion,
@@ -29,9 +42,11 @@ from streamscale.cluster.records import (
     encode_program,
 )
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
+from streamscale.engine.connectors.base import DELETED_OFFSET
 from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
+from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
 
 # A savepoint is offered only while it will outlast the restore.
@@ -39,54 +54,65 @@ SAVEPOINT_EXPIRY_MARGIN_S = 3600.0
 DIGEST_LENGTH = 12
 
 
-class Upgrades:
-    """submit_code and roll_back return a sentence for the job's history, or "" if nothing changed."""
+class _Rollback(NamedTuple):
+    preview: api.RollbackPreview
+    target: CodeVersion
+    program: JobProgram
+    change: DataChange
 
-    def __init__(self, table: JobTable, store: ObjectStore) -> None:
+
+class Upgrades:
+    """submit_code and roll_back return an entry for the job's history, or None if nothing changed."""
+
+    def __init__(self, table: JobTable, store: ObjectStore, get_node_capacity: Callable[[], NodeCapacity]) -> None:
         self._table = table
         self._store = store
+        self._get_node_capacity = get_node_capacity
         # By job. A change is checked against one version, and deletes programs that a concurrent one might need.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-    async def submit_code(self, name: str, request: SubmitRequest) -> str:
+    async def submit_code(self, name: str, request: SubmitRequest) -> api.HistoryEntry | None:
         async with self._locks.setdefault(name, asyncio.Lock()):
             if (base := await self._table.read_record(name)) is None:
                 shard = choose_shard(name, request.graph, self._table.job_counts)
                 base = JobRecord(name, request.graph, ProgramRef(""), shard, submitted_at_s=time.time())
                 base = await asyncio.to_thread(recover_record, self._store, base)
                 await self._require_parameters(base, request.program)
-            dropped_state = _inherit_dropped_state(base, request) + await self._check_compatibility(base, request)
+            change = DataChange((), set(), get_removed_operators(base))
+            if (completed := _complete_graph(base, request.previous_graph)).graph != request.graph:
+                logged, dropped, kept = await self._load_job(base), request.dropped_state, request.kept_state
+                change = plan_data_change(completed, logged, request.graph, dropped, kept, is_rollback=False)
+            dropped_state = _inherit_dropped_state(base, request) + change.dropped_fields
             program, content = encode_program(replace(request.program, dropped_state=dropped_state), name)
             origin = VersionOrigin(
                 time.time(),
                 dropped_state=dropped_state,
                 included_paths=request.included_paths,
                 excluded_names=request.excluded_names,
+                removed_operators=change.removed_operators,
             )
-            record = await self._deploy_code(
-                base, content, lambda record: apply_code(apply_options(record, request), program, request.graph, origin)
-            )
-            if record is None:
-                return ""
-            return f"A user submitted {request.program.file_name}: version {record.version}, {_get_digest(program)}."
 
-    async def roll_back(self, base: JobRecord, request: api.RollbackRequest) -> str:
+            def transform_record(record: JobRecord) -> JobRecord:
+                record = apply_options(_complete_graph(record, request.previous_graph), request)
+                return apply_code(record, program, request.graph, origin, change.reset_operators)
+
+            if (record := await self._deploy_code(base, content, transform_record)) is None:
+                return None
+            reason = f"A user submitted {request.program.file_name}: version {record.version}, {_get_digest(program)}."
+            return create_entry(time.time(), "submit", reason)
+
+    async def roll_back(self, base: JobRecord, request: api.RollbackRequest) -> api.HistoryEntry | None:
         """Operators that were added since request.version are removed. The new savepoint keeps their state."""
         async with self._locks.setdefault(base.name, asyncio.Lock()):
             outcome = (request.expected_version + 1, request.version, request.restores_state)
             if (base.version, base.origin.rolled_back_to, base.origin.has_restored_state) == outcome:
-                return ""
-            _require_version(base, request.expected_version)
-            target = _find_version(base, base.versions, request.version)
-            program, restore = (await self.read_submission(base, target.version)).program, base.restore
-            if request.restores_state:
-                await self.read_positions(base, target.version)  # raises unless there is a savepoint
-                restore = RestoreRequest(uuid.uuid4().hex, target.version)
-            else:
-                losses = [loss for loss in find_data_losses(base.graph, target.graph) if not loss.is_removal]
-                dropped_paths = accept_data_losses(base.name, losses, request.dropped_state)
-                dropped_paths += _select_uncomparable_fields(target.graph, request.dropped_state)
-                program = replace(program, dropped_state=base.origin.dropped_state + dropped_paths)
+                return None
+            preview, target, program, change = await self.plan_rollback(base, request)
+            if preview.deleted_partitions and not request.accepts_deleted_partitions:
+                raise InvalidInputError(
+                    f"input after the savepoint was deleted or rotated: {', '.join(preview.deleted_partitions)}. "
+                    "Set accepts_deleted_partitions to continue with the input that is left"
+                )
             reference, content = encode_program(program, base.name)
             origin = replace(
                 target.origin,
@@ -94,40 +120,70 @@ class Upgrades:
                 rolled_back_to=target.version,
                 has_restored_state=request.restores_state,
                 dropped_state=program.dropped_state,
+                removed_operators=change.removed_operators,
             )
+            subject = "code, state and offsets" if request.restores_state else "code"
+            reason = f"A user restored the {subject} of version {target.version}, as version {base.version + 1}."
+            entry = create_entry(time.time(), "rollback", reason)
 
             def transform_record(record: JobRecord) -> JobRecord:
-                settings = restrict_settings(record.settings, target.graph)
-                record = replace(record, settings=settings, restore=restore, initial_demand=None)
-                return apply_code(record, reference, target.graph, origin)
+                if request.restores_state:
+                    record = replace(record, restore=RestoreRequest(entry.entry_id, target.version), reset_versions={})
+                record = replace(record, settings=restrict_settings(record.settings, target.graph), initial_demand=None)
+                return apply_code(record, reference, target.graph, origin, change.reset_operators)
 
             await self._deploy_code(base, content, transform_record)
-            subject = "code, state and offsets" if request.restores_state else "code"
-            return f"A user restored the {subject} of version {target.version}, as version {base.version + 1}."
+            return entry
+
+    async def plan_rollback(self, base: JobRecord, request: api.RollbackRequest) -> _Rollback:
+        """Raise InvalidInputError if the rollback would be refused."""
+        _require_version(base, request.expected_version)
+        target, logged = _find_version(base, base.versions, request.version), await self._load_job(base)
+        program, deleted_partitions = (await self.read_submission(base, target.version)).program, []
+        if request.restores_state:
+            change, committed = plan_restore(base, target.graph), logged.committed
+            for source, position in _select_positions(base, logged, target).items():
+                indexes = {name: index for index, name in enumerate(committed.partitions.get(source, ()))}
+                deleted_partitions += [
+                    f"{source}/{name}"
+                    for name in position.later_partitions
+                    if committed.offsets.get(source, {}).get(indexes[name]) == DELETED_OFFSET
+                ]
+        else:
+            dropped, kept = request.dropped_state, request.kept_state
+            change = plan_data_change(base, logged, target.graph, dropped, kept, is_rollback=True)
+            dropped_paths = change.dropped_fields + _select_uncomparable_fields(target.graph, dropped)
+            program = replace(program, dropped_state=base.origin.dropped_state + dropped_paths)
+        restricted = replace(base, settings=restrict_settings(base.settings, target.graph))
+        self.validate_bounds(base, apply_code(restricted, target.program, target.graph, target.origin))
+        names = target.graph.operators_by_name.keys()
+        preview = api.RollbackPreview(
+            removed_operators=sorted(base.graph.operators_by_name.keys() - names),
+            reset_operators=sorted(change.reset_operators & names),
+            deleted_partitions=deleted_partitions,
+        )
+        return _Rollback(preview, target, program, change)
+
+    def validate_bounds(self, previous: JobRecord, record: JobRecord) -> None:
+        job = self._table.jobs.get(record.name)
+        validate_bounds_fit(previous, record, job.summary if job else None, self._get_node_capacity())
 
     async def list_versions(self, record: JobRecord) -> list[api.VersionInfo]:
-        committed = (await asyncio.to_thread(load_logged_job, self._store, record)).committed
+        logged = await self._load_job(record)
         return [
             api.VersionInfo(
                 version=code.version,
                 deployed_at_s=code.origin.deployed_at_s or record.submitted_at_s,
                 digest=_get_digest(code.program),
                 rolled_back_to=code.origin.rolled_back_to,
-                savepoint=_describe_savepoint(committed, code.version),
+                savepoint=_describe_savepoint(logged.committed, code.version),
+                is_pending=code.version == record.version and not logged.has_version(record.version),
             )
             for code in (*record.versions, get_current_version(record))
         ]
 
     async def read_positions(self, record: JobRecord, version: int) -> dict[str, SourcePosition]:
-        for savepoint in (await asyncio.to_thread(load_logged_job, self._store, record)).committed.savepoints:
-            if savepoint.version == version and _is_restorable(savepoint):
-                return {
-                    name: SourcePosition(
-                        names, savepoint.offsets.get(name, {}), savepoint.partition_states.get(name, {})
-                    )
-                    for name, names in savepoint.partitions.items()
-                }
-        raise NotFoundError(f"version {version} of job {record.name!r} has no savepoint")
+        return _select_positions(record, await self._load_job(record), _find_version(record, record.versions, version))
 
     async def read_submission(self, record: JobRecord, version: int) -> StoredSubmission:
         code = _find_version(record, (*record.versions, get_current_version(record)), version)
@@ -160,19 +216,8 @@ class Upgrades:
                 f"of it; pass its parameters again: {', '.join(missing_names)}"
             )
 
-    async def _check_compatibility(self, record: JobRecord, request: SubmitRequest) -> tuple[str, ...]:
-        """Return the paths of the fields that the submission drops."""
-        if losses := list(find_data_losses(_complete_schemas(record.graph, request.previous_graph), request.graph)):
-            logged = await asyncio.to_thread(load_logged_job, self._store, record)
-            # The old code can still store data before it stops. The savepoint keeps that of a removed operator, but
-            # a changed one would misread it.
-            is_stopped = record.desired_state != "running" and not logged.committed.deployment.assignment.placement
-            losses = [
-                loss
-                for loss in losses
-                if loss.operator in logged.operators_with_data or not (loss.is_removal or is_stopped)
-            ]
-        return accept_data_losses(record.name, losses, request.dropped_state)
+    async def _load_job(self, record: JobRecord) -> LoggedJob:
+        return await asyncio.to_thread(load_logged_job, self._store, record)
 
     async def _deploy_code(
         self, base: JobRecord, program_content: bytes, transform: Callable[[JobRecord], JobRecord]
@@ -181,7 +226,8 @@ class Upgrades:
 
         def transform_record(record: JobRecord | None) -> JobRecord:
             _require_version(record or base, base.version)
-            return transform(record or base)
+            self.validate_bounds(record or base, changed := transform(record or base))
+            return keep_bounds_pending(record or base, changed)
 
         # A refused change stores nothing.
         await asyncio.to_thread(self._store.put, transform_record(base).program.path, program_content)
@@ -226,12 +272,38 @@ def _select_uncomparable_fields(graph: JobGraph, paths: tuple[str, ...]) -> tupl
     return tuple(path for path in paths if path.startswith(prefixes))
 
 
-def _complete_schemas(stored: JobGraph, rebuilt: JobGraph | None) -> JobGraph:
-    schemas = {operator.name: operator.state_schema for operator in (rebuilt or stored).operators}
+def _complete_graph(record: JobRecord, rebuilt: JobGraph | None) -> JobRecord:
+    """Return record with the descriptions of state that an earlier release did not store."""
+    if rebuilt is None:
+        return record
     operators = (
-        replace(each, state_schema=each.state_schema or schemas.get(each.name, "")) for each in stored.operators
+        replace(
+            each,
+            state_schema=each.state_schema or other.state_schema,
+            key_signatures=each.key_signatures or other.key_signatures,
+        )
+        for each in record.graph.operators
+        for other in [rebuilt.operators_by_name.get(each.name, each)]
     )
-    return JobGraph(tuple(operators), stored.key_group_count)
+    return replace(record, graph=JobGraph(tuple(operators), record.graph.key_group_count))
+
+
+def _select_positions(record: JobRecord, logged: LoggedJob, code: CodeVersion) -> dict[str, SourcePosition]:
+    if not logged.has_version(record.version):
+        raise InvalidInputError(
+            f"no coordinator has committed version {record.version} of job {record.name!r} yet, which can replace a "
+            "savepoint; try again when it runs"
+        )
+    for savepoint in logged.committed.savepoints:
+        if savepoint.version == code.version and _is_restorable(savepoint):
+            positions = {}
+            for source in code.graph.sources:
+                known = set(names := savepoint.partitions.get(source, []))
+                later = [name for name in logged.committed.partitions.get(source, ()) if name not in known]
+                offsets, states = savepoint.offsets.get(source, {}), savepoint.partition_states.get(source, {})
+                positions[source] = SourcePosition(names, offsets, states, later)
+            return positions
+    raise NotFoundError(f"version {code.version} of job {record.name!r} has no savepoint")
 
 
 def _is_restorable(savepoint: Savepoint) -> bool:

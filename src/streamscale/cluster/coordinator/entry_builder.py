@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
-import msgspec
+from msgspec.structs import replace
 
 from streamscale.checkpoint.manifest import DefinitionChange, JobCommit, JobDefinition, Manifest
 from streamscale.checkpoint.shard_state import ShardState
@@ -27,9 +27,9 @@ class EntryBuilder:
         self._unconfirmed_counts = Counter[str]()
 
     def admit_record(self, record: JobRecord) -> bool:
-        """Queue a changed record ahead of every commit that acts on it. Return False if the log has a later one."""
+        """Queue a changed record ahead of every commit that acts on it. Return False if the logged one stays."""
         logged = self._definitions.get(record.name)
-        if logged and is_outdated(record, logged):
+        if logged and (is_outdated(record, logged) or self._lacks_savepoint(record, logged)):
             self.outdated_names.add(record.name)
             return False
         if record.desired_state == "deleted":
@@ -41,11 +41,13 @@ class EntryBuilder:
     def correct_record(self, record: JobRecord) -> JobRecord | None:
         """Return what the metadata store should hold instead of record, according to the committed entries."""
         logged = self._state.get_job(record.name).definition
-        if logged is None or not is_outdated(record, logged):
-            return record
-        if logged.is_deleted:
-            return None
-        return msgspec.structs.replace(decode_record(logged.record, JobRecord), recovered_at_s=self._get_time_s())
+        if logged and is_outdated(record, logged):
+            if logged.is_deleted:
+                return None
+            return replace(decode_record(logged.record, JobRecord), recovered_at_s=self._get_time_s())
+        if logged and self._lacks_savepoint(record, self._definitions[record.name]):
+            return replace(decode_record(logged.record, JobRecord), refused_restore=record.restore)
+        return record
 
     def take_content(self) -> tuple[list[JobCommit], list[DefinitionChange]]:
         self._collect_commits()
@@ -61,6 +63,16 @@ class EntryBuilder:
         self._unconfirmed_counts.subtract(commit.job for commit in entry.commits)
         self.outdated_names.update(
             change.definition.job for change in entry.definitions if change.definition.is_deleted
+        )
+
+    def _lacks_savepoint(self, record: JobRecord, logged: JobDefinition) -> bool:
+        """Return whether record asks for a restore that cannot be applied. Its code must then not run either."""
+        restore = record.restore
+        if restore is None or restore.request_id == logged.restore_request_id or record.desired_state == "deleted":
+            return False
+        return not any(
+            savepoint.version == restore.savepoint_version and savepoint.expires_at_s > self._get_time_s()
+            for savepoint in self._state.get_job(record.name).savepoints
         )
 
     def _collect_commits(self) -> None:

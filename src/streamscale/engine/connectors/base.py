@@ -68,6 +68,8 @@ class Source(ABC):
     skips_deleted_input: bool = False
     # True orders the records of different partitions by event time, instead of by partition index in each epoch.
     merges_by_event_time: bool = False
+    # The field name or function that gives each record its key, if it is an option. A deployment detects its change.
+    key_selector: object = None
 
     @abstractmethod
     def list_partitions(self) -> Sequence[str]:

@@ -60,7 +60,7 @@ class JsonSource(Source):
         self.skips_deleted_input = skip_deleted
         self.merges_by_event_time = time is not None
         self._clock = EventClock()
-        self._key = key
+        self._key = self.key_selector = key
         self._time = time
         self._time_format = time_format or "iso"
         self._schema = schema
