@@ -4,11 +4,13 @@
 STATELESS_EPOCH_COST_S = 0.0003
 STATEFUL_EPOCH_COST_S = 0.002
 REWRITTEN_BYTE_COST_US = 0.011  # for each byte of state_update_bytes
-# The coordinator shortens epochs until one passes through all stages in this time, within EPOCH_RATE_RANGE.
+# The coordinator shortens epochs until one passes through all stages in this time.
 PIPELINE_LATENCY_S = 0.5
-EPOCH_RATE_RANGE = (1.0, 5.0)  # epochs per second
-# The busy fraction that the busiest worker reaches under backlog.
-MAX_BUSY_FRACTION = 0.98
+MAX_EPOCH_S = 1.0
+# The shortest epoch grows with a job's workers, within MIN_EPOCH_RANGE_S.
+EPOCH_S_PER_WORKER = 0.005
+MIN_EPOCH_RANGE_S = (0.1, 0.2)
+EXCHANGE_S_PER_SUBTASK = 0.0001  # a sender serves the subtasks of the next stage in turn
 COMMIT_LATENCY_S = 0.05
 # In multiples of store_latency_s: the slowest node's upload, the manifest, and a reader's requests.
 COMMIT_STORE_LATENCIES = 5
@@ -16,7 +18,6 @@ COMMIT_STORE_LATENCIES = 5
 GAUGE_WINDOW_S = 3.0
 
 RESERVE_S = 0.3  # reservations at the agents, and the start of new workers
-PREFETCH_NETWORK_SHARE = 0.8
 SWITCH_PAUSE_S = 0.02
 RESCALE_COMMIT_S = 0.4  # from the switch to the first checkpoint of the new generation
 # Prefetch that has not caught up after this multiple of its first round switches with a longer pause.

@@ -8,16 +8,13 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from streamscale.cluster.coordinator.prefetch import MAX_PEER_COPY_BYTES
 from streamscale.control.actions import PlacementAction
-from streamscale.graph.assignment import Assignment, Placement, Shares
-from streamscale.graph.balancing import (
-    KeyGroupStats,
-    build_assignment,
-    build_recovery_assignment,
-    find_moved_key_groups,
-)
+from streamscale.graph.assignment import Assignment, Placement, Shares, Slot
+from streamscale.graph.balancing import KeyGroupStats, build_assignment, build_recovery_assignment
 from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scenario.curve import Floats
+from streamscale.scenario.demand import KEY_OVERHEAD_BYTES
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.measurements import RescaleMeasurement
 from streamscale.scenario.model import ScenarioJob
@@ -27,6 +24,7 @@ from streamscale.scenario.simulator.dataflow import Dataflow
 from streamscale.scenario.simulator.nodes import NodePool
 from streamscale.scenario.simulator.skew import get_key_group_weights
 from streamscale.scenario.simulator.topology import sum_by_index
+from streamscale.scenario.simulator.transfers import StateTransfer, TransferCost, estimate_cost, sum_by_node
 from streamscale.scheduler.admission import Reservation, find_refusal
 from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
@@ -36,6 +34,7 @@ from streamscale.scheduler.demand import (
     WeightedPlacement,
     get_worker_slots,
 )
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 from streamscale.scheduler.recovery import find_state_overflow, place_lost_subtasks
 
 RECOVERY_RETRY_S = 1.0
@@ -111,13 +110,13 @@ class Coordinator:
             job.last_generation, action.placement, key_group_count, job.assignment, stats, action.shares
         )
         assignment = msgspec.structs.replace(assignment, node_speeds=action.node_speeds)
-        previous = None if self._restarts_to_rescale else job.assignment
-        loaded_bytes = self._sum_by_new_owner(job, previous, assignment, self._dataflow.state_bytes)
-        load_s = max(loaded_bytes.values(), default=0.0) / self._bytes_per_s
+        transfer = self._build_transfer(job, None if self._restarts_to_rescale else job.assignment, assignment)
+        loaded_bytes = sum_by_node(transfer.sum_by_worker(self._sum_state_bytes(job)))
         if self._restarts_to_rescale:
-            prefetch_s, pause_s = 0.0, constants.RESTART_S + load_s
+            prefetch_s, pause_s = 0.0, constants.RESTART_S + self._estimate_cost(job, transfer, {}).duration_s
         else:
-            prefetch_s, pause_s = self._estimate_live_transfer(job, assignment, load_s)
+            is_slow = min(action.node_speeds.values(), default=1.0) < SLOW_NODE_SPEED
+            prefetch_s, pause_s = self._start_prefetch(job, transfer, may_copy_from_peers=not is_slow)
         switch_s = math.ceil((now_s + constants.RESERVE_S + prefetch_s) / self._interval_s) * self._interval_s
         finished_s = switch_s + pause_s + constants.RESCALE_COMMIT_S
         measurement = RescaleMeasurement(
@@ -130,8 +129,7 @@ class Coordinator:
         def switch_owners() -> None:
             if job.rescale is rescale:
                 self._dataflow.pause_job(job.index, self._clock.now_s + pause_s)
-                self._dataflow.layout.set_assignment(job.index, assignment, self._nodes.indexes)
-                self._dataflow.reset_counters(job.index)
+                self._dataflow.set_assignment(job.index, assignment, self._nodes.indexes)
                 rescale.loaded_bytes = {}
                 job.is_running = False
 
@@ -151,7 +149,8 @@ class Coordinator:
             job.rescale.measurement.finished_s = now_s
             self._end_rescale(job, job.rescale)
         job.attempt, job.is_running = job.attempt + 1, False
-        assignment, restore_s = job.assignment, 0.0
+        self._dataflow.roll_back(job.index)
+        assignment = job.assignment
         if not job.get_node_ids() <= self._nodes.views.keys():
             target = self._place_lost_subtasks(job)
             if target is None:
@@ -163,11 +162,22 @@ class Coordinator:
             assignment = build_recovery_assignment(
                 job.last_generation, target.placement, target.shares, job.assignment, self._get_key_group_stats(job)
             )
-            loaded_bytes = self._sum_by_new_owner(job, job.assignment, assignment, self._dataflow.state_bytes)
-            restore_s = max(loaded_bytes.values(), default=0.0) / self._bytes_per_s
+        # New owners load the rows before they start, and download the values while they run.
+        transfer = self._build_transfer(job, job.assignment, assignment)
+        key_counts = transfer.sum_by_worker(self._count_keys(job))
+        row_bytes = {slot: count * KEY_OVERHEAD_BYTES for slot, count in key_counts.items()}
+        restore_s = estimate_cost(row_bytes, key_counts, {}, self._bytes_per_s).duration_s
+        worker_bytes = transfer.sum_by_worker(self._sum_state_bytes(job))
+        download = estimate_cost(
+            {slot: max(0.0, size_bytes - row_bytes[slot]) for slot, size_bytes in worker_bytes.items()},
+            dict.fromkeys(worker_bytes, 0.0),
+            self._dataflow.get_busy_fractions(job.index),
+            self._bytes_per_s,
+        )
+        resume_s = now_s + delay_s + constants.RECOVERY_S + restore_s
         self._deploy_assignment(job, assignment)
-        # On average, half a checkpoint interval of work is rolled back.
-        self._dataflow.pause_job(job.index, now_s + delay_s + constants.RECOVERY_S + restore_s + self._interval_s / 2)
+        self._dataflow.pause_job(job.index, resume_s)
+        self._dataflow.start_transfer(job.index, resume_s, download)
         self._clock.call_at(self._dataflow.paused_until_s[job.index], partial(self._finish_recovery, job, job.attempt))
 
     def measure_nodes(self) -> tuple[Floats, Floats, Floats]:
@@ -205,8 +215,7 @@ class Coordinator:
 
     def _deploy_assignment(self, job: RunningJob, assignment: Assignment) -> None:
         job.assignment = assignment
-        self._dataflow.layout.set_assignment(job.index, assignment, self._nodes.indexes)
-        self._dataflow.reset_counters(job.index)
+        self._dataflow.set_assignment(job.index, assignment, self._nodes.indexes)
         self.changed_jobs.add(job.spec.name)
 
     def _sum_by_group(self, job: RunningJob, operator_values: Floats) -> dict[str, float]:
@@ -231,29 +240,37 @@ class Coordinator:
     def _sum_state_bytes(self, job: RunningJob) -> dict[str, int]:
         return {name: int(size) for name, size in self._sum_by_group(job, self._dataflow.state_bytes).items()}
 
-    def _sum_by_new_owner(
-        self, job: RunningJob, previous: Assignment | None, assignment: Assignment, operator_values: Floats
-    ) -> dict[str, float]:
-        """Divide operator_values evenly among key groups, and sum those that move by the receiving node's ID."""
-        totals: dict[str, float] = defaultdict(float)
-        for name, value in self._sum_by_group(job, operator_values).items():
-            if value:
-                owners = assignment.get_owners(name)
-                counts = np.bincount(owners[find_moved_key_groups(previous, assignment, name)] if previous else owners)
-                for slot, count in zip(assignment.placement[name], counts.tolist(), strict=False):
-                    totals[slot.node_id] += value * count / len(owners)
-        return totals
+    def _count_keys(self, job: RunningJob) -> dict[str, float]:
+        return self._sum_by_group(job, self._dataflow.count_keys())
 
-    def _estimate_live_transfer(self, job: RunningJob, assignment: Assignment, load_s: float) -> tuple[float, float]:
+    def _build_transfer(self, job: RunningJob, previous: Assignment | None, target: Assignment) -> StateTransfer:
+        return StateTransfer(previous, target, [name for name, size in self._sum_state_bytes(job).items() if size])
+
+    def _estimate_cost(
+        self, job: RunningJob, transfer: StateTransfer, busy_fractions: dict[Slot, float], from_peers: bool = False
+    ) -> TransferCost:
+        worker_bytes = transfer.sum_by_worker(self._sum_state_bytes(job), from_peers)
+        key_counts = transfer.sum_by_worker(self._count_keys(job), from_peers)
+        return estimate_cost(worker_bytes, key_counts, busy_fractions, self._bytes_per_s)
+
+    def _start_prefetch(
+        self, job: RunningJob, transfer: StateTransfer, may_copy_from_peers: bool
+    ) -> tuple[float, float]:
         """Return (prefetch_s, pause_s). Each prefetch round loads what changed during the previous one."""
-        change_rates = self._dataflow.input_rates * self._dataflow.workload.update_bytes
-        node_rates = self._sum_by_new_owner(job, job.assignment, assignment, change_rates)
+        dataflow = self._dataflow
+        copied_bytes = max(transfer.sum_by_worker(self._sum_state_bytes(job), True).values(), default=0.0)
+        from_peers = may_copy_from_peers and copied_bytes <= MAX_PEER_COPY_BYTES
+        load_s, cpu_s = self._estimate_cost(job, transfer, dataflow.get_busy_fractions(job.index), from_peers)
+        change_rates = self._sum_by_group(job, dataflow.input_rates * dataflow.workload.update_bytes)
+        node_rates = sum_by_node(transfer.sum_by_worker(change_rates))
         change_ratio = max(node_rates.values(), default=0.0) / self._bytes_per_s
-        round_ratio = min(1.0, change_ratio / constants.PREFETCH_NETWORK_SHARE)
+        round_ratio = min(1.0, change_ratio)
         round_count = 1 / max(1 - round_ratio, 1 / constants.MAX_PREFETCH_ROUNDS)
         remaining_s = load_s * max(0.0, 1 - round_count * (1 - round_ratio))
         handover_s = min(load_s, remaining_s + change_ratio * self._interval_s)
-        return round_count * load_s / constants.PREFETCH_NETWORK_SHARE, constants.SWITCH_PAUSE_S + handover_s
+        cost = TransferCost(round_count * load_s, {slot: round_count * each_s for slot, each_s in cpu_s.items()})
+        dataflow.start_transfer(job.index, self._clock.now_s + constants.RESERVE_S, cost)
+        return cost.duration_s, constants.SWITCH_PAUSE_S + handover_s
 
     def _is_refused(self, job: RunningJob, action: PlacementAction) -> bool:
         """Apply the coordinator's check of the disks, and the agents' checks of their slots."""

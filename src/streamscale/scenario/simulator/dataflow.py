@@ -1,16 +1,29 @@
 """A fluid model of every job's queues, backpressure and freshness, advanced in fixed steps."""
 
+from collections.abc import Mapping
+from typing import NamedTuple
+
 import numpy as np
 
+from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.demand import ENGINE_COSTS_US
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.simulator import constants
+from streamscale.scenario.simulator.latency import LatencyModel
 from streamscale.scenario.simulator.layout import Layout
 from streamscale.scenario.simulator.topology import Topology, sum_by_index
+from streamscale.scenario.simulator.transfers import TransferCost
 from streamscale.scenario.simulator.workload import Workload
 
 _TINY = 1e-12
+
+
+class _TransferLoad(NamedTuple):
+    start_s: float
+    end_s: float
+    busy_fractions: Floats  # by worker of one job
 
 
 class Dataflow:
@@ -35,7 +48,8 @@ class Dataflow:
         self.freshness_s = np.zeros(job_count)  # by job, in the last step
         self.paused_until_s = np.zeros(job_count)  # by job
         self._ages_s = np.zeros(job_count)  # by job: the age of the oldest unread event
-        self._epoch_rates = np.full(job_count, 1 / table.checkpoint_interval_s)  # by job
+        self._latency = LatencyModel(table, topology, self.layout)
+        self._transfers: dict[int, _TransferLoad] = {}  # by job index
         self._retained = np.zeros(operator_count)  # input records whose keys are in state
         self._arrived = np.zeros((len(topology.sources), step_count + 1))  # cumulative, by source and step
         self._engine_costs_us = np.array([ENGINE_COSTS_US[spec.kind] for _, spec in topology.operators])
@@ -47,14 +61,39 @@ class Dataflow:
     def pause_job(self, job_index: int, until_s: float) -> None:
         self.paused_until_s[job_index] = max(self.paused_until_s[job_index], until_s)
 
-    def reset_counters(self, job_index: int) -> None:
+    def set_assignment(self, job_index: int, assignment: Assignment, node_indexes: Mapping[str, int]) -> None:
+        """Start a new attempt or generation, which resets the job's counters and ends its transfer."""
+        self.layout.set_assignment(job_index, assignment, node_indexes)
         self.counters[:, self.topology.operator_slices[job_index]] = 0
+        self._transfers.pop(job_index, None)
+
+    def roll_back(self, job_index: int) -> None:
+        """Return the job's uncommitted events to its sources."""
+        sources = self.topology.sources[self.topology.operator_jobs[self.topology.sources] == job_index]
+        if self.input_rates[sources].any():
+            uncommitted_s = self._latency.get_uncommitted_s(job_index)
+            counts = np.minimum(self.input_rates[sources] * uncommitted_s, self._retained[sources])
+            self.queued[sources] += counts
+            self._retained[sources] -= counts
+            self._ages_s[job_index] += uncommitted_s
+            self.input_rates[sources] = 0
+
+    def start_transfer(self, job_index: int, start_s: float, cost: TransferCost) -> None:
+        """Take cost.cpu_s from the job's running workers, evenly over cost.duration_s."""
+        if cost.duration_s:
+            cpu_s = np.array([cost.cpu_s.get(slot, 0.0) for slot in self.layout.job_slots[job_index]])
+            self._transfers[job_index] = _TransferLoad(start_s, start_s + cost.duration_s, cpu_s / cost.duration_s)
+
+    def get_busy_fractions(self, job_index: int) -> dict[Slot, float]:
+        layout, shares = self.layout, self.get_record_shares()
+        loads = layout.sum_by_worker(self.topology.sum_by_group(self.loads), shares)[layout.get_worker_slice(job_index)]
+        return dict(zip(layout.job_slots[job_index], loads.tolist(), strict=True))
 
     def update_state_bytes(self) -> None:
         self.state_bytes = self.workload.get_state_bytes(self._retained)
 
-    def count_open_windows(self) -> Floats:
-        """Return the keys that each window operator has in state, as of the last update_state_bytes."""
+    def count_keys(self) -> Floats:
+        """Return the keys that each operator has in state, as of the last update_state_bytes."""
         return np.asarray(self.state_bytes / np.maximum(self.workload.key_bytes, 1))
 
     def get_record_shares(self) -> Floats:
@@ -80,15 +119,16 @@ class Dataflow:
         costs_s = costs_us * 1e-6
         paused_s = np.minimum(np.maximum(self.paused_until_s - step * step_s, 0), step_s)
         running_s = step_s - paused_s
-        epoch_counts = (self._epoch_rates * running_s)[topology.operator_jobs]
+        epoch_costs_s = (self._latency.epoch_rates * running_s)[topology.operator_jobs] * self._epoch_costs_s
         worker_work_s = layout.sum_by_worker(topology.sum_by_group(inputs * costs_s), shares)
-        busiest_work_s = layout.get_job_maximums(worker_work_s)
-        fractions = self._admit_input(worker_work_s, busiest_work_s, running_s)
+        overhead_s = layout.sum_by_worker(topology.sum_by_group(epoch_costs_s), 1.0)
+        self._add_transfer_times(overhead_s, step * step_s)
+        fractions = self._admit_input(worker_work_s, overhead_s, running_s)
         waiting_s = self._limit_sinks(step, inputs, inputs * costs_s, running_s, fractions)
 
         operator_fractions = fractions[topology.operator_jobs]
         inputs *= operator_fractions
-        busy_s = inputs * costs_s * slowdowns + epoch_counts * parallelism * self._epoch_costs_s + waiting_s
+        busy_s = inputs * costs_s * slowdowns + parallelism * epoch_costs_s + waiting_s
         backpressured_s = (operator_fractions < 1) * (self.queued > 0) * parallelism * step_s
         self.counters += (
             parallelism * step_s,
@@ -109,18 +149,31 @@ class Dataflow:
         ages_after_pause_s = self._ages_s + paused_s
         self._update_ages(step, arrivals)
         freshness_s = np.maximum(self._ages_s, ages_after_pause_s * (paused_s > 0))
-        freshness_s += self._get_latencies_s(busiest_work_s * fractions / step_s) * (busiest_work_s > 0)
+        worker_busy_s = worker_work_s * fractions[layout.worker_jobs] + overhead_s
+        self._latency.update_latencies(worker_busy_s / step_s, self.input_rates)
+        freshness_s += self._latency.max_latencies_s * (layout.get_job_maximums(worker_work_s) > 0)
         if len(topology.windows):
             freshness_s += self._close_windows(step, costs_s, shares)
         self.freshness_s = freshness_s
         return freshness_s, float(arrivals.sum()), float(busy_s.sum())
 
-    def _admit_input(self, worker_work_s: Floats, busiest_work_s: Floats, running_s: Floats) -> Floats:
-        """Return the fraction of its queued records that each job's workers and nodes can process."""
+    def _add_transfer_times(self, worker_times_s: Floats, now_s: float) -> None:
+        for job_index, (start_s, end_s, busy_fractions) in list(self._transfers.items()):
+            overlap_s = max(0.0, min(end_s, now_s + self.step_s) - max(start_s, now_s))
+            worker_times_s[self.layout.get_worker_slice(job_index)] += busy_fractions * overlap_s
+            if end_s <= now_s + self.step_s:
+                del self._transfers[job_index]
+
+    def _admit_input(self, work_s: Floats, overhead_s: Floats, running_s: Floats) -> Floats:
+        """Return the fraction of its queued records that each job can process. work_s and overhead_s are by worker."""
         layout = self.layout
-        fractions = np.minimum(1, running_s * constants.MAX_BUSY_FRACTION / np.maximum(busiest_work_s, _TINY))
-        node_work_s = sum_by_index(layout.worker_nodes, worker_work_s * fractions[layout.worker_jobs], 0)
-        overloads = node_work_s / (self._table.cluster.slots_per_node * self.step_s)
+        available_s = np.maximum(running_s[layout.worker_jobs] * MAX_BUSY_FRACTION - overhead_s, _TINY)
+        fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
+        node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
+        node_capacity_s = self._table.cluster.slots_per_node * self.step_s * MAX_BUSY_FRACTION
+        # Epochs grow longer before their fixed cost takes most of a node.
+        node_overhead_s = np.minimum(sum_by_index(layout.worker_nodes, overhead_s, 0), node_capacity_s / 2)
+        overloads = node_work_s / (node_capacity_s - node_overhead_s)
         if overloads.max() > 1:
             fractions /= np.maximum(1, layout.get_job_maximums(overloads[layout.worker_nodes]))
         return np.asarray(fractions)
@@ -138,7 +191,7 @@ class Dataflow:
         jobs, groups = topology.operator_jobs[topology.sinks], topology.operator_groups[topology.sinks]
         limits = running_s[jobs] / np.maximum(required_s, _TINY)
         np.minimum.at(fractions, jobs, limits)
-        capacities_s = self.layout.parallelism[groups] * running_s[jobs] * constants.MAX_BUSY_FRACTION
+        capacities_s = self.layout.parallelism[groups] * running_s[jobs] * MAX_BUSY_FRACTION
         idle_s = np.maximum(0, capacities_s - topology.sum_by_group(work_s)[groups] * fractions[jobs])
         waiting_s = np.zeros(len(inputs))
         waiting_s[topology.sinks] = idle_s * (limits <= fractions[jobs])
@@ -155,16 +208,6 @@ class Dataflow:
             arrival_step = index - (totals[index] - read_count) / (totals[index] - totals[index - 1])
             job_index = self.topology.operator_jobs[sources[position]]
             self._ages_s[job_index] = max(self._ages_s[job_index], (step + 1 - arrival_step) * self.step_s)
-
-    def _get_latencies_s(self, busiest_fractions: Floats) -> Floats:
-        """Adapt each job's epoch rate, and return the longest time from reading an event to its commit."""
-        interval_s = self._table.checkpoint_interval_s
-        pipeline_loads = self.topology.depths * busiest_fractions
-        min_rate, max_rate = (max(rate, 1 / interval_s) for rate in constants.EPOCH_RATE_RANGE)
-        epoch_rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
-        self._epoch_rates = np.minimum(np.maximum(epoch_rates, min_rate), max_rate)
-        commit_s = constants.COMMIT_LATENCY_S + constants.COMMIT_STORE_LATENCIES * self._table.cluster.store_latency_s
-        return np.asarray(interval_s + pipeline_loads / self._epoch_rates + commit_s)
 
     def _close_windows(self, step: int, costs_s: Floats, shares: Floats) -> Floats | float:
         """Queue the results of the windows that end in step. Return the delay that they cause within one step."""

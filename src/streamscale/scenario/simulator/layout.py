@@ -18,6 +18,7 @@ class Layout:
         self._topology = topology
         self._job_subtasks: list[Floats] = [np.zeros((5, 0))] * len(topology.jobs)
         self._job_worker_nodes: list[Integers] = [np.zeros(0, np.int64)] * len(topology.jobs)
+        self.job_slots: list[list[Slot]] = [[]] * len(topology.jobs)  # in the order of each job's workers
         self._node_speeds: dict[int, float] = {}  # by node index; the default is 1
         self._is_stale = True
 
@@ -40,6 +41,7 @@ class Layout:
             state_shares = np.bincount(owners, minlength=len(slots)) / len(owners)
             blocks.append(np.array([group_indexes, worker_indexes, record_shares, hot_key_shares, state_shares]))
         self._job_subtasks[job_index] = np.concatenate(blocks, axis=1)
+        self.job_slots[job_index] = list(workers)
         self._job_worker_nodes[job_index] = build_index_array(node_indexes[slot.node_id] for slot in workers)
         self._is_stale = True
 
@@ -53,7 +55,7 @@ class Layout:
         self.subtask_groups: Integers = groups.astype(np.int64)
         self.parallelism: Floats = np.bincount(self.subtask_groups).astype(np.float64)  # by forward group
         self._group_starts = np.searchsorted(self.subtask_groups, np.arange(len(self.parallelism)))
-        worker_counts = build_index_array(map(len, self._job_worker_nodes))
+        self.worker_counts = worker_counts = build_index_array(map(len, self._job_worker_nodes))
         self._job_starts = np.cumsum(worker_counts) - worker_counts
         self.worker_nodes = np.concatenate(self._job_worker_nodes)
         self.worker_jobs = np.repeat(np.arange(len(worker_counts)), worker_counts)
@@ -67,6 +69,10 @@ class Layout:
     def sum_by_worker(self, group_values: Floats, subtask_shares: Floats | float) -> Floats:
         values = group_values[self.subtask_groups] * subtask_shares
         return sum_by_index(self.subtask_workers, values, len(self.worker_nodes))
+
+    def get_worker_slice(self, job_index: int) -> slice:
+        start = int(self._job_starts[job_index])
+        return slice(start, start + len(self.job_slots[job_index]))
 
     def get_group_maximums(self, subtask_values: Floats) -> Floats:
         return np.maximum.reduceat(subtask_values, self._group_starts)

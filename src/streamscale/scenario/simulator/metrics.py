@@ -46,7 +46,7 @@ class MetricsCollector:
                 dataflow.counters,
                 dataflow.state_bytes,
                 dataflow.queued,
-                dataflow.count_open_windows(),
+                dataflow.count_keys(),
                 dataflow.loads,
                 by_group[:, topology.operator_groups],
             )

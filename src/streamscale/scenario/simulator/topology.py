@@ -46,7 +46,6 @@ class Topology:
             build_index_array(index for index, (_, spec) in enumerate(self.operators) if spec.kind == kind)
             for kind in ("source", "window", "sink")
         )
-        self.depths = np.array([job.graph.depth for job in jobs], np.float64)
         self._levels = self._build_levels()
 
     def sum_by_group(self, operator_values: Floats) -> Floats:

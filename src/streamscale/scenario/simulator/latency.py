@@ -1,0 +1,59 @@
+"""The time from reading an event to its commit."""
+
+import numpy as np
+
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
+from streamscale.scenario.curve import Floats
+from streamscale.scenario.format import ScenarioTable
+from streamscale.scenario.simulator import constants
+from streamscale.scenario.simulator.layout import Layout
+from streamscale.scenario.simulator.topology import Topology, build_index_array, sum_by_index
+
+
+class LatencyModel:
+    """An epoch passes through the stages in turn, and each stage waits for its slowest worker. Arrays are by job."""
+
+    def __init__(self, table: ScenarioTable, topology: Topology, layout: Layout) -> None:
+        self._topology, self._layout = topology, layout
+        self._interval_s = table.checkpoint_interval_s
+        self._commit_s = constants.COMMIT_LATENCY_S + constants.COMMIT_STORE_LATENCIES * table.cluster.store_latency_s
+        self.epoch_rates = np.full(len(topology.jobs), 1 / self._interval_s)
+        self.max_latencies_s = np.full(len(topology.jobs), self._interval_s)  # of an event just after a checkpoint
+        _, self._first_operators = np.unique(topology.operator_groups, return_index=True)  # by forward group
+        stages = [(index, stage) for index, job in enumerate(topology.jobs) for stage in self._list_stages(index)]
+        self._stage_order = build_index_array(sorted(range(len(stages)), key=stages.__getitem__))
+        unique_stages, self._stage_starts = np.unique(sorted(stages), axis=0, return_index=True)
+        self._stage_jobs = unique_stages[:, 0]
+
+    def get_uncommitted_s(self, job_index: int) -> float:
+        """Return the mean span of the events that have been read but not committed."""
+        return float(self.max_latencies_s[job_index]) - self._interval_s / 2
+
+    def update_latencies(self, worker_loads: Floats, input_rates: Floats) -> None:
+        """worker_loads are busy fractions, and input_rates are records per second by operator."""
+        topology, layout, interval_s = self._topology, self._layout, self._interval_s
+        record_counts = input_rates[self._first_operators] / layout.parallelism / self.epoch_rates[topology.group_jobs]
+        # The expected maximum of a Poisson record count over the subtasks, relative to its mean.
+        skews = 1 + np.sqrt(2 * np.log(layout.parallelism) / np.maximum(record_counts, 1))
+        group_loads = layout.get_group_maximums(worker_loads[layout.subtask_workers]) * skews / MAX_BUSY_FRACTION
+        pipeline_loads = self._sum_over_stages(group_loads)
+        exchange_s = self._sum_over_stages(layout.parallelism * constants.EXCHANGE_S_PER_SUBTASK)
+        min_lengths_s = np.clip(layout.worker_counts * constants.EPOCH_S_PER_WORKER, *constants.MIN_EPOCH_RANGE_S)
+        rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
+        self.epoch_rates = np.maximum(np.minimum(rates, 1 / min_lengths_s), 1 / min(interval_s, constants.MAX_EPOCH_S))
+        self.max_latencies_s = interval_s + pipeline_loads / self.epoch_rates + exchange_s + self._commit_s
+
+    def _sum_over_stages(self, group_values: Floats) -> Floats:
+        """Parallel branches overlap, so a stage takes as long as its slowest forward group."""
+        stage_values = np.maximum.reduceat(group_values[self._stage_order], self._stage_starts)
+        return sum_by_index(self._stage_jobs, stage_values, len(self._topology.jobs))
+
+    def _list_stages(self, job_index: int) -> list[int]:
+        """Return the number of exchanges before each forward group, on the longest path from a source."""
+        graph = self._topology.jobs[job_index].graph
+        stages: dict[str, int] = {}
+        for operator in graph.operators:
+            stages[operator.name] = max(
+                (stages[edge.upstream] + (edge.partitioning != "forward") for edge in operator.inputs), default=0
+            )
+        return [stages[group.operators[-1]] for group in graph.groups.values()]
