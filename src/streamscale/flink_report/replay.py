@@ -21,6 +21,7 @@ from streamscale.scenario.simulator.metrics import MetricsCollector
 from streamscale.scenario.simulator.topology import Topology
 from streamscale.scenario.sizing import size_for_start
 
+FLINK_MAX_BUSY_FRACTION = 0.98  # of a subtask under backlog
 TIMELINE_LENGTH = 200
 
 
@@ -48,7 +49,9 @@ class FlinkReplay:
         assert self._job.table.flink
         self._flink = flink = self._job.table.flink
         self._step_count = math.ceil(self._table.duration_s / flink.interval_s)
-        self._dataflow = Dataflow(self._table, Topology(scenario.jobs), flink.interval_s, self._step_count)
+        self._dataflow = Dataflow(
+            self._table, Topology(scenario.jobs), flink.interval_s, self._step_count, FLINK_MAX_BUSY_FRACTION
+        )
         self._collector = MetricsCollector(self._dataflow)
         environment = build_environment(self._table.time_scale, flink.interval_s)
         self._autoscaler = JobAutoscaler(self._job.graph, build_job_settings(scenario, self._job, policy), environment)
@@ -105,8 +108,7 @@ class FlinkReplay:
         }
         assignment = build_assignment(self._rescale_count, placement, graph.key_group_count)
         node_indexes = {slot.node_id: index for index, slot in enumerate(assignment.get_slots())}
-        self._dataflow.layout.set_assignment(0, assignment, node_indexes)
-        self._dataflow.reset_counters(0)
+        self._dataflow.set_assignment(0, assignment, node_indexes)
         self._autoscaler.record_rescale(self._pause_s + self._flink.interval_s, self._pause_s)
         sharing_groups = {
             name: str(index) for index, names in enumerate(self._flink.slot_sharing_groups) for name in names

@@ -33,7 +33,15 @@ class Dataflow:
     jobs, and the max_rate of its sinks. Arrays are by operator unless their comment says otherwise.
     """
 
-    def __init__(self, table: ScenarioTable, topology: Topology, step_s: float, step_count: int) -> None:
+    def __init__(
+        self,
+        table: ScenarioTable,
+        topology: Topology,
+        step_s: float,
+        step_count: int,
+        max_busy_fraction: float = MAX_BUSY_FRACTION,
+    ) -> None:
+        self._max_busy_fraction = max_busy_fraction
         self._table, self.topology, self.step_s = table, topology, step_s
         self.workload = Workload(topology, step_s)
         self.layout = Layout(topology)
@@ -167,10 +175,10 @@ class Dataflow:
     def _admit_input(self, work_s: Floats, overhead_s: Floats, running_s: Floats) -> Floats:
         """Return the fraction of its queued records that each job can process. work_s and overhead_s are by worker."""
         layout = self.layout
-        available_s = np.maximum(running_s[layout.worker_jobs] * MAX_BUSY_FRACTION - overhead_s, _TINY)
+        available_s = np.maximum(running_s[layout.worker_jobs] * self._max_busy_fraction - overhead_s, _TINY)
         fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
         node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
-        node_capacity_s = self._table.cluster.slots_per_node * self.step_s * MAX_BUSY_FRACTION
+        node_capacity_s = self._table.cluster.slots_per_node * self.step_s * self._max_busy_fraction
         # Epochs grow longer before their fixed cost takes most of a node.
         node_overhead_s = np.minimum(sum_by_index(layout.worker_nodes, overhead_s, 0), node_capacity_s / 2)
         overloads = node_work_s / (node_capacity_s - node_overhead_s)
@@ -191,7 +199,7 @@ class Dataflow:
         jobs, groups = topology.operator_jobs[topology.sinks], topology.operator_groups[topology.sinks]
         limits = running_s[jobs] / np.maximum(required_s, _TINY)
         np.minimum.at(fractions, jobs, limits)
-        capacities_s = self.layout.parallelism[groups] * running_s[jobs] * MAX_BUSY_FRACTION
+        capacities_s = self.layout.parallelism[groups] * running_s[jobs] * self._max_busy_fraction
         idle_s = np.maximum(0, capacities_s - topology.sum_by_group(work_s)[groups] * fractions[jobs])
         waiting_s = np.zeros(len(inputs))
         waiting_s[topology.sinks] = idle_s * (limits <= fractions[jobs])
