@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 
 from streamscale.cli.main import main
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
 from streamscale.scenario.format import OUTAGE_ACTIONS, ROLES
 from streamscale.scenario.report import build_report, count_violations
 from streamscale.scenario.simulator.run import Simulation
@@ -33,10 +34,10 @@ def test_backlog_drains_at_the_spare_capacity(tmp_path):
     run = simulate_scenario(
         tmp_path, "static", counter=HALF_BUSY, events=[build_event(10, "add_backlog", "events", 20_000)]
     )
-    assert get_value_at(run, run.backlogs, 20) == pytest.approx(10_000, rel=0.1)
-    assert get_value_at(run, run.backlogs, 33) == 0
-    # The burst itself is read at twice the arrival rate.
-    assert run.freshness_s.max() == pytest.approx(10 + 1.5, abs=1)
+    read_rate = 2000 * MAX_BUSY_FRACTION
+    assert get_value_at(run, run.backlogs, 20) == pytest.approx(30_000 - 10 * read_rate, rel=0.1)
+    assert get_value_at(run, run.backlogs, 12 + 20_000 / (read_rate - 1000)) == 0
+    assert run.freshness_s.max() == pytest.approx(20_000 / read_rate + 1.5, abs=1)
 
 
 def test_sink_limit_backpressures_the_source(tmp_path):
@@ -54,7 +55,7 @@ def test_slow_node_limits_throughput_until_it_recovers(tmp_path):
 def test_hot_key_limits_throughput_to_one_thread(tmp_path):
     events = [build_event(0, "set_hot_key", "events", 1.0)]
     run = simulate_scenario(tmp_path, "static", counter={"cost_us": 2000}, events=events)
-    assert run.final_backlog == pytest.approx(50_000, rel=0.05)
+    assert run.final_backlog == pytest.approx(100_000 - 50_000 * MAX_BUSY_FRACTION, rel=0.05)
 
 
 def test_window_results_arrive_as_a_burst(tmp_path):

@@ -178,7 +178,7 @@ class Dataflow:
         available_s = np.maximum(running_s[layout.worker_jobs] * self._max_busy_fraction - overhead_s, _TINY)
         fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
         node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
-        node_capacity_s = self._table.cluster.slots_per_node * self.step_s * self._max_busy_fraction
+        node_capacity_s = self._table.cluster.slots_per_node * self.step_s
         # Epochs grow longer before their fixed cost takes most of a node.
         node_overhead_s = np.minimum(sum_by_index(layout.worker_nodes, overhead_s, 0), node_capacity_s / 2)
         overloads = node_work_s / (node_capacity_s - node_overhead_s)
