@@ -7,6 +7,9 @@ See journal/transfer-model.md.
 MAX_BUSY_FRACTION = 0.92
 # The rate of one node's link, or of the checkpoint store, until it has been measured.
 DEFAULT_LINK_BYTES_PER_S = 100e6
+# If a worker would send and receive more, new owners read from the checkpoint store. This bounds the copies that a
+# slow new owner holds in memory, and the old owners' time for encoding them.
+MAX_PEER_COPY_BYTES = 256 << 20
 # The sender and the receiver each spend this CPU time.
 _CPU_S_PER_BYTE = 3e-9
 _CPU_S_PER_KEY = 0.5e-6

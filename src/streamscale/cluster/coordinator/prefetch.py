@@ -15,7 +15,7 @@ from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.graph.assignment import Assignment, Slot, get_node_ids
 from streamscale.graph.assignment_change import describe_change, find_involved_slots
-from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S, estimate_transfer_s
+from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S, MAX_PEER_COPY_BYTES, estimate_transfer_s
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 # A round may take this long, plus the time to load its segments at the lowest expected rate of a worker or a read.
@@ -32,8 +32,6 @@ MAX_NODE_HANDOVER_BYTES = 32 << 20
 # With fewer reads than nodes, most of its bandwidth is therefore left for uploads. See journal/store-bandwidth.md.
 CONCURRENT_READS_PER_NODE = 0.5
 MIN_CONCURRENT_READ_COUNT = 4
-# Bounds the copies that a slow new owner holds in memory, and the old owners' time for encoding them.
-MAX_PEER_COPY_BYTES = 256 << 20
 # The changes during a shorter copy are left to the switch.
 MAX_LAST_COPY_DURATION_S = 2.0
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.

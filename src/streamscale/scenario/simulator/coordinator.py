@@ -8,11 +8,11 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from streamscale.cluster.coordinator.prefetch import MAX_PEER_COPY_BYTES
 from streamscale.control.actions import PlacementAction
 from streamscale.graph.assignment import Assignment, Placement, Shares, Slot
 from streamscale.graph.balancing import KeyGroupStats, build_assignment, build_recovery_assignment
 from streamscale.graph.fitting import DISK_FILL_LIMIT
+from streamscale.graph.transfer import MAX_PEER_COPY_BYTES
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.demand import KEY_OVERHEAD_BYTES
 from streamscale.scenario.format import ScenarioTable
