@@ -45,6 +45,7 @@ class ObjectStore(ABC):
 
     # The threads of map_reads. A remote store needs many to hide its latency.
     read_thread_count = 128
+    remote_port: int | None = None  # of the store's TCP connections
 
     def __init__(self, url: str) -> None:
         self.url = url
@@ -52,6 +53,10 @@ class ObjectStore(ABC):
     def initialize(self) -> Self:
         """Prepare a new store for use. Opening does not, because a store that is absent is not an empty one."""
         return self
+
+    def is_throttling(self) -> bool:
+        """Return whether the store asks this process to write less often."""
+        return False
 
     def put(self, path: str, data: Buffer | Sequence[Buffer]) -> None:
         """Write the concatenation of data. Every write to one path must have the same content."""

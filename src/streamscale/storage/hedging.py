@@ -38,7 +38,11 @@ class RequestHedger:
         while len(requests) == 1 and not wait(requests, MIN_HEDGE_DELAY_S / 2).done:
             if self._acquire_hedge(time.monotonic() - start_s, unit_count):
                 requests.append(self._executor.submit(request))
-        result = next((each for each in as_completed(requests) if not each.exception()), requests[0]).result()
+        try:
+            result = next((each for each in as_completed(requests) if not each.exception()), requests[0]).result()
+        finally:
+            # An error's traceback refers to this frame. That cycle would retain the request's content.
+            requests.clear()
         with self._lock:
             self._hedge_budget = min(_MAX_HEDGE_BUDGET, self._hedge_budget + _HEDGES_PER_REQUEST * unit_count)
             self._unit_latencies_s.append((time.monotonic() - start_s) / unit_count)

@@ -1,23 +1,27 @@
 """An object store on S3. Credentials, region and endpoint come from the standard AWS_* variables."""
 
 import os
+import re
 import time
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING
+from urllib.parse import urlsplit
 
 import obstore.store
-from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.exceptions import AlreadyExistsError, BaseError, GenericError
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
-from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore
+from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore, Result
 from streamscale.storage.hedging import RequestHedger
+from streamscale.storage.write_throttle import WriteThrottle
 
 if TYPE_CHECKING:
     from obstore import GetResult
@@ -27,6 +31,12 @@ _CONNECT_TIMEOUT = timedelta(seconds=2)
 _TRANSFER_TIMEOUT = timedelta(seconds=60)
 _CREATE_TIMEOUT = timedelta(seconds=10)
 _RETRY_TIMEOUT = timedelta(seconds=5)
+_MAX_RETRY_COUNT = 4
+_INITIAL_RETRY_DELAY_S = 0.025
+_MAX_RETRY_DELAY_S = 1.0
+_OVERLOAD_STATUS = re.compile(r"status code: (429|5\d\d) ")
+_THROTTLING_REPLY = re.compile("SlowDown|status code: 429 ")
+_MAX_ERROR_LENGTH = 1000
 _CREATE_RETRY_WINDOW_S = 1.0
 _CREATE_RETRY_DELAY_S = 0.1
 _MAX_MERGED_GAP_BYTES = 256 << 10
@@ -41,12 +51,20 @@ class S3Store(ObjectStore):
         super().__init__(url)
         if url.split("/")[2].endswith("--x-s3"):
             raise InvalidInputError(f"checkpoint store {url} is a directory bucket, whose listings are not sorted")
-        self._client = _create_client(url, _TRANSFER_TIMEOUT, max_retries=4)
+        self._client = _create_client(url, _TRANSFER_TIMEOUT, _MAX_RETRY_COUNT)
+        # The client's own retries would bypass the WriteThrottle.
+        self._put_client = _create_client(url, _TRANSFER_TIMEOUT, max_retries=0)
         # An automatic retry of a conditional write would report the caller's own object as another writer's.
         self._conditional_client = _create_client(url, _CREATE_TIMEOUT, max_retries=0)
         self._write_hedger = RequestHedger()
         self._read_hedger = RequestHedger()
         self._list_hedger = RequestHedger()
+        self._throttle = WriteThrottle()
+        endpoint = urlsplit(os.environ.get("AWS_ENDPOINT_URL") or os.environ.get("AWS_ENDPOINT", ""))
+        self.remote_port = endpoint.port or (80 if endpoint.scheme == "http" else 443)
+
+    def is_throttling(self) -> bool:
+        return bool(_THROTTLING_REPLY.search(self._throttle.get_reason()))
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -61,29 +79,49 @@ class S3Store(ObjectStore):
 
     def _put(self, path: str, buffers: Sequence[Buffer]) -> None:
         content = b"".join(buffers)
-        self._write_hedger.run_request(lambda: self._send_put(path, content), len(content))
+        deadline_s = time.monotonic() + _RETRY_TIMEOUT.total_seconds()
+        request = partial(self._write_hedger.run_request, partial(self._send_put, path, content), len(content))
+        for retry_count in range(_MAX_RETRY_COUNT + 1):
+            try:
+                return self._run_write(request)
+            except GenericError:
+                if retry_count == _MAX_RETRY_COUNT or time.monotonic() >= deadline_s:
+                    raise
+            time.sleep(compute_backoff_s(retry_count + 1, _INITIAL_RETRY_DELAY_S, _MAX_RETRY_DELAY_S))
+
+    def _run_write(self, request: Callable[[], Result]) -> Result:
+        self._throttle.acquire_write()
+        try:
+            result = request()
+        except GenericError as error:
+            if _OVERLOAD_STATUS.search(str(error)):
+                self._throttle.record_rejection(_summarize_error(error))
+            raise
+        self._throttle.record_success()
+        return result
 
     def _send_put(self, path: str, content: bytes) -> None:
-        self._client.put(
-            path, content, use_multipart=len(content) > _PART_BYTES, chunk_size=_PART_BYTES, max_concurrency=2
-        )
+        if len(content) > _PART_BYTES:  # This client repeats only the part that failed.
+            self._client.put(path, content, use_multipart=True, chunk_size=_PART_BYTES, max_concurrency=2)
+        else:
+            self._put_client.put(path, content, use_multipart=False)
 
     def _create(self, path: str, buffers: Sequence[Buffer]) -> bool:
         content = b"".join(buffers)
         deadline_s = time.monotonic() + _CREATE_RETRY_WINDOW_S
-        failure: BaseError | None = None
-        while failure is None or time.monotonic() < deadline_s:
+        failure = ""
+        while not failure or time.monotonic() < deadline_s:
             try:
-                is_created = self._send_conditional_put(path, content)
+                is_created = self._run_write(partial(self._send_conditional_put, path, content))
             except BaseError as error:
                 # Typically a pooled connection that the server has closed, as MinIO does after a lost race.
-                failure = error
+                failure = _summarize_error(error)
                 time.sleep(_CREATE_RETRY_DELAY_S)
                 continue
-            if is_created or failure is None or self._get(path, None) != content:
+            if is_created or not failure or self._get(path, None) != content:
                 return is_created
             break  # The failed request may have created the object, so the outcome is unknown.
-        raise failure
+        raise OSError(failure)
 
     def _send_conditional_put(self, path: str, content: bytes) -> bool:
         try:
@@ -142,7 +180,7 @@ class S3Store(ObjectStore):
 
     def _delete(self, paths: list[str]) -> None:
         for start in range(0, len(paths), _MAX_KEYS_PER_DELETE):
-            self._client.delete(paths[start : start + _MAX_KEYS_PER_DELETE])
+            self._run_write(partial(self._client.delete, paths[start : start + _MAX_KEYS_PER_DELETE]))
 
 
 def _merge_ranges(ranges: list[tuple[int, int]]) -> tuple[list[int], list[int]]:
@@ -166,7 +204,11 @@ def _create_client(url: str, timeout: timedelta, max_retries: int) -> obstore.st
     retry_config: RetryConfig = {
         "max_retries": max_retries,
         "retry_timeout": _RETRY_TIMEOUT,
-        "backoff": {"init_backoff": timedelta(milliseconds=50), "max_backoff": timedelta(seconds=1), "base": 2},
+        "backoff": {
+            "init_backoff": timedelta(seconds=_INITIAL_RETRY_DELAY_S),
+            "max_backoff": timedelta(seconds=_MAX_RETRY_DELAY_S),
+            "base": 2,
+        },
     }
     try:
         return obstore.store.S3Store.from_url(url, client_options=options, retry_config=retry_config)
@@ -175,4 +217,6 @@ def _create_client(url: str, timeout: timedelta, max_retries: int) -> obstore.st
 
 
 def _summarize_error(error: Exception) -> str:
-    return " ".join(str(error).partition("Debug source:")[0].split())
+    """The cause is at the end, which can follow a list of all keys of the request."""
+    text, part_length = " ".join(str(error).partition("Debug source:")[0].split()), _MAX_ERROR_LENGTH // 2
+    return text if len(text) <= _MAX_ERROR_LENGTH else f"{text[:part_length]} ... {text[-part_length:]}"

@@ -101,9 +101,14 @@ def test_store_fault_is_confirmed_only_while_the_store_works_for_others(suspects
 
 
 @pytest.mark.parametrize(
-    ("suspect_sets", "expected_waits_s"), [(["a", "b", "c", "d"], [0.5, 2, 16, 128]), (["abcd"], [128])]
+    ("suspect_sets", "jobs_commit", "expected_waits_s"),
+    [
+        (["a", "b", "c", "d"], True, [0.5] * 4),
+        (["a", "b", "c", "d"], False, [0.5, 0.5, 1, 2]),
+        (["abcd"], True, [2]),
+    ],
 )
-def test_overloaded_store_delays_further_verdicts(suspect_sets, expected_waits_s):
+def test_only_an_overloaded_store_delays_further_verdicts(suspect_sets, jobs_commit, expected_waits_s):
     driver = Driver("abcd")
     detector, waits_s = StoreFaultDetector(driver.detector, lambda: 50), []
     for suspects in suspect_sets:
@@ -113,4 +118,6 @@ def test_overloaded_store_delays_further_verdicts(suspect_sets, expected_waits_s
         while not detector.record_write(True, driver.now_s):
             driver.run_checks("abcd", 0.1)
         waits_s.append(driver.now_s - start_s)
+        if jobs_commit:
+            detector.reset_backoff()
     assert waits_s == pytest.approx(expected_waits_s, abs=0.2)

@@ -51,6 +51,7 @@ class Bundler:
         self._queued: list[_Upload] = []
         self._queued_bytes = 0
         self._queued_tick_s = 0.0
+        self._latest_write: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 
     def expect_checkpoint(self, job: str, slot_index: int, epoch: int) -> None:
@@ -101,7 +102,11 @@ class Bundler:
     def _flush_queue(self) -> None:
         if self._timer:
             self._timer.cancel()
-        self._tasks.create_task(self._store_uploads(self._queued))
+        if self._store.is_throttling() and self._latest_write and not self._latest_write.done():
+            # Later checkpoints join the queue, so the store gets fewer and larger writes.
+            self._timer = self._loop.call_later(MAX_DELAY_S, self._flush_queue)
+            return
+        self._latest_write = self._tasks.create_task(self._store_uploads(self._queued))
         self._queued, self._queued_bytes = [], 0
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:

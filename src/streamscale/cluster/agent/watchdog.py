@@ -9,6 +9,7 @@ from contextlib import suppress
 from os import getpid
 from pathlib import Path
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.agent.node import Worker
 from streamscale.cluster.records import ProgramRef
 
@@ -41,7 +42,9 @@ def _check_progress(worker: Worker, hang_timeout_s: float, hang_counts: Counter[
     process = worker.process
     if process.address and not worker.is_deployed:
         return  # A worker sends nothing between its hello and its first Deploy.
-    timeout_s = hang_timeout_s * min(_MAX_HANG_TIMEOUT_MULTIPLE, 2 ** hang_counts[worker.program])
+    timeout_s = compute_backoff_s(
+        1 + hang_counts[worker.program], hang_timeout_s, _MAX_HANG_TIMEOUT_MULTIPLE * hang_timeout_s
+    )
     if process.add_silence(_INTERVAL_S) > timeout_s and not process.is_killed:
         hang_counts[worker.program] += 1
         process.kill(f"made no progress for {timeout_s:g} s", dumps_traceback=True)

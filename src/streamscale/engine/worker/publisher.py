@@ -9,6 +9,7 @@ from functools import cached_property
 
 import numpy as np
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.checkpoint.identity import load_cluster_id
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.reader import read_output
@@ -62,7 +63,7 @@ class Publisher:
         self._dead_letters: list[DeadLetter] = []
         self._dead_letter_epoch = 0
         self._retry_at_s = 0.0
-        self._retry_delay_s = _FIRST_RETRY_DELAY_S
+        self._failure_count = 0
 
     @cached_property
     def _cluster_id(self) -> str:
@@ -98,10 +99,11 @@ class Publisher:
             else:
                 details = f"{get_error_message(error)}\n{format_job_traceback(error)}"
                 self.stall_reason = f"sink {info.sink!r} cannot publish: {details}"
-            self._retry_at_s = time.monotonic() + self._retry_delay_s
-            self._retry_delay_s = min(2 * self._retry_delay_s, _MAX_RETRY_DELAY_S)
+            self._failure_count += 1
+            delay_s = compute_backoff_s(self._failure_count, _FIRST_RETRY_DELAY_S, _MAX_RETRY_DELAY_S)
+            self._retry_at_s = time.monotonic() + delay_s
             return None
-        self._retry_delay_s = _FIRST_RETRY_DELAY_S
+        self._failure_count = 0
         if not is_published:
             self.stall_reason = f"sink {info.sink!r} is committing its rejected records as dead letters"
             self._retry_at_s = time.monotonic() + self._retry_delay_s
