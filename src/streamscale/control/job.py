@@ -9,6 +9,7 @@ from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Decision, Environment, Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
+from streamscale.backoff import compute_backoff_s
 from streamscale.control.actions import PlacementAction
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
@@ -112,8 +113,8 @@ class ManagedJob:
             self.is_decision_current = False
         if previous.pending_placement and not view.pending_placement:
             is_applied = view.generation != previous.generation and view.placement == previous.pending_placement
-            self._failure_count = 0 if is_applied or self._is_move_withdrawn else min(self._failure_count + 1, 10)
-            self._retry_at_s = now_s + min(2.0**self._failure_count - 1, MAX_RETRY_DELAY_S)
+            self._failure_count = 0 if is_applied or self._is_move_withdrawn else self._failure_count + 1
+            self._retry_at_s = now_s + compute_backoff_s(self._failure_count, 1.0, MAX_RETRY_DELAY_S)
         if not view.placement:
             self.demand = self._estimate_demand()
         if all(getattr(view, name) == getattr(previous, name) for name in ("placement", "shares", "pending_placement")):

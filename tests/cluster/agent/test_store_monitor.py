@@ -45,8 +45,11 @@ def test_kernel_reports_a_reply_as_a_transfer_but_not_an_unanswered_request():
         port = server.getsockname()[1]
         assert not is_transferring(port, 3600)
         with socket.create_connection(("127.0.0.1", port)) as client, server.accept()[0] as connection:
-            wait_until(lambda: client.send(b"request") and not is_transferring(port, 0.5))
-            wait_until(lambda: connection.send(b"reply") and is_transferring(port, 0.4))
+            client.send(b"request")
+            wait_until(lambda: not is_transferring(port, 3600))
+            connection.send(b"reply")
+            wait_until(lambda: is_transferring(port, 3600))
+            wait_until(lambda: not is_transferring(port, 0.1))
 
 
 def test_successful_reads_do_not_hide_failed_writes():

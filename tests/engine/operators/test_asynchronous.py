@@ -1,10 +1,14 @@
 import asyncio
 import random
+import threading
 
 import pytest
+from msgspec.structs import replace
 
+from streamscale.engine.operators.asynchronous import get_call_thread
 from streamscale.engine.protocol import EpochDone
 from streamscale.errors import InvalidInputError
+from streamscale.graph.assignment import Slot
 from tests.engine.operators.test_operators import define_job
 from tests.support.workers import WorkerFailedError
 
@@ -33,6 +37,32 @@ def test_calls_reach_but_never_exceed_the_concurrency_and_keep_their_order(start
     metrics = harness.wait_for_metrics()["call"]
     assert metrics.records_in == metrics.records_out == 200
     assert metrics.busy_s >= 0.999 * metrics.call_s / 8 > 0
+
+
+def test_migrated_subtask_starts_calls_only_once_those_of_its_old_worker_have_ended(start_workers):
+    started, is_released = [], threading.Event()
+
+    async def call_service(record):
+        started.append(record)
+        await asyncio.to_thread(is_released.wait, 60)
+        return record
+
+    events = [("a", 0, record) for record in range(6)]
+    job = define_job(events, lambda stream: stream.map("call", call_service, concurrency=3))
+    harness = start_workers(job, parallelism=1)
+    target = harness.build_assignment(1)
+    target = replace(target, placement=dict.fromkeys(target.placement, (Slot("node", 1),)))
+    harness.prefetch(target)
+    harness.start_epoch(record_limit=3, is_checkpoint=True)
+    harness.assignment = target
+    harness.start_epoch(handover_since_epoch=0)
+    harness.run_until(lambda: len(started) >= 3)
+    harness.run_steps(300)
+    asyncio.run_coroutine_threadsafe(asyncio.sleep(0.01), get_call_thread().loop).result()
+    concurrent_count = len(started)
+    is_released.set()
+    harness.checkpoint()
+    assert (concurrent_count, started) == (3, list(range(6)))
 
 
 def test_calls_of_consecutive_epochs_overlap(start_workers):

@@ -11,6 +11,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.agent.release import cancel_release, request_release
 from streamscale.cluster.api import NodeLedgerEntry
 from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
@@ -296,8 +297,8 @@ class NodeManager:
             logger.warning("node request failed", node_id=node.allocation.node_id, error=str(error))
             node.is_release_requested, self.provisioning_error = True, str(error)
             if time.time() >= self._next_request_at_s:  # the failures of one batch of requests count once
-                self._failure_count = min(self._failure_count + 1, 16)
-                backoff_s = min(2.0**self._failure_count, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
+                self._failure_count += 1
+                backoff_s = compute_backoff_s(self._failure_count, 2.0, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
                 self._next_request_at_s = time.time() + backoff_s
 
     async def _release_idle_agent(self, agent: NodeRecord) -> None:

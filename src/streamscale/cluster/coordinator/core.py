@@ -14,6 +14,7 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.job import JobMachine
 from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.coordinator.states import WithAttempt
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT, NodeReport, NodeStatus, WorkersSet
 from streamscale.cluster.records import JobRecord, JobSummary
@@ -94,8 +95,13 @@ class CoordinatorCore:
 
     def handle_store_probe(self, has_succeeded: bool, now_s: float) -> None:
         """The driver has written to the checkpoint store, because nodes.store_faults.needs_write()."""
-        for node_id in self.nodes.store_faults.record_write(has_succeeded, now_s):
-            self._fail_node(node_id, self.nodes.store_faults.faults[node_id], now_s)
+        detector = self.nodes.store_faults
+        suspects = detector.get_suspects()
+        attempts = (job.state.attempt for job in self.jobs.values() if isinstance(job.state, WithAttempt))
+        if any(attempt.has_checkpoint and not suspects.isdisjoint(attempt.get_node_ids()) for attempt in attempts):
+            detector.reset_backoff()
+        for node_id in detector.record_write(has_succeeded, now_s):
+            self._fail_node(node_id, detector.faults[node_id], now_s)
 
     def handle_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
         self.nodes.liveness.record_heartbeat(node_id, now_s)

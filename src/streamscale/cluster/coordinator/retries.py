@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.node_faults import NodeFaults
 from streamscale.cluster.coordinator.recovery import plan_recovery
@@ -31,9 +32,8 @@ class RetryPolicy:
     def record_failure(self, reason: str, is_persistent: bool, now_s: float) -> None:
         self._failure_count = max(self._failure_count, _IMMEDIATE_RETRY_COUNT if is_persistent else 0) + 1
         self._failed_at_s = now_s
-        exponent = self._failure_count - _IMMEDIATE_RETRY_COUNT
-        if exponent > 0:
-            self.retry_at_s, self.reason = now_s + min(MAX_BACKOFF_S, 0.25 * 2 ** min(exponent, 16)), reason
+        if delay_s := compute_backoff_s(self._failure_count - _IMMEDIATE_RETRY_COUNT, 0.5, MAX_BACKOFF_S):
+            self.retry_at_s, self.reason = now_s + delay_s, reason
 
     def record_cause(self, reason: str) -> None:
         """Replace the reason with that of a failure which was reported after its effects."""

@@ -42,11 +42,11 @@ class StoreFaultDetector:
         self._suspects.pop(node_id, None)
         self.faults.pop(node_id, None)
 
-    def list_suspects(self) -> list[str]:
-        return list(self._suspects)
+    def get_suspects(self) -> set[str]:
+        return set(self._suspects)
 
     def reset_backoff(self) -> None:
-        """Jobs have committed since the last verdict, so it was not caused by their own load."""
+        """A suspect's job has committed since its last rollback, so verdicts have not kept it from progressing."""
         self._verdict_count = 0
 
     def needs_write(self) -> bool:

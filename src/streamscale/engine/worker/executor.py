@@ -68,9 +68,10 @@ class Executor:
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
         for address, moved in task.moved.items():
+            chunks = []
             if index in self._readers:
                 chunks = self._readers[index].export_handover(moved)
-            else:
+            elif index in self._environment.stores:
                 chunks = self._environment.stores[index].export_handover(moved, command.handover_since_epoch)
             self._environment.send([(address, Handover(command.attempt, command.epoch, index, chunks))])
 
@@ -80,7 +81,7 @@ class Executor:
         chunks = self._tasks.inboxes[done.epoch, index].handover_chunks
         if index in self._readers:
             self._readers[index].accept_handover(chunks)
-        else:
+        elif index in self._environment.stores:
             self._environment.stores[index].accept_handover(task.added, done.epoch - 1, chunks)
             done.handover_bytes += sum(map(len, chunks))
         done.handover_wait_s = max(done.handover_wait_s, time.monotonic() - wait_start_s)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from streamscale.checkpoint.references import estimate_read_cost
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
+from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.engine.state.values import split_by_size
 from streamscale.engine.worker.environment import WorkerEnvironment
@@ -82,8 +83,10 @@ class NextGeneration:
         environment.setups.start_setups(self.plan.operators)
         for index in sorted(current.operators.keys() | self.plan.operators.keys()):
             spec = graph.operators[index]
+            # An async operator's handover is empty. It delays the new owner's calls until the old owner's have ended.
+            is_async = isinstance(environment.job.vertices[index].implementation, AsyncMapOperator)
+            has_content = np.full(graph.key_group_count, spec.is_stateful or is_async)
             # A source has something to hand over only in the key groups that hold a partition.
-            has_content = np.full(graph.key_group_count, spec.is_stateful)
             for partition_index in range(partition_counts.get(spec.name, 0)):
                 has_content[get_partition_key_group(partition_index, graph.key_group_count)] = True
             if has_content.any():

@@ -106,7 +106,7 @@ class Publisher:
         self._failure_count = 0
         if not is_published:
             self.stall_reason = f"sink {info.sink!r} is committing its rejected records as dead letters"
-            self._retry_at_s = time.monotonic() + self._retry_delay_s
+            self._retry_at_s = time.monotonic() + _FIRST_RETRY_DELAY_S
             self._request_checkpoint()
             return None
         self.stall_reason, self._rejected_indexes = "", []

@@ -148,7 +148,9 @@ class TaskQueue:
         return self._queues[first.operator_index].popleft()
 
     def _is_ready(self, task: Task, now_s: float) -> bool:
-        if isinstance(task, SendHandoverTask | FinishCallsTask):
+        if isinstance(task, SendHandoverTask):
+            return not self._call_queues.get(task.operator_index)
+        if isinstance(task, FinishCallsTask):
             return True
         inbox = self.inboxes[task.epoch.command.epoch, task.operator_index]
         expected_count = task.epoch.plan.operators[task.operator_index].expected_message_count
