@@ -83,7 +83,8 @@ class S3Store(ObjectStore):
         request = partial(self._write_hedger.run_request, partial(self._send_put, path, content), len(content))
         for retry_count in range(_MAX_RETRY_COUNT + 1):
             try:
-                return self._run_write(request)
+                self._run_write(request)
+                return
             except GenericError:
                 if retry_count == _MAX_RETRY_COUNT or time.monotonic() >= deadline_s:
                     raise
