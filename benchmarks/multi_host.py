@@ -166,6 +166,7 @@ ROLES = {
     "throttle": run_throttle,
     "bench": partial(run_client, ["streamscale", "bench"]),
     "wide-job": partial(run_client, ["benchmarks.wide_job"]),
+    "per-record-bench": partial(run_client, ["benchmarks.state.per_record_bench"]),
 }
 
 
