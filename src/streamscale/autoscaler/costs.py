@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
@@ -33,8 +34,25 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     offered_rate: float = 1.0
     load: float = 0.0  # busy_fraction without the work of firings
     anchor: tuple[float, float] | None = None  # an earlier (input_rate, load) at this parallelism
+    # (duration_s, busy seconds per subtask beyond the prediction) since key groups moved, while caches may be cold.
+    warm_up: tuple[float, float] | None = None
 
-    def add_interval(self, interval: Interval, parallelism: int, smoothing_s: float) -> "OperatorCost":
+    def add_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
+        """After a move, keep the earlier cost until a higher one has lasted or has caused more lag than the slack."""
+        warm_up = (0.0, 0.0) if interval.starts_generation and self.cost_s else self.warm_up
+        if warm_up:
+            predicted_s = self.fixed_load * interval.duration_s * parallelism + self.cost_s * interval.records_in
+            excess_s = (interval.busy_s - interval.firing_busy_s - predicted_s) / parallelism
+            warm_up = (warm_up[0] + interval.duration_s, warm_up[1] + excess_s)
+            if (
+                excess_s > MIN_VARIABLE_LOAD * interval.duration_s
+                and warm_up[0] < config.timing.smoothing_s
+                and warm_up[1] < config.slack_s
+            ):
+                return replace(self, warm_up=warm_up)
+        return self._fit_interval(interval, parallelism, config.timing.smoothing_s)
+
+    def _fit_interval(self, interval: Interval, parallelism: int, smoothing_s: float) -> "OperatorCost":
         duration_s, elapsed_s = interval.duration_s, interval.duration_s * parallelism
         rate, load = interval.records_in / elapsed_s, max(interval.busy_s - interval.firing_busy_s, 0.0) / elapsed_s
         predicted = self.fixed_load + self.cost_s * rate

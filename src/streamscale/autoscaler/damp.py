@@ -61,7 +61,8 @@ def damp_sizes(
     if not all(estimate.groups[name].is_measured_at(count) for name, count in current.items()):
         reason = "The cost per record is being measured."
     elif small:
-        target = pending = _plan_scale_up(size, damping.pending, current, blocked)
+        pending = _plan_scale_up(size, damping.pending, current, blocked)
+        target = pending | _shrink_oversized_groups(size, current)
         reason = _describe_scale_up(small[0], groups[small[0]], current[small[0]])
         is_urgent = size.is_catching_up or any(_is_urgent(groups[name], current[name]) for name in small)
     else:
@@ -135,6 +136,16 @@ def _plan_scale_up(size: JobSize, pending: Parallelism, current: Parallelism, bl
         if blocked[name] <= 0 and 2 * utilization > headroom.target_utilization + headroom.max_utilization:
             target[name] = max(group.parallelism, count)
     return target
+
+
+def _shrink_oversized_groups(size: JobSize, current: Parallelism) -> Parallelism:
+    """Return the reductions that join a scale-up of a job that lags. On a full cluster it needs their slots."""
+    if not any(_is_overloaded(group, group.load, current[name]) for name, group in size.groups.items()):
+        return {}
+    band_ratio = size.headroom.max_busiest_utilization / size.headroom.target_utilization
+    return {
+        name: group.parallelism for name, group in size.groups.items() if group.parallelism * band_ratio < current[name]
+    }
 
 
 def _describe_scale_up(name: str, group: GroupSize, parallelism: int) -> str:

@@ -1,6 +1,7 @@
 """The first step of the policy: folds an observation into the estimate of a job's rates, costs and limits."""
 
 import statistics
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -8,16 +9,18 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.costs import OperatorCost
 from streamscale.autoscaler.decision import Headroom
-from streamscale.autoscaler.external_limit import CONFIRMATION_S, SATURATED_BUSY_FRACTION, limit_evidence_s
+from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.firings import Cycle, Firings
 from streamscale.autoscaler.groups import Gauges, GroupEstimate, Saturation
 from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
+from streamscale.autoscaler.shortfall import FetchWait, Shortfall
 from streamscale.autoscaler.sources import SourceEstimate
+from streamscale.autoscaler.state_growth import StateGrowth
 from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.graph.transfer import estimate_transfer_s
 
 RESCALE_COST_COUNT = 5
-# A job falls behind if it reads less than this share of what arrives.
-SHORTFALL_SHARE = 0.95
 # A job whose busiest subtask is less busy is held up by something other than its subtasks.
 MIN_BOTTLENECK_BUSY_FRACTION = 0.5
 
@@ -28,7 +31,9 @@ class Estimate(msgspec.Struct, frozen=True):
     firings: dict[str, Firings] = {}  # of the operators whose windows or timers have become due
     groups: dict[str, GroupEstimate] = {}
     rescale_costs: tuple[tuple[float, float], ...] = ()  # (duration_s, pause_s) of the last few rescales
-    shortfall_s: float = 0.0  # for how long the job has been falling behind, without being stalled
+    shortfalls: dict[str, Shortfall] = {}  # of the sources that are falling behind
+    fetch_waits: dict[str, FetchWait] = {}  # of the sources that fetches have limited
+    state_growth: dict[str, StateGrowth] = {}  # by forward group
     subtask_state_bytes: float = 0.0  # the mean of the forward group in which it is largest
 
     def get_rescale_cost(self, config: JobConfig) -> tuple[float, float]:
@@ -42,7 +47,7 @@ class Estimate(msgspec.Struct, frozen=True):
         """Return the time from a decision to scale up until new nodes are in use."""
         # The first few rescales can have moved much less than a subtask's state.
         is_measured = len(self.rescale_costs) == RESCALE_COST_COUNT
-        load_s = 0.0 if is_measured else self.subtask_state_bytes / config.environment.state_load_bytes_per_s
+        load_s = 0.0 if is_measured else estimate_transfer_s(self.subtask_state_bytes, DEFAULT_TARGET_UTILIZATION)
         return max(config.environment.node_startup_s + max(self.get_rescale_cost(config)[0], load_s), 1.0)
 
     def get_lag_s(self) -> float:
@@ -52,6 +57,14 @@ class Estimate(msgspec.Struct, frozen=True):
         return replace(self, rescale_costs=(*self.rescale_costs, (duration_s, pause_s))[-RESCALE_COST_COUNT:])
 
 
+class _Limits(NamedTuple):
+    """What limits the job's throughput."""
+
+    bottleneck: str | None
+    has_hidden_waits: bool = False  # the bottleneck is saturated although it is not busy, as when it waits for a core
+    waiting_sources: tuple[str, ...] = ()  # they fall behind without being busy or backpressured
+
+
 def restore_estimate(config: JobConfig, saved: Estimate) -> Estimate:
     """Fit saved, which can belong to an earlier graph, to config. Its costs can be old, so they are measured again."""
     graph = config.graph
@@ -59,8 +72,13 @@ def restore_estimate(config: JobConfig, saved: Estimate) -> Estimate:
         {name: saved.sources.get(name, SourceEstimate()) for name in graph.sources},
         {name: replace(saved.operators.get(name, OperatorCost()), measured_s=0.0) for name in graph.group_names},
         {name: firings for name, firings in saved.firings.items() if name in graph.group_names},
-        {name: replace(saved.groups.get(name, GroupEstimate()), measured_s=0.0) for name in graph.groups},
+        {
+            name: replace(saved.groups.get(name, GroupEstimate()), measured_s=0.0, saturation=Saturation())
+            for name in graph.groups
+        },
         saved.rescale_costs,
+        fetch_waits={name: wait for name, wait in saved.fetch_waits.items() if name in graph.sources},
+        state_growth={name: saved.state_growth.get(name, StateGrowth()) for name in graph.groups},
     )
 
 
@@ -70,7 +88,7 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
     is_complete = len(observation.intervals) == len(operators)
     for name, interval in observation.intervals.items():
         sample, parallelism = observation.latest[name], observation.parallelism[config.graph.group_names[name]]
-        operators[name] = cost = operators[name].add_interval(interval, parallelism, timing.smoothing_s)
+        operators[name] = cost = operators[name].add_interval(config, interval, parallelism)
         if name in sources:
             source = sources[name].add_arrivals(config, time_s, interval, lead_s)
             sources[name] = source.add_backlog(sample, interval, config.slack_s)
@@ -81,23 +99,40 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
         if name in firings or interval.newly_due_count:
             previous = firings.get(name) or Firings(Cycle(time_s - interval.duration_s))
             firings[name] = previous.add_interval(time_s, interval, sample, cost.output_ratio, timing.smoothing_s)
-    state_bytes = max(
-        sum([observation.latest[name].state_bytes for name in group.operators]) / observation.parallelism[group_name]
-        for group_name, group in config.graph.groups.items()
+    growth = {
+        name: estimate.state_growth[name].add_size(
+            time_s,
+            sum([observation.latest[operator].state_bytes for operator in group.operators]),
+            observation.is_new_execution,
+            timing.trend_s / 2,
+        )
+        for name, group in config.graph.groups.items()
+    }
+    estimate = replace(
+        estimate,
+        sources=sources,
+        operators=operators,
+        firings=firings,
+        shortfalls=_update_shortfalls(estimate, observation),
+        state_growth=growth,
+        subtask_state_bytes=max([each.state_bytes / observation.parallelism[name] for name, each in growth.items()]),
     )
-    estimate = replace(estimate, sources=sources, operators=operators, firings=firings, subtask_state_bytes=state_bytes)
-    estimate = replace(estimate, shortfall_s=_measure_shortfall_s(estimate, observation))
-    return replace(estimate, groups=estimate.groups | _update_groups(config, estimate, observation, headroom, lead_s))
+    gauges = {name: _measure_gauges(config, estimate, observation, name) for name in estimate.groups}
+    limits = _find_limits(config, estimate, observation, gauges)
+    return replace(
+        estimate,
+        groups=estimate.groups | _update_groups(config, estimate, observation, headroom, gauges, limits),
+        fetch_waits=estimate.fetch_waits | _update_fetch_waits(config, estimate, observation, gauges, limits),
+    )
 
 
-def _measure_shortfall_s(estimate: Estimate, observation: Observation) -> float:
+def _update_shortfalls(estimate: Estimate, observation: Observation) -> dict[str, Shortfall]:
     # The pauses of a recovery and of a migration do not add up to a shortfall.
-    previous_s = 0.0 if observation.is_new_execution else estimate.shortfall_s
-    intervals = [observation.intervals[name] for name in estimate.sources if name in observation.intervals]
-    for interval in intervals:
-        if 0 < interval.records_in < SHORTFALL_SHARE * interval.records_arrived:
-            return previous_s + limit_evidence_s(interval.duration_s)
-    return 0.0 if intervals else previous_s
+    shortfalls = {} if observation.is_new_execution else dict(estimate.shortfalls)
+    for name in estimate.sources:
+        if interval := observation.intervals.get(name):
+            shortfalls[name] = shortfalls.get(name, Shortfall()).add_interval(interval)
+    return {name: shortfall for name, shortfall in shortfalls.items() if shortfall.duration_s}
 
 
 def _measure_gauges(config: JobConfig, estimate: Estimate, observation: Observation, group: str) -> Gauges:
@@ -113,53 +148,70 @@ def _measure_gauges(config: JobConfig, estimate: Estimate, observation: Observat
     return Gauges(mean, min(busiest, 1.0), hottest)
 
 
-def _find_bottleneck(
-    config: JobConfig, estimate: Estimate, observation: Observation, gauges: dict[str, Gauges]
-) -> tuple[str | None, dict[str, Saturation]]:
-    """Return the group that limits the job's throughput, if any, and those that are saturated but not busy."""
+def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation, gauges: dict[str, Gauges]) -> _Limits:
     group = max(gauges, key=lambda name: gauges[name].busiest)
     (mean, busiest, hottest), count = gauges[group], observation.parallelism[group]
-    is_backlogged = estimate.shortfall_s > 0 or estimate.get_lag_s() > config.slack_s
+    shortfalls = estimate.shortfalls.values()
+    is_backlogged = any(each.is_significant for each in shortfalls) or estimate.get_lag_s() > config.slack_s
     # A limit just above the arrival rate saturates the group without a backlog. A hot key saturates only one subtask.
     is_saturated = mean > SATURATED_BUSY_FRACTION and count > 1
     is_bottleneck = is_saturated or (is_backlogged and busiest >= max(MIN_BOTTLENECK_BUSY_FRACTION, 2 * hottest))
-    saturations = {}
-    if estimate.shortfall_s >= CONFIRMATION_S and all(max(each) < SATURATED_BUSY_FRACTION for each in gauges.values()):
-        time_s, timing = observation.time_s, config.timing
-        for name in estimate.sources.keys() & observation.intervals.keys():
-            interval, reader = observation.intervals[name], config.graph.group_names[name]
-            blocked_fraction = interval.backpressured_s / interval.duration_s / observation.parallelism[reader]
-            if interval.records_in < interval.records_arrived and blocked_fraction < 1 - SATURATED_BUSY_FRACTION:
-                saturations[reader] = Saturation(max(gauges[reader]) or 1.0, time_s + timing.memory_s)
-        if is_bottleneck and not saturations:
-            saturations[group] = Saturation(busiest, time_s + timing.reversal_window_s)
-    return group if is_bottleneck else None, saturations
+    bottleneck = group if is_bottleneck else None
+    lagging_sources = [name for name, shortfall in estimate.shortfalls.items() if shortfall.is_confirmed]
+    if not lagging_sources or any(max(each) >= SATURATED_BUSY_FRACTION for each in gauges.values()):
+        return _Limits(bottleneck)
+    waiting_sources = []
+    for name in lagging_sources:
+        if interval := observation.intervals.get(name):
+            blocked_fraction = interval.backpressured_s / interval.duration_s / observation.latest[name].subtask_count
+            if blocked_fraction < 1 - SATURATED_BUSY_FRACTION:
+                waiting_sources.append(name)
+    return _Limits(bottleneck, not waiting_sources, tuple(waiting_sources))
+
+
+def _update_fetch_waits(
+    config: JobConfig, estimate: Estimate, observation: Observation, gauges: dict[str, Gauges], limits: _Limits
+) -> dict[str, FetchWait]:
+    waits = {}
+    for name in (*estimate.fetch_waits, *limits.waiting_sources):
+        if interval := observation.intervals.get(name):
+            group = config.graph.group_names[name]
+            idle_s = max(1 - gauges[group].mean, 0.0) * interval.duration_s * observation.parallelism[group]
+            waits[name] = estimate.fetch_waits.get(name, FetchWait()).add_interval(
+                observation.time_s, interval, idle_s, name in limits.waiting_sources, config.timing
+            )
+    return waits
 
 
 def _update_groups(
-    config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom, lead_s: float
+    config: JobConfig,
+    estimate: Estimate,
+    observation: Observation,
+    headroom: Headroom,
+    gauges: dict[str, Gauges],
+    limits: _Limits,
 ) -> dict[str, GroupEstimate]:
-    time_s, groups = observation.time_s, {}
-    gauges = {name: _measure_gauges(config, estimate, observation, name) for name in estimate.groups}
-    bottleneck, saturations = _find_bottleneck(config, estimate, observation, gauges)
+    time_s, lead_s, groups = observation.time_s, estimate.get_lead_s(config), {}
     for name, previous in estimate.groups.items():
         if (interval := observation.intervals.get(name)) is None:
             continue
         count, duration_s, busiest = observation.parallelism[name], interval.duration_s, gauges[name].busiest
         detector = previous.detector.add_throughput(
-            duration_s, count, interval.records_in / duration_s, busiest, name == bottleneck
+            duration_s, count, interval.records_in / duration_s, busiest, name == limits.bottleneck
         ).conclude_comparison(time_s, busiest, lead_s, config.timing)
         measured_s = duration_s + previous.measured_s * (count == previous.parallelism)
         if detector.limit:
             # The subtasks that wait for the external system show neither contention nor skew.
             groups[name] = GroupEstimate(count, measured_s, detector=detector)
             continue
-        contention, saturation = previous.contention, saturations.get(name, previous.saturation)
-        if measured_s >= MIN_MEASURED_S:
-            costs = [estimate.operators[operator] for operator in config.graph.groups[name].operators]
+        contention, saturation = previous.contention, previous.saturation
+        costs = [estimate.operators[operator] for operator in config.graph.groups[name].operators]
+        if measured_s >= MIN_MEASURED_S and all(cost.warm_up is None for cost in costs):
             load = sum([cost.cost_s * cost.input_rate for cost in costs])
             contention = contention.add_cost(count, load, costs[0].input_rate)
-        if saturation.busy_fraction < 1:
+        if name == limits.bottleneck and limits.has_hidden_waits:
+            saturation = Saturation(busiest, time_s + config.timing.reversal_window_s)
+        elif saturation.busy_fraction < 1:
             reached = max(saturation.busy_fraction, busiest) if time_s < saturation.expiry_time_s else 1.0
             saturation = Saturation(reached, saturation.expiry_time_s)
         is_reassigned = observation.is_new_execution or interval.starts_generation or measured_s == duration_s

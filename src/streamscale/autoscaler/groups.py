@@ -31,17 +31,29 @@ class Contention(msgspec.Struct, frozen=True, gc=False):
     # Of the last measurement in which the fixed cost did not hide the cost per input record.
     parallelism: int = 0
     cost_s: float = 0.0
+    # (exponent, parallelism, cost_s) before the last change of the parallelism.
+    previous: tuple[float, int, float] | None = None
 
     def add_cost(self, parallelism: int, load: float, input_rate: float) -> "Contention":
         if load <= COST_STEP_BUSY_FRACTION * parallelism or input_rate <= 0:
             return Contention(self.exponent)
-        exponent, cost_s = self.exponent, load / input_rate
+        exponent, cost_s, previous = self.exponent, load / input_rate, self.previous
         if self.parallelism not in (0, parallelism):
-            size_change = math.log(parallelism / self.parallelism)
-            measured = math.log(cost_s / self.cost_s) / size_change
-            if abs(measured) < MAX_COST_EXPONENT:
-                exponent += (measured - exponent) / (1 + EXPONENT_PRIOR_WEIGHT / size_change**2)
-        return Contention(max(exponent, 0.0), parallelism, cost_s)
+            previous = (exponent, self.parallelism, self.cost_s)
+            exponent = _fit_exponent(previous, parallelism, cost_s)
+        elif previous:
+            # A cost that falls again after a scale-up was that of cold caches.
+            exponent = min(exponent, _fit_exponent(previous, parallelism, cost_s))
+        return Contention(exponent, parallelism, cost_s, previous)
+
+
+def _fit_exponent(previous: tuple[float, int, float], parallelism: int, cost_s: float) -> float:
+    exponent, previous_parallelism, previous_cost_s = previous
+    size_change = math.log(parallelism / previous_parallelism)
+    measured = math.log(cost_s / previous_cost_s) / size_change
+    if abs(measured) < MAX_COST_EXPONENT:
+        exponent += (measured - exponent) / (1 + EXPONENT_PRIOR_WEIGHT / size_change**2)
+    return max(exponent, 0.0)
 
 
 class Skew(msgspec.Struct, frozen=True):

@@ -29,6 +29,8 @@ def compute_flows(
         for edge in operator.inputs:
             rate += flows[edge.upstream].output_rate * cost.received_rate / cost.offered_rate
         output_rate, load = rate * cost.output_ratio, rate * cost.cost_s
+        if wait := estimate.fetch_waits.get(name):
+            load += rate * wait.wait_s
         if (firings := estimate.firings.get(name)) and firings.fired_count:
             if firing_rates is not None:
                 firing_rate = firing_rates.get(name, 0.0)

@@ -46,7 +46,10 @@ class Trend(msgspec.Struct, frozen=True):
     def add_sample(self, sample: Sample, max_age_s: float) -> "Trend":
         samples = _merge_samples((sample, *self.samples), max_age_s)
         variance = self._estimate_noise(samples)
-        line = _fit_line(samples, variance) or self._follow_step(samples, variance)
+        # Random arrivals have at least this variance, however even the few samples so far were.
+        min_variance = 1 / max(self.rate, sample[2], 1 / sample[1])
+        assumed = max(variance, min_variance)
+        line = _fit_line(samples, assumed) or self._follow_step(samples, assumed)
         return Trend(*line, variance, self.sample_count + 1, samples)
 
     def _estimate_noise(self, samples: tuple[Sample, ...]) -> float:
