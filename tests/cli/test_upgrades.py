@@ -70,9 +70,9 @@ class Project:
         with Path("input/0.jsonl").open("a") as file:
             file.write(json.dumps({"amount": amount}) + "\n")
 
-    def assert_output(self, expected):
+    def assert_output(self, expected, sink="output"):
         def read_records():
-            return [json.loads(line) for line in self.run_command("read", "--sink=output").split()]
+            return [json.loads(line) for line in self.run_command("read", "--sink", sink).split()]
 
         wait_until(lambda: len(read_records()) >= len(expected.split()), interval_s=0.2)
         assert read_records() == expected.split()
@@ -154,3 +154,65 @@ def test_deleted_job_leaves_nothing_to_its_successor(project, cluster):
     wait_until(lambda: not list(Path(cluster.access.store_url).glob(f"*/{project.name}@*")))
     project.submit_job("-p", "currency=usd", factor=7)
     project.assert_output("7usd")
+
+
+ADDED_BRANCH = """
+def count_record(record, context):
+    context.state = (context.state or 0) + 1
+    yield str(context.state)
+
+job.source("clicks", JsonLinesSource("input")).process("count", count_record, state=int).sink("counts")
+"""
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [(["--state"], "1 2"), (["--drop-state=count"], "1 1"), (["--drop-state=count", "--drop-state=clicks"], "1 1 2")],
+)
+def test_undone_rollback_restores_or_explicitly_drops_state(project, options, expected):
+    project.submit_job(code=JOB + ADDED_BRANCH)
+    project.assert_output("1", "counts")
+    project.run_command("rollback")
+    for dry_run in ([], ["--dry-run"]):
+        assert "--drop-state count" in project.run_command("rollback", "--to=2", *dry_run, expected_status=2)
+    renamed = JOB + ADDED_BRANCH.replace('"count"', '"renamed"')
+    assert "source 'clicks' from its earlier offsets" in project.submit_job(code=renamed, expected_status=2)
+    project.run_command("rollback", "--to=2", *options)
+    project.append_amount(2)
+    project.assert_output(expected, "counts")
+
+
+def test_dropped_source_and_state_both_start_again(project):
+    project.submit_job(code=JOB + ADDED_BRANCH)
+    project.assert_output("1", "counts")
+    project.submit_job("--drop-state=clicks", "--drop-state=count")
+    project.wait_for_savepoint()
+    project.append_amount(2)
+    project.submit_job(code=JOB + ADDED_BRANCH)
+    project.assert_output("1 1 2", "counts")
+    project.assert_output("1eur 3eur")
+
+
+def test_state_rollback_is_refused_if_a_later_partition_is_gone(project):
+    project.submit_job(factor=100)
+    project.wait_for_savepoint()
+    Path("input/later.jsonl").write_text('{"amount": 2}\n')
+    project.assert_output("1eur 200eur")  # Each file has its own default key.
+    assert "Would restore" in project.run_command("rollback", "--state", "--dry-run")
+    Path("input/later.jsonl").unlink()
+    assert "later.jsonl" in project.run_command("rollback", "--state", expected_status=2)
+
+
+def test_changed_key_keeps_or_drops_state_only_on_request(project):
+    def build_code(key):
+        return JOB.replace("events.process", f"events.key_by(lambda record: {key}).process")
+
+    assert "the key of keyed operator 'sum' changed" in project.submit_job(code=build_code("7"), expected_status=2)
+    for amount, option, key in ((2, "--drop-state", "7"), (3, "--drop-state", "7"), (4, "--keep-state", "int('7')")):
+        project.submit_job(option, "sum", code=build_code(key))
+        project.wait_for_savepoint()
+        project.append_amount(amount)
+    project.assert_output("1eur 2eur 5eur 9eur")
+    project.run_command("rollback", "--drop-state=sum")
+    project.append_amount(6)
+    project.assert_output("1eur 2eur 5eur 9eur 6eur")

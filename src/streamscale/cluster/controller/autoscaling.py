@@ -14,6 +14,7 @@ from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
+from streamscale.cluster.controller.request_outcomes import list_open_requests, resolve_request
 from streamscale.cluster.controller.tracked_job import TrackedJob
 from streamscale.cluster.decision_history import describe_decision, describe_outcome, describe_request
 from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
@@ -24,6 +25,7 @@ from streamscale.control.loop import ControlLoop
 from streamscale.graph.assignment import get_node_ids, get_parallelism
 from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
+from streamscale.storage.base import ObjectStore
 
 # No job is started beyond this many unwritten requests, so that a rescale never waits behind thousands of starts.
 MAX_PENDING_WRITES = 500
@@ -34,13 +36,16 @@ logger = structlog.get_logger()
 class AutoscalingDriver:
     """Writes run as tasks, so one job's request delays no other job."""
 
-    def __init__(self, table: JobTable, nodes: NodeManager, archive: Archive, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, table: JobTable, nodes: NodeManager, archive: Archive, store: ObjectStore, tasks: asyncio.TaskGroup
+    ) -> None:
         self.loop = ControlLoop(nodes.get_cluster_settings())
         self.outcome_counts = Counter[str]()  # of the rescales that ended during this term
         self.error_count = 0
         self._table = table
         self._nodes = nodes
         self._archive = archive
+        self._store = store
         self._tasks = tasks
         self._pending_write_count = 0
         self._logged_speeds: dict[str, float] = {}
@@ -88,6 +93,12 @@ class AutoscalingDriver:
                 self.loop.evaluate_job(job.name, metrics, now_s)
             point = TimelinePoint.from_status(now_s, self.build_status(job, now_s), job.parallelism)
             self._archive.records[job.name].timeline.add_point(point)
+
+    def resolve_ended_requests(self, job: TrackedJob) -> None:
+        """Find the outcome of each request in the job's history that has none and is not in flight."""
+        for entry in list_open_requests(self._archive, job.name):
+            if not job.request or job.request.rescale_id != entry.entry_id:
+                self._tasks.create_task(resolve_request(self._archive, self._store, job.record, entry))
 
     def has_pending_changes(self) -> bool:
         return bool(self._table.changed_names) or self.loop.has_pending_resizes
@@ -163,11 +174,8 @@ class AutoscalingDriver:
                 self.outcome_counts[entry.outcome] += 1
                 if entry.outcome == "committed" and job.name in self.loop.jobs:
                     self.loop.jobs[job.name].autoscaler.record_rescale(entry.duration_s or 0.0, rescale.pause_s)
-        if request := job.clear_ended_request(now_s):
-            unanswered = self._archive.get_entry(job.name, request.rescale_id)
-            if unanswered and unanswered.outcome == "requested":
-                reason = "The job's record changed before the request was applied."
-                self._archive.add_entry(job.name, replace(unanswered, outcome="aborted", outcome_reason=reason))
+        if job.clear_ended_request(now_s):
+            self.resolve_ended_requests(job)
 
     def _record_decision(self, job: TrackedJob, decision: Decision) -> None:
         fleet = self._archive.records[FLEET_NAME]
@@ -205,6 +213,7 @@ class AutoscalingDriver:
             mode=record.rescale_mode,
             reason=reason,
             requested_at_s=now_s,
+            request_number=job.last_request_number + 1,
             new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism

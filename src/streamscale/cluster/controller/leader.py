@@ -66,7 +66,7 @@ class Leader:
         self.nodes = NodeManager(config, term, create_provider(config), credentials, tasks)
         self.archive = Archive(store, term.revision)
         self.table = JobTable(term, self.archive)
-        self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, tasks)
+        self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, store, tasks)
         self.upgrades = Upgrades(self.table, store, lambda: self.driver.loop.settings.node_capacity)
         self.external = ExternalJobs(term, self.archive)
         self.static_slots = 0.0  # see compute_static_slots
@@ -85,6 +85,8 @@ class Leader:
             self.driver.loop.provisioner.spare_pool.sizer = sizer
         if speeds := self.archive.records[FLEET_NAME].node_speeds:
             self.driver.loop.node_speeds.restore_speeds(speeds, time.time())
+        async for job in iterate_in_time_slices(list(self.table.jobs.values())):
+            self.driver.resolve_ended_requests(job)
         # Until a job's summary arrives, the nodes that it runs on look empty.
         deadline_s = time.monotonic() + SUMMARY_TIMEOUT_S
         jobs = [job for job in self.table.jobs.values() if job.is_active]

@@ -55,6 +55,7 @@ class TrackedJob:
         self.name = record.name
         self.parallelism: Parallelism = {}
         self.request: RescaleRequest | None = None
+        self.last_request_number = 0
         self.is_writing_request = False
         self.recorded_rescale: RescaleRecord | None = None  # the latest outcome added to the history
         self.evaluated_at_s = now_s
@@ -109,6 +110,7 @@ class TrackedJob:
 
     def set_request(self, request: RescaleRequest) -> None:
         self.request, self._request_cleared_at_s, self._running_status = request, math.inf, None
+        self.last_request_number = max(self.last_request_number, request.request_number)
 
     def set_summary(self, header: SummaryHeader, encoded: bytes, now_s: float) -> bool:
         """Keep the summary unless a fenced coordinator sent it. Return whether more than its measurements changed.
@@ -135,6 +137,8 @@ class TrackedJob:
             return False
         self._header, self._summary, self._summary_received_at_s = header, summary, now_s
         self._encoded_summary = self._running_status = None
+        if rescale := summary.rescale or summary.last_rescale:
+            self.last_request_number = max(self.last_request_number, rescale.request_number)
         if not previous or (summary.attempt, summary.generation) != (previous.attempt, previous.generation):
             self._deployed_at_s = now_s
         if previous and _get_control_fields(previous) == _get_control_fields(summary):

@@ -91,9 +91,17 @@ class JobContext:
         return commit_number <= self._confirmed_count
 
     def get_new_request(self) -> RescaleRequest | None:
-        """Return the record's request, unless a commit names it already."""
+        """Return the record's request, unless a commit names it or a later one already."""
         request = self.record.rescale
-        return None if request and self.rescale and self.rescale.rescale_id == request.rescale_id else request
+        is_logged = request and self.rescale and self.rescale.rescale_id == request.rescale_id
+        return None if is_logged or self.get_superseded_request() else request
+
+    def get_superseded_request(self) -> RescaleRequest | None:
+        """Return the record's request if it precedes the logged one, as after a restore of the metadata store."""
+        request, logged = self.record.rescale, self.rescale
+        if request and logged and request.rescale_id != logged.rescale_id:
+            return request if 0 < request.request_number <= logged.request_number else None
+        return None
 
     def allocate_generation(self) -> int:
         self._max_generation += 1

@@ -39,6 +39,7 @@ def create_rescale_record(context: JobContext, request: RescaleRequest, now_s: f
         new_parallelism=get_parallelism(request.placement),
         requested_at_s=request.requested_at_s or now_s,
         started_at_s=now_s,
+        request_number=request.request_number,
     )
 
 

@@ -54,6 +54,10 @@ class OutcomeReporter:
     def request_clearing(self) -> None:
         if self.last_rescale and clear_request(self._context.record, self.last_rescale):
             self._context.instructions.ended_rescales[self._context.name] = self.last_rescale
+        elif self.last_rescale and (request := self._context.get_superseded_request()):
+            # The log may have its outcome already, so this one is not logged.
+            refusal = msgspec.structs.replace(self.last_rescale, rescale_id=request.rescale_id, outcome="refused")
+            self._context.instructions.ended_rescales[self._context.name] = refusal
 
     def _report_rescale(self, rescale: RescaleRecord | None) -> bool:
         """Report a committed record if it is the first to give its rescale an outcome, and return whether it is."""
