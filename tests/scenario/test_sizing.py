@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from streamscale.scenario.demand import get_input_rates
-from streamscale.scenario.sizing import compute_node_baselines, size_for_peak, size_for_start
+from streamscale.scenario.sizing import compute_node_baselines, count_static_nodes, size_for_peak, size_for_start
 from tests.support.scenarios import build_event, build_operator, create_scenario
 
 
@@ -36,6 +36,19 @@ def test_ideal_node_count_follows_traffic_after_warmup(tmp_path):
     events = [build_event(60, "scale_traffic", "events", 0.1)]
     scenario = create_scenario(tmp_path, counter={"cost_us": 5500}, events=events, warmup_s=20, target_utilization=0.75)
     assert compute_node_baselines(scenario)[:2] == (4, 2.5)
+
+
+@pytest.mark.parametrize(("duration_s", "expected_node_count"), [(9, 1), (10, 4)])
+@pytest.mark.parametrize("change", [("scale_traffic", "events", 4), ("set_cost", "counter", 5600)])
+def test_event_under_ten_minutes_does_not_raise_the_static_size(tmp_path, change, duration_s, expected_node_count):
+    events = [build_event(50, *change, duration_s=duration_s)]
+    scenario = create_scenario(tmp_path, counter={"cost_us": 1400}, events=events, time_scale=60)
+    assert compute_node_baselines(scenario)[0] == expected_node_count
+
+
+def test_static_size_at_another_utilization(tmp_path):
+    scenario = create_scenario(tmp_path, counter={"cost_us": 7100})
+    assert [count_static_nodes(scenario, each) for each in ({}, {"job": 0.9})] == [5, 4]
 
 
 def test_window_emits_one_record_per_active_key(tmp_path):

@@ -105,7 +105,11 @@ def _parse_period(start: str, end: str) -> dict[str, float]:
     if is_daily != is_end_daily:
         raise InvalidInputError(f"START {start!r} and END {end!r} must both be times of day, or both be date-times")
     if is_daily:
-        return {"start_s": start_s, "end_s": start_s + ((end_s - start_s) % DAY_S or DAY_S), "repeat_s": DAY_S}
+        if not (duration_s := (end_s - start_s) % DAY_S):
+            raise InvalidInputError(
+                f"START {start!r} and END {end!r} are the same time of day; for all day, give two periods or date-times"
+            )
+        return {"start_s": start_s, "end_s": start_s + duration_s, "repeat_s": DAY_S}
     if end_s <= start_s:
         raise InvalidInputError(f"END {end!r} is not after START {start!r}")
     return {"start_s": start_s, "end_s": end_s}

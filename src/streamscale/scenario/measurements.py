@@ -83,6 +83,7 @@ class RunMeasurements:
     over_capacity_count: int | None  # None if the nodes are on other hosts
     events_appended: int
     final_backlog: int
+    target_utilizations: dict[str, float] = field(default_factory=dict)  # by job: the policy's, at the end of the run
 
     # None in simulate.
     output_violations: OutputViolations | None = None

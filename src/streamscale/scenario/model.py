@@ -1,7 +1,7 @@
 """A scenario with its job copies expanded. The benchmark and the simulator both start from it."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, cached_property
 
 import msgspec
@@ -80,6 +80,17 @@ class ScenarioJob:
 
     def get_metric_delays_s(self, operator: str, times_s: ArrayLike) -> Floats:
         return self._get_values("delay_metrics", operator, 0.0, times_s)
+
+    def remove_short_events(self, min_duration_s: float) -> "ScenarioJob":
+        """Return a copy of the job without the events that are undone within min_duration_s."""
+
+        def select_lasting(events: list[Event]) -> list[Event]:
+            return [event for event in events if (event.table.duration_s or math.inf) >= min_duration_s]
+
+        if len(events := select_lasting(self.events)) == len(self.events):
+            return self
+        sources = {name: replace(source, events=select_lasting(source.events)) for name, source in self.sources.items()}
+        return replace(self, sources=sources, events=events)
 
     def _get_values(self, action: str, operator: str, initial_value: float, times_s: ArrayLike) -> Floats:
         return get_set_values(initial_value, select_events(self.events, action, operator), times_s)

@@ -19,7 +19,7 @@ from streamscale.scenario.rescale_figures import (
     find_lag_window,
     group_rescales_by_job,
 )
-from streamscale.scenario.sizing import compute_node_baselines
+from streamscale.scenario.sizing import compute_node_baselines, count_static_nodes
 
 Report = dict[str, Any]
 
@@ -33,6 +33,7 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
     starts_s, ends_s = _get_billed_intervals(scenario, run)
     measured_starts_s, measured_ends_s = np.clip([starts_s, ends_s], table.warmup_s, table.duration_s)
     node_seconds = float((measured_ends_s - measured_starts_s).sum())
+    mean_node_count = node_seconds / (table.duration_s - table.warmup_s)
     static_node_count, mean_ideal_node_count, mean_busy_node_count = compute_node_baselines(scenario)
     recovery_times_s = [_measure_recovery(scenario, run, fault) for fault in run.faults]
     fault_intervals: list[FaultInterval] = [
@@ -61,7 +62,8 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
             _count_nodes(starts_s, ends_s, measured_starts_s[measured_starts_s < table.duration_s]).max(initial=0)
         ),
         "static_node_count": static_node_count,
-        "machine_saving": 1 - node_seconds / (static_node_count * (table.duration_s - table.warmup_s)),
+        "machine_saving": 1 - mean_node_count / static_node_count,
+        "equal_utilization_saving": 1 - mean_node_count / count_static_nodes(scenario, run.target_utilizations),
         "ideal_saving": 1 - mean_ideal_node_count / static_node_count,
         "saving_limit": 1 - mean_busy_node_count / static_node_count,
         "utilization": {"mean": float(run.busy_slot_s) / (node_seconds * table.cluster.slots_per_node or math.inf)},

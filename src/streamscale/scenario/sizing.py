@@ -1,5 +1,7 @@
 """Static and ideal sizing: the baselines that a run's node time is compared with."""
 
+from collections.abc import Mapping
+
 import numpy as np
 
 from streamscale.graph.fitting import DISK_FILL_LIMIT
@@ -14,6 +16,8 @@ from streamscale.scheduler.packing import count_required_nodes
 
 # The ideal sizing is packed at 100 to 1,000 instants: as many as fit in this number of placed subtasks.
 IDEAL_PLACEMENT_BUDGET = 600_000
+# An event that lasts less curve time is an incident, for which nobody sizes a static cluster.
+MAX_INCIDENT_S = 600.0
 
 
 def get_node_capacity(scenario: Scenario) -> NodeCapacity:
@@ -23,10 +27,12 @@ def get_node_capacity(scenario: Scenario) -> NodeCapacity:
     )
 
 
-def size_groups(scenario: Scenario, job: ScenarioJob, times_s: Floats) -> dict[str, tuple[Integers, Floats, Floats]]:
+def size_groups(
+    scenario: Scenario, job: ScenarioJob, times_s: Floats, utilization: float | None = None
+) -> dict[str, tuple[Integers, Floats, Floats]]:
     """Return each forward group's (parallelism, reserved slots, state bytes) at each time."""
     demand = DemandSeries(job, times_s)
-    utilization = get_target_utilization(scenario)
+    utilization = utilization or get_target_utilization(scenario)
     max_subtask_bytes = DISK_FILL_LIMIT * get_node_capacity(scenario).disk_bytes
     sizes = {}
     for name, group in job.graph.groups.items():
@@ -45,7 +51,7 @@ def size_groups(scenario: Scenario, job: ScenarioJob, times_s: Floats) -> dict[s
     return sizes
 
 
-def size_for_peak(scenario: Scenario, job: ScenarioJob) -> JobDemand:
+def size_for_peak(scenario: Scenario, job: ScenarioJob, utilization: float | None = None) -> JobDemand:
     """Size each forward group for its own highest demand in the run."""
     duration_s = scenario.table.duration_s
     breakpoints_s = np.array(get_breakpoints(job.events))
@@ -54,15 +60,26 @@ def size_for_peak(scenario: Scenario, job: ScenarioJob) -> JobDemand:
     times_s = np.sort(np.clip(np.concatenate(candidates_s), 0, duration_s - 1e-6))
     return {
         name: GroupDemand(int(parallelism.max()), float(slots.max()), int(state_bytes.max()))
-        for name, (parallelism, slots, state_bytes) in size_groups(scenario, job, times_s).items()
+        for name, (parallelism, slots, state_bytes) in size_groups(scenario, job, times_s, utilization).items()
     }
 
 
+def size_statically(scenario: Scenario, job: ScenarioJob, utilization: float | None = None) -> JobDemand:
+    """Return the peak sizing without incidents."""
+    return size_for_peak(scenario, job.remove_short_events(MAX_INCIDENT_S / scenario.table.time_scale), utilization)
+
+
+def count_static_nodes(scenario: Scenario, utilizations: Mapping[str, float]) -> int:
+    """utilizations, by job name, replace the scenario's target utilization."""
+    demands = [size_statically(scenario, job, utilizations.get(job.name)) for job in scenario.jobs]
+    return count_required_nodes(demands, get_node_capacity(scenario))
+
+
 def size_for_start(scenario: Scenario, job: ScenarioJob, policy: str) -> JobDemand:
-    """Return the peak sizing, with any initial_parallelism applied unless the policy is static."""
-    demand = size_for_peak(scenario, job)
+    """Return the static sizing for that policy, and otherwise the peak sizing with any initial_parallelism."""
     if policy == "static":
-        return demand
+        return size_statically(scenario, job)
+    demand = size_for_peak(scenario, job)
     for name, (_, slots, _) in size_groups(scenario, job, np.zeros(1)).items():
         if parallelism := job.graph.groups[name].initial_parallelism:
             demand[name] = GroupDemand(parallelism, float(slots[0]), demand[name].state_bytes)
@@ -73,7 +90,7 @@ def compute_node_baselines(scenario: Scenario) -> tuple[int, float, float]:
     """Return the static node count and, as means after the warmup, the ideal count and that of fully busy nodes."""
     table = scenario.table
     capacity = get_node_capacity(scenario)
-    peaks = [size_for_peak(scenario, job) for job in scenario.jobs]
+    peaks = [size_statically(scenario, job) for job in scenario.jobs]
     subtask_count = sum(group.parallelism for demand in peaks for group in demand.values())
     instant_count = min(max(IDEAL_PLACEMENT_BUDGET // subtask_count, 100), 1000)
     # The warmup instants are not packed. State that is not preloaded grows during them.

@@ -9,6 +9,8 @@ def format_summary(report: Report) -> str:
     rows = {
         "Machine saving": f"{report['machine_saving']:.1%} (ideal sizing {report['ideal_saving']:.1%}, "
         f"limit at full utilization {report['saving_limit']:.1%})",
+        "Equal headroom": f"{report['equal_utilization_saving']:.1%} saved against a static size at the policy's "
+        "own utilization",
         "Node seconds": f"{report['node_seconds']:,.0f}",
         "Nodes": f"{mean_node_count:.1f} on average, {report['static_node_count']} if sized for the peak; "
         f"utilization {report['utilization']['mean']:.0%}",

@@ -53,6 +53,7 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
         over_capacity_count=None,
         events_appended=events_appended,
         final_backlog=events_appended - sum(trace.count_covered(duration_s) for trace in traces),
+        target_utilizations=run.target_utilizations,
         output_violations=violations,
     )
     if run.cluster.local and run.resources:

@@ -64,6 +64,7 @@ class BenchRun:
         self.nodes: list[NodeLedgerEntry] = []
         self.deferred = Counter[str]()
         self.refused = Counter[str]()
+        self.target_utilizations: dict[str, float] = {}
         self.drained_s = 0.0
         self.busy_slot_s = 0.0
         self.unreadable_record_count = 0
@@ -120,11 +121,14 @@ class BenchRun:
                 self.faults = await driver.run_events()
 
     async def _count_decisions(self) -> None:
-        """Count the decisions that were deferred or refused from warmup_s to duration_s."""
+        """Count the deferred and refused decisions from warmup_s to duration_s, and read the final headroom."""
         first = await self._get_status_at(self.scenario.table.warmup_s)
         last = await self._get_status_at(self.scenario.table.duration_s)
         self.deferred = Counter(last.deferred) - Counter(first.deferred)
         self.refused = Counter(last.refused) - Counter(first.refused)
+        for name in self.traces:
+            if headroom := (await asyncio.to_thread(self.cluster.client.get_job, name)).headroom:
+                self.target_utilizations[name] = headroom.target_utilization
 
     async def _get_status_at(self, time_s: float) -> ClusterStatus:
         """Return the first status from time_s on. While no controller runs, its counts do not change."""

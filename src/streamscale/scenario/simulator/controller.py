@@ -90,6 +90,9 @@ class Controller:
             self.deferred.update(decision.deferral for _, decision in plan.decisions if decision.deferral)
             self.refused.update(decision.refusal for _, decision in plan.decisions if decision.refusal)
 
+    def get_target_utilizations(self) -> dict[str, float]:
+        return {name: job.target_utilization for name, job in self._loop.jobs.items()}
+
     def _plan_cycle(self, now_s: float) -> Plan:
         plan = self._loop.plan_cycle(list(self._nodes.views.values()), now_s)
         for name, error in plan.errors.items():

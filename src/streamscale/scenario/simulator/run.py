@@ -129,6 +129,7 @@ class Simulation:
             over_capacity_count=self._over_capacity_count,
             events_appended=round(self._source_rates.sum() * self.step_s),
             final_backlog=round(self._backlogs[-1]),
+            target_utilizations=self._controller.get_target_utilizations(),
         )
 
     def _check_capacity(self) -> None:
