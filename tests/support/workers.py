@@ -19,6 +19,7 @@ from streamscale.engine.exchange.relay import Relay
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.cycle_collection import resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.runtime import WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.graph.assignment import Assignment, Slot
@@ -58,6 +59,8 @@ class WorkerFailedError(Exception):
 
 class WorkerHarness:
     """Acts as the coordinator and the network."""
+
+    memory_budget = MemoryBudget(2 << 30)
 
     def __init__(self, build_job, directory, seed=0):
         self.build_job, self.directory, self.random = build_job, directory, random.Random(seed)
@@ -211,6 +214,7 @@ class WorkerHarness:
                 self.store,
                 self.directory / "state",
                 DiskQuota(self.directory / "state", 1 << 40),
+                self.memory_budget,
                 self.events.append,
                 send=lambda messages: self._send(str(slot.index), messages),
                 open_links=lambda addresses, duration_s: self.links_opened,

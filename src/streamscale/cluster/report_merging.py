@@ -45,6 +45,7 @@ class ReportMerger(Generic[Sender]):
             sum([each.total_count for each in parts.values()]),
             sum([each.backlog_count for each in parts.values()]),
             max([each.search_s for each in parts.values()]),
+            max([each.memory_load for each in parts.values()]),
         )
 
 
@@ -59,6 +60,7 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     assert not (report.pending_segments or report.pending_outputs)
     total.total_records_read += report.total_records_read
     total.unread_count += report.unread_count
+    total.output_load = max(total.output_load, report.output_load)
     total.segments += report.segments
     total.outputs += report.outputs
     total.handover_bytes += report.handover_bytes

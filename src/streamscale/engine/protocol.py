@@ -100,6 +100,8 @@ class StartEpoch(Message):
     is_leaving: bool = False  # at the switch: the receiver is not in the new generation
     # The largest EpochDone.unread_count of any worker, or 0. A worker with a smaller one lowers its limits.
     max_unread_count: int = 0
+    # A worker with more work in flight sends EpochAbandoned. 0 if epochs cannot shrink, so that none is abandoned.
+    max_work_s: float = 0.0
 
 
 class Commit(Message):
@@ -165,6 +167,7 @@ class OriginReport(msgspec.Struct, array_like=True, gc=False):
     total_count: int = 0  # by all workers
     backlog_count: int = 0  # left unread, or due and not fired
     search_s: float = 0.0  # spent on finding what is due, however much fires; work_s excludes it
+    memory_load: float = 0.0  # the largest batch derived from its records, relative to MemoryBudget.epoch_bytes
 
 
 class DueRange(msgspec.Struct, array_like=True, gc=False):
@@ -186,6 +189,7 @@ class EpochDone(Message):
     download_wait_s: float = 0.0  # for a lazy restore's reads, which work_s excludes; after a merge, the longest
     total_records_read: int = 0  # by all of the worker's sources
     unread_count: int = 0  # the estimated records that record_limits left unread
+    output_load: float = 0.0  # what it added to the output that awaits a checkpoint, in the unit of memory_load
     origins: dict[str, OriginReport] = {}
     offsets: Offsets = {}  # the cuts of the partitions that advanced
     partition_states: PartitionStates = {}  # those that changed, in a checkpoint epoch
@@ -264,6 +268,12 @@ class PeerUnreachable(Message):
     address: str
 
 
+class EpochAbandoned(Message):
+    """The worker has ended its part of the attempt, because an epoch exceeded its budget of memory or time by far."""
+
+    reason: str
+
+
 class Failed(Message):
     """The attempt cannot continue. The agent also sends it when a worker exits, hangs or exhausts memory."""
 
@@ -272,6 +282,7 @@ class Failed(Message):
     is_persistent: bool = False
     unreachable_address: str = ""  # of the worker to which a connection failed
     is_node_fault: bool = False  # the worker was stopped from outside
+    is_exhausted: bool = False  # of memory or time, which smaller epochs may prevent
 
 
 WorkerEvent = (
@@ -285,5 +296,6 @@ WorkerEvent = (
     | Printed
     | Stalled
     | PeerUnreachable
+    | EpochAbandoned
     | Failed
 )

@@ -65,6 +65,7 @@ class WorkerLauncher:
                 node_disk_bytes=build_node_capacity(self._config.size).disk_bytes,
                 budget_path=self._budget_path,
                 node_slot_count=self._config.size.slot_count,
+                slot_memory_bytes=(self._config.size.memory_mb << 20) // self._config.size.slot_count,
                 ports=self._config.worker_ports,
             )
 

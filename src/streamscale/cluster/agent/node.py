@@ -204,6 +204,7 @@ class Node:
                 self._describe_exit(worker),
                 worker_exit.is_persistent,
                 is_node_fault=worker_exit.is_node_fault,
+                is_exhausted=worker_exit.is_exhausted,
             )
             logger.warning("worker failed", job=job.name, reason=failure.reason)
             self._send_event(RelayedEvent(job.name, worker.slot_index, failure))

@@ -1,7 +1,6 @@
 """Kills a worker that hangs, is stopped or exhausts the node's memory, so that the other jobs keep running."""
 
 import asyncio
-import mmap
 import re
 from collections import Counter
 from collections.abc import Callable
@@ -12,6 +11,7 @@ from pathlib import Path
 from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.agent.node import Worker
 from streamscale.cluster.records import ProgramRef
+from streamscale.engine.worker.memory import read_anonymous_bytes
 
 _INTERVAL_S = 0.25
 # A CPU limiter that alternates SIGSTOP and SIGCONT lets the worker run between these checks.
@@ -71,7 +71,7 @@ def _read_stop_signature(pid: int) -> bytes:
 
 async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory_bytes: int) -> None:
     limit_bytes = memory_bytes * _USABLE_MEMORY_FRACTION
-    sizes = {pid: _read_anonymous_bytes(pid) for pid in [getpid(), fork_server_pid, *workers]}
+    sizes = {pid: read_anonymous_bytes(pid) for pid in [getpid(), fork_server_pid, *workers]}
     for pid, worker in workers.items():
         worker.account.memory_bytes = max(0, sizes[pid] - sizes[fork_server_pid])
     if sum(sizes.values()) <= limit_bytes or any(worker.process.is_killed for worker in workers.values()):
@@ -85,16 +85,8 @@ async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory
         )
 
 
-def _read_anonymous_bytes(pid: int) -> int:
-    """Return the resident memory that the kernel cannot reclaim, or 0 if the process has exited."""
-    with suppress(OSError), open(f"/proc/{pid}/statm", "rb", buffering=0) as file:
-        _, resident_pages, file_pages, *_ = file.read(256).split()
-        return (int(resident_pages) - int(file_pages)) * mmap.PAGESIZE
-    return 0
-
-
 def _read_proportional_bytes(pid: int) -> int:
     with suppress(OSError), open(f"/proc/{pid}/smaps_rollup", "rb") as file:
         if match := _PROPORTIONAL_ANONYMOUS_KIB.search(file.read()):
             return int(match[1]) << 10
-    return _read_anonymous_bytes(pid)
+    return read_anonymous_bytes(pid)

@@ -30,6 +30,7 @@ class WorkerExit(msgspec.Struct, frozen=True):
     reason: str
     is_persistent: bool
     is_node_fault: bool = False
+    is_exhausted: bool = False
 
 
 class WorkerProcess:
@@ -130,5 +131,7 @@ class WorkerProcess:
             stacks = (self._directory / TRACEBACK_FILE_NAME).read_text(errors="replace")[-_MAX_TRACEBACK_CHARACTERS:]
         is_external_kill = not self.is_killed and -exit_code in (signal.SIGKILL, signal.SIGTERM)
         return WorkerExit(
-            f"{self._kill_reason or cause}{location}\n{stacks}".strip(), is_persistent=not is_external_kill
+            f"{self._kill_reason or cause}{location}\n{stacks}".strip(),
+            is_persistent=not is_external_kill,
+            is_exhausted=self.is_killed,
         )

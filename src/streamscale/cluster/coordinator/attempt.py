@@ -135,6 +135,7 @@ class Attempt:
         context, epoch = self._context, self.epochs.add_report(node_id, report, now_s)
         if epoch is None or (total := epoch.total) is None:
             return
+        context.measurements.add_processed_records(epoch.start, total)
         # After a switch has started, old owners may already report the key groups that they gave up as empty.
         if epoch.start.generation == self.assignment.generation:
             # The first epoch's work includes loading state, so it says nothing about the cost of records.
@@ -269,6 +270,7 @@ class Attempt:
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,
             max_unread_count=context.pacer.max_unread_count,
+            max_work_s=context.pacer.max_work_s,
         )
         if start.reports_loads:
             self._loads_due_s = now_s + LOAD_REPORT_INTERVAL_S

@@ -82,6 +82,7 @@ class JobMachine:
                 self._apply_event(AttemptEnded("the job was submitted again", is_failure=False), now_s)
         if _get_attempt_settings(record) != _get_attempt_settings(previous) or self._get_graph() != previous_graph:
             self._retries.reset_backoff()
+            context.pacer.bounds.forget_failures()
             self._apply_event(AttemptEnded("the job's code or configuration changed", is_failure=False), now_s)
         if record.variables != previous.variables and isinstance(self.state, WithAttempt):
             command = protocol.SetVariables(context.attempt, record.variables)
@@ -229,6 +230,9 @@ class JobMachine:
                 prefetch.handle_reply(slot, reply, now_s)
             case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):
                 attempt.handle_stall(slot, reason)
+            case protocol.EpochAbandoned(reason=reason), WithAttempt():
+                self.context.pacer.shrink_epochs()
+                self._apply_event(AttemptEnded(f"{reason}; retrying with smaller epochs", is_failure=False), now_s)
             case protocol.Failed() as failure, _ if slot in self.context.workers:
                 self._handle_failure(slot, failure, now_s)
 
@@ -250,12 +254,18 @@ class JobMachine:
         had_attempt = isinstance(self.state, WithAttempt)
         if self._handle_lost_workers({slot}, failure.reason, now_s):
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)
+            is_external_kill = not (failure.is_persistent or failure.unreachable_address or failure.is_node_fault)
+            # A kill by the kernel for lack of memory looks like any other from outside, except that it recurs.
+            if failure.is_exhausted or (is_external_kill and self._retries.reason):
+                self.context.pacer.shrink_epochs()
             if (peer := self.context.workers.find_slot(failure.unreachable_address)) and peer.node_id != slot.node_id:
                 self._retries.node_faults.record_closed_connection(slot.node_id, peer.node_id, now_s)
             elif failure.is_node_fault:
                 self._retries.node_faults.record_worker_failure(slot.node_id, now_s)
         elif failure.is_persistent and not had_attempt:
             self._retries.record_cause(failure.reason)
+            if failure.is_exhausted:
+                self.context.pacer.shrink_epochs()
 
     def _handle_lost_workers(self, slots: set[Slot], reason: str, now_s: float) -> bool:
         """Return whether the loss ended an attempt."""

@@ -1,5 +1,6 @@
 """What a job's workers report: operator metrics and the load of each key group."""
 
+from collections import Counter
 from typing import Any
 
 import numpy as np
@@ -7,7 +8,7 @@ from numpy.typing import NDArray
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
 from streamscale.checkpoint.manifest import SubtaskLoad
-from streamscale.engine.protocol import KeyGroupLoad, MetricsReport, PartitionNames
+from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, PartitionNames, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats
 from streamscale.graph.key_groups import get_partition_key_group
@@ -30,6 +31,15 @@ class JobMeasurements:
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
         self._key_groups: dict[str, KeyGroupStats] = {}
         self._rate_sample: JobMetrics | None = None
+        # By (attempt, generation), then by origin: the records of the epochs that every worker has reported.
+        self._processed_counts: dict[tuple[int, int], Counter[str]] = {}
+
+    def add_processed_records(self, start: StartEpoch, total: EpochDone) -> None:
+        if (counts := self._processed_counts.get((start.attempt, start.generation))) is None:
+            self._processed_counts = dict(sorted(self._processed_counts.items())[-1:])
+            counts = self._processed_counts[start.attempt, start.generation] = Counter()
+        for name, origin in total.origins.items():
+            counts[name] += origin.total_count
 
     def add_metrics(self, slot: Slot, report: MetricsReport, now_s: float) -> None:
         self._reports[slot] = (now_s, report)
@@ -82,6 +92,10 @@ class JobMeasurements:
                 work += report.work
                 for name, part in report.operators.items():
                     merge_operator_metrics(operators.setdefault(name, OperatorMetrics()), part, now_s - received_at_s)
+        processed_counts = self._processed_counts.get((attempt, generation)) or Counter()
+        for name, source in operators.items():
+            if source.partition_count:
+                source.backlog += max(0, source.records_in + source.dead_letter_count - processed_counts[name])
         return JobMetrics(now_s, attempt, generation, operators, work) if operators else None
 
     def sample_loads(self, metrics: JobMetrics, graph: JobGraph, parallelism: dict[str, int]) -> dict[str, SubtaskLoad]:

@@ -9,10 +9,10 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from streamscale.cluster.coordinator.origin_cost import OriginCost
+from streamscale.cluster.coordinator.size_bounds import SizeBounds
 from streamscale.engine.protocol import EpochDone
 
 INITIAL_RECORD_LIMIT = 64
-MAX_RECORD_LIMIT = 120_000  # per worker; it bounds an epoch's memory
 _MAX_EPOCH_LENGTH_S = 1.0
 _MIN_EPOCH_LENGTH_S = 0.1
 # The messages of an epoch grow with the workers, and so does its minimum length, up to that of a wide job.
@@ -41,6 +41,10 @@ _MAX_UNDURABLE_CHECKPOINT_COUNT = 8
 # During a lazy restore, epochs shrink until they wait this long for reads. A shorter wait is mostly the store's
 # latency, which a smaller epoch would pay as well.
 _MAX_DOWNLOAD_WAIT_S = 0.5
+# An attempt is abandoned if a worker has this multiple of the planned work in flight. No slow node reaches it.
+_OVERRUN_FACTOR = 10
+# A retry commits at this interval or sooner, so that the next one starts closer to the records that fail.
+_RETRY_CHECKPOINT_INTERVAL_S = 1.0
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -93,6 +97,8 @@ class EpochPacer:
 
     def __init__(self) -> None:
         self.max_unread_count = 0  # for StartEpoch
+        self.bounds = SizeBounds()
+        self._is_replaying = False  # after shrink_epochs, until the job has caught up
         self._has_unread_input = False
         self._parameters = _NARROW
         self._uncheckpointed_epoch_count = 0
@@ -106,7 +112,7 @@ class EpochPacer:
         self._next_checkpoint_s = 0.0
         self._utilization = 0.0  # of the busiest worker
         self._queued_work_s = 0.0  # an estimate for the busiest worker
-        self._is_near_record_limit = False  # the latest completed epoch read over half of MAX_RECORD_LIMIT
+        self._is_near_record_limit = False  # the latest completed epoch read over half of what bounds allows
         self._is_first_epoch = True
         self._ramp_factors: tuple[float, ...] = ()
         self._costs = defaultdict[str, OriginCost](OriginCost)  # by origin
@@ -142,6 +148,18 @@ class EpochPacer:
         self._is_first_epoch = True
         self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() else ()
 
+    def shrink_epochs(self) -> None:
+        """Measure the costs again from a few records, because an epoch may have been too large."""
+        self.bounds.record_failure()
+        self._costs.clear()
+        self._is_replaying = True
+
+    @property
+    def max_work_s(self) -> float:
+        """For StartEpoch."""
+        planned_s = self._get_max_epoch_count() * self._get_work_length_s()
+        return _OVERRUN_FACTOR * max(_STALL_ALLOWANCE_S, planned_s) if self.bounds.can_shrink else 0.0
+
     @property
     def is_backlogged(self) -> bool:
         firing_costs = (cost for origin, cost in self._costs.items() if origin not in self._reader_counts)
@@ -154,8 +172,7 @@ class EpochPacer:
     def can_admit_epoch(self, running_epoch_count: int, uncommitted_checkpoint_count: int) -> bool:
         if not self._is_measured() and running_epoch_count > 1:
             return False
-        transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
-        max_epoch_count = transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
+        max_epoch_count = self._get_max_epoch_count()
         max_checkpoint_count = _MAX_UNDURABLE_CHECKPOINT_COUNT + max_epoch_count // self._epochs_per_checkpoint
         return running_epoch_count < max_epoch_count and uncommitted_checkpoint_count < max_checkpoint_count
 
@@ -173,7 +190,8 @@ class EpochPacer:
         self._last_start_s = now_s
         is_ramping, self._ramp_factors = bool(self._ramp_factors), self._ramp_factors[1:]
         self._uncheckpointed_epoch_count += 1
-        is_early, is_scheduled = is_ramping, now_s >= self._next_checkpoint_s - _TIME_TOLERANCE_S
+        is_early = is_ramping or self.bounds.is_output_full
+        is_scheduled = now_s >= self._next_checkpoint_s - _TIME_TOLERANCE_S
         if self._parameters.has_even_checkpoints and not self._is_near_record_limit:
             epoch_count = self._uncheckpointed_epoch_count
             is_early |= epoch_count * self._min_length_s > self._interval_s + _TIME_TOLERANCE_S
@@ -182,8 +200,11 @@ class EpochPacer:
         if not (is_early or is_scheduled):
             return False
         self._uncheckpointed_epoch_count = 0
+        self.bounds.record_checkpoint_start()
         if is_scheduled:
-            self._next_checkpoint_s = _get_next_multiple(now_s, self._interval_s / (2 if self._is_first_epoch else 1))
+            self._is_replaying &= self.bounds.is_retrying or self.is_backlogged
+            interval_s = min(self._interval_s, _RETRY_CHECKPOINT_INTERVAL_S if self._is_replaying else math.inf)
+            self._next_checkpoint_s = _get_next_multiple(now_s, interval_s / (2 if self._is_first_epoch else 1))
             self._is_first_epoch = False
             self._adapt_epoch_length()
         return True
@@ -194,14 +215,14 @@ class EpochPacer:
 
     def get_limit(self, origin: str, epoch: int, worker_count: int) -> int:
         """Return the number of records that each of an origin's worker_count workers may read or fire in epoch."""
-        cost = self._costs.get(origin)
+        cost, max_count = self._costs.get(origin), self.bounds.get_limit(origin, worker_count)
         if cost is None or not cost.is_measured:
-            return INITIAL_RECORD_LIMIT
+            return min(max_count, INITIAL_RECORD_LIMIT)
         factor = self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
-        length_s = max(self._get_min_length_s(cost), _TARGET_PIPELINE_LATENCY_S / self._depth)
+        length_s = self._get_work_length_s(cost)
         record_count = factor * (length_s - cost.fixed_cost_s - cost.search_s) * cost.get_record_rate() / worker_count
         record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
-        return min(MAX_RECORD_LIMIT, math.ceil(record_count))
+        return min(max_count, math.ceil(record_count))
 
     def record_backlog(self, limited_source_count: int, max_unread_count: int) -> None:
         """Call it as soon as a source reports. A whole epoch completes too late: admission would oscillate."""
@@ -213,7 +234,11 @@ class EpochPacer:
     def record_epoch(self, total: EpochDone, span_s: float) -> None:
         """Learn from a completed epoch. span_s is the time from the previous epoch's start to its own."""
         work_s, origins = total.work_s, total.origins
-        self._is_near_record_limit = any(each.record_count > MAX_RECORD_LIMIT / 2 for each in origins.values())
+        self._is_near_record_limit = any(
+            each.record_count > self.bounds.get_limit(name, self._reader_counts.get(name, 1)) / 2
+            for name, each in origins.items()
+        )
+        self.bounds.record_epoch(total, span_s)
         self._queued_work_s = min(max(0.0, self._queued_work_s + work_s - span_s), self.epoch_length_s)
         weight = min(1.0, max(span_s, work_s) / 2.0)
         utilization = min(1.0, work_s / max(span_s, 1e-3))
@@ -235,6 +260,14 @@ class EpochPacer:
 
     def _is_measured(self) -> bool:
         return any(cost.is_measured for cost in self._costs.values())
+
+    def _get_max_epoch_count(self) -> int:
+        transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
+        return transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
+
+    def _get_work_length_s(self, *other_costs: OriginCost) -> float:
+        """Return the epoch length of the job if it is fully utilized."""
+        return max(self._get_min_length_s(*other_costs), _TARGET_PIPELINE_LATENCY_S / self._depth)
 
     def _get_work_factor(self, cost: OriginCost, epoch: int) -> float:
         if self._is_first_epoch:

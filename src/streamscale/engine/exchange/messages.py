@@ -41,6 +41,9 @@ class Chunk(msgspec.Struct, array_like=True, gc=False):
     layout: bytes
     buffers: tuple[memoryview, ...]
 
+    def count_records(self) -> int:
+        return len(self.buffers[0]) // np.uint64().itemsize
+
     def is_large(self) -> bool:
         return sum(map(len, self.buffers)) > MAX_COPIED_CHUNK_BYTES
 

@@ -123,7 +123,7 @@ class AsyncMapOperator:
                         await self._task_ended.wait()
                     tasks.create_task(self._run_calls(batch, inputs)).add_done_callback(self._record_task_end)
                     self._running_count += 1
-        except ExceptionGroup as errors:
+        except BaseExceptionGroup as errors:
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
 
     def _record_task_end(self, _task: asyncio.Task[None]) -> None:
@@ -141,6 +141,8 @@ class AsyncMapOperator:
             totals.call_s += time.monotonic() - start_s
             totals.cpu_s += thread.take_cpu_s()
             totals.completed_count += 1
+            if start_s >= batch.step.progress_due_s:
+                batch.step.report_calls(totals.completed_count)
 
     async def _call_function(self, record: Any, batch: CallBatch) -> Any:
         try:

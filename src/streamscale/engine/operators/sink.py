@@ -6,6 +6,7 @@ from streamscale.engine.batch import Batch, concatenate_batches
 from streamscale.engine.connectors.base import Sink
 from streamscale.engine.operators.base import Operator, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
+from streamscale.engine.sizes import estimate_batch_bytes
 
 
 class SinkOperator(Operator):
@@ -14,6 +15,7 @@ class SinkOperator(Operator):
         # A connector's work follows the commit, possibly by seconds and in the next generation. Records that were
         # counted on arrival would show a slow connector as busy without throughput.
         self.counts_published_records = connector is not None and transform is None
+        self.buffered_bytes = 0  # an estimate
         self._transform = transform
         self._batches: list[Batch] = []
 
@@ -23,11 +25,13 @@ class SinkOperator(Operator):
         if records:
             records.batch.load_columns()
             self._batches.append(records.batch)
+            self.buffered_bytes += estimate_batch_bytes(records.batch)
 
     def take_output(self) -> Batch | None:
         """Remove and return the records received since the previous call."""
-        batches, self._batches = self._batches, []
+        batches = self._batches
+        self.discard_output()
         return concatenate_batches(batches) if batches else None
 
     def discard_output(self) -> None:
-        self._batches = []
+        self._batches, self.buffered_bytes = [], 0

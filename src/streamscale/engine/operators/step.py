@@ -34,10 +34,15 @@ class OperatorStep:
     operator_index: int
     watermark: EpochWatermark
     locate_record: Callable[[OrderedBatch, int], SourceLocation | None]
-    report_progress: Callable[[], None]  # it raises a BaseException to abandon the epoch
+    report_progress: Callable[[], None]
+    check_budget: Callable[["OperatorStep"], None] | None = None  # it raises a BaseException to abandon the epoch
     # Receives the number of calls that the current loop has completed, before each report_progress.
     count_calls: Callable[[int], None] | None = None
     dead_letters: list[DeadLetter] = field(default_factory=list)
+    # The calls for records, windows and timers: completed, in total, and completed before the current loop.
+    call_count: int = 0
+    expected_call_count: int = 0
+    loop_start_count: int = 0
     fired_count: int = 0
     # Wall-clock times: of firing windows or timers, and apart from that of finding them.
     firing_s: float = 0.0
@@ -57,6 +62,7 @@ class OperatorStep:
         """Report the progress of a loop, and return the monotonic time at which its next report is due."""
         if self.count_calls:
             self.count_calls(call_count)
+        self.call_count = self.loop_start_count + call_count
         self._report_progress()
         return self.progress_due_s
 
@@ -95,4 +101,6 @@ class OperatorStep:
 
     def _report_progress(self) -> None:
         self.report_progress()
+        if self.check_budget:
+            self.check_budget(self)
         self.progress_due_s = time.monotonic() + _PROGRESS_INTERVAL_S

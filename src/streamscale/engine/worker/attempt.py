@@ -90,7 +90,14 @@ class Attempt:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
             self._publisher.add_part(part)
         self._executor = Executor(
-            environment, self.readers, self._partitions, self.tasks, self._uploader, self._publisher, report_progress
+            environment,
+            self.readers,
+            self._partitions,
+            self.tasks,
+            self._uploader,
+            self._publisher,
+            timer,
+            report_progress,
         )
 
     def start_epoch(self, command: StartEpoch) -> None:

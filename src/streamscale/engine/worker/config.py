@@ -23,6 +23,7 @@ class WorkerConfig(msgspec.Struct, frozen=True):
     # A file that all workers of the node share, and the node's slot count: see SlotBudget.
     budget_path: str
     node_slot_count: int
+    slot_memory_bytes: int
     ports: tuple[int, int] | None = None  # the first and the last that it may listen on
 
 

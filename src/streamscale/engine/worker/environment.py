@@ -11,6 +11,7 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.store import StateStore
+from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.progress import OperatorMarker
 from streamscale.engine.worker.setups import SetupRunner
 from streamscale.graph.assignment import Slot
@@ -28,6 +29,7 @@ class WorkerEnvironment:
     object_store: ObjectStore
     state_directory: Path
     disk_quota: DiskQuota
+    memory_budget: MemoryBudget
     emit: Callable[[WorkerEvent], None]
     send: Callable[[Sequence[tuple[str, PeerMessage]]], None]
     open_links: Callable[[Collection[str], float], Future[None]]

@@ -17,6 +17,7 @@ from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.stateless import call_per_record
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.timed import TimedOperator
@@ -27,8 +28,10 @@ from streamscale.engine.ordering import (
     count_source_records,
 )
 from streamscale.engine.protocol import EpochWatermark, PartitionNames
+from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
 from streamscale.engine.tagged_values import encode_tagged
 from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.origins import fire_due, read_source
 from streamscale.engine.worker.plan import OutputEdge
 from streamscale.engine.worker.publisher import Publisher
@@ -41,6 +44,7 @@ from streamscale.engine.worker.tasks import (
     TaskQueue,
 )
 from streamscale.engine.worker.uploads import Uploader
+from streamscale.engine.worker.work_timer import WorkTimer
 
 FIRST_EPOCH = 1
 
@@ -54,6 +58,7 @@ class Executor:
         tasks: TaskQueue,
         uploader: Uploader,
         publisher: Publisher,
+        timer: WorkTimer,
         report_progress: Callable[[], None],
     ) -> None:
         self._environment = environment
@@ -62,6 +67,7 @@ class Executor:
         self._tasks = tasks
         self._uploader = uploader
         self._publisher = publisher
+        self._timer = timer
         self._report_progress = report_progress
         self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
 
@@ -92,6 +98,11 @@ class Executor:
         operator = self._environment.job.vertices[index].implementation
         step, records = self._create_step(index, epoch), self._take_input(task)
         counters.epoch_count += 1
+        step.expected_call_count = len(records or ())
+        if epoch.command.max_work_s:
+            get_busy_s = time.monotonic if isinstance(operator, AsyncMapOperator) else self._timer.measure_busy_s
+            guard = EpochGuard(epoch, records, self._tasks, self._environment.memory_budget, get_busy_s)
+            step.check_budget = guard.check_budget
         if isinstance(operator, AsyncMapOperator):
             calls = operator.start_calls(records, step, len(plan.subtask_indexes)) if records else None
             if calls:
@@ -103,8 +114,12 @@ class Executor:
         else:
             output = read_source(self._readers, epoch, step)
             counters.records_in += len(output or ())
-        if isinstance(operator, TimedOperator):
-            output = concatenate_ordered([output, fire_due(operator, epoch, step)])
+        if output:
+            self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
+        if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step)):
+            load = estimate_batch_bytes(fired.batch) / self._environment.memory_budget.epoch_bytes
+            epoch.record_memory_load(load, {plan.name: 1.0})
+            output = concatenate_ordered([output, fired])
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             if isinstance(operator, StatefulOperator):
@@ -120,7 +135,9 @@ class Executor:
         assert isinstance(operator, AsyncMapOperator)
         task.count_completed_calls()
         if task.calls:
-            self._send_output(operator.finish_calls(task.calls), task.epoch, task.calls.step)
+            output = operator.finish_calls(task.calls)
+            self._record_memory(estimate_batch_bytes(output.batch), task.epoch, task.operator_index)
+            self._send_output(output, task.epoch, task.calls.step)
         else:
             self._send_output(None, task.epoch, self._create_step(task.operator_index, task.epoch))
 
@@ -158,6 +175,8 @@ class Executor:
                 else:
                     count = count_fired_records(records, list(graph.operators_by_name).index(origin))
                 plan.origin_shares[origin] = count / len(records)
+        if len(inbox.chunks) > 1:
+            self._record_memory(sum([len(buffer) for chunk in inbox.chunks for buffer in chunk.buffers]), epoch, index)
         return records
 
     def _run_operator(
@@ -176,20 +195,43 @@ class Executor:
             return None
         if self._environment.graph.operators[index].kind != "map":
             records = records.sort_records()
-        if isinstance(operator, SinkOperator) and operator.counts_published_records:
+        counters, budget = epoch.meter.counters[index], self._environment.memory_budget
+        if isinstance(operator, SinkOperator):
+            previous_bytes = operator.buffered_bytes
             operator.process_records(records, step)
+            epoch.done.output_load += (operator.buffered_bytes - previous_bytes) / budget.epoch_bytes
+            counters.records_in += 0 if operator.counts_published_records else len(records)
             return None
-        counters = epoch.meter.counters[index]
         previous_count = counters.records_in
 
         def count_records(count: int) -> None:
-            counters.records_in = previous_count + count
+            counters.records_in = previous_count + step.loop_start_count + count
 
         step.count_calls = count_records
-        output = operator.process_records(records, step)
+        if isinstance(operator, StatefulOperator):
+            output = self._process_in_parts(operator, records, epoch, step)
+        else:
+            output = operator.process_records(records, step)
         step.count_calls = None
-        count_records(len(records))
+        counters.records_in = previous_count + len(records)
         return output
+
+    def _process_in_parts(
+        self, operator: StatefulOperator, records: OrderedBatch, epoch: Epoch, step: OperatorStep
+    ) -> OrderedBatch | None:
+        index, outputs = step.operator_index, []
+        operator.max_written_bytes = 0
+        for part in split_by_state_size(operator, records, index, self._environment.memory_budget.state_part_bytes):
+            outputs.append(operator.process_records(part, step))
+            step.loop_start_count += len(part)
+        if operator.max_written_bytes:
+            # No part is smaller than one value, so that does not count against the epoch's size.
+            self._record_memory(operator.max_written_bytes - operator.store.max_value_bytes, epoch, index)
+        return concatenate_ordered(outputs)
+
+    def _record_memory(self, size_bytes: int, epoch: Epoch, index: int) -> None:
+        load = size_bytes / self._environment.memory_budget.epoch_bytes
+        epoch.record_memory_load(load, epoch.plan.operators[index].origin_shares)
 
     def _send_output(self, output: OrderedBatch | None, epoch: Epoch, step: OperatorStep) -> None:
         """Complete the operator's part of epoch."""
@@ -197,7 +239,9 @@ class Executor:
         epoch.unprocessed_count -= 1
         counters.records_out += len(output or ())
         counters.dead_letter_count += len(step.dead_letters)
-        epoch.dead_letters += [_complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
+        if step.dead_letters:
+            epoch.dead_letters += [_complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
+            epoch.done.output_load += estimate_bytes(step.dead_letters) / self._environment.memory_budget.epoch_bytes
         own_address = epoch.plan.addresses[self._environment.slot]
         remote_messages: list[tuple[str, PeerMessage]] = []
         for edge in plan.outputs:

@@ -22,6 +22,7 @@ from streamscale.engine.protocol import Deploy, Failed, PeerUnreachable, WorkerC
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.errors import InvalidInputError
@@ -86,6 +87,7 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         object_store,
         state_directory,
         disk_quota,
+        MemoryBudget(config.slot_memory_bytes),
         emit,
         send=bind_to_io_thread(peers.send_messages),
         open_links=lambda *arguments: asyncio.run_coroutine_threadsafe(peers.open_links(*arguments), loop),

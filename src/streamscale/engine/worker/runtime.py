@@ -12,6 +12,7 @@ from streamscale.engine.protocol import (
     CancelPrefetch,
     Commit,
     Deploy,
+    EpochAbandoned,
     Failed,
     MetricsReport,
     Prefetch,
@@ -24,6 +25,7 @@ from streamscale.engine.protocol import (
 )
 from streamscale.engine.worker.attempt import Attempt
 from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.epoch_guard import EpochOverrun
 from streamscale.engine.worker.failures import describe_failure
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.engine.worker.work_timer import WorkTimer
@@ -65,6 +67,11 @@ class WorkerRuntime:
             self._report_progress()
             task_due_s = math.inf if self._attempt is None else self._attempt.run_next_task()
             return min(self._metrics_due_s + _METRICS_SLACK_S, task_due_s)
+        except EpochOverrun as overrun:
+            self._environment.marker.set_operator("")
+            self._environment.emit(EpochAbandoned(self._attempt_number, str(overrun)))
+            self._close_attempt()
+            return 0.0
         except (Exception, SystemExit) as error:
             self._fail_attempt(error)
             return 0.0
@@ -110,7 +117,8 @@ class WorkerRuntime:
         reason = describe_failure(error, self._environment.marker.operator)
         self._environment.marker.set_operator("")
         self._report_printed_lines()
-        self._environment.emit(Failed(self._attempt_number, reason, is_persistent=True))
+        is_exhausted = isinstance(error.__cause__ or error, MemoryError)
+        self._environment.emit(Failed(self._attempt_number, reason, is_persistent=True, is_exhausted=is_exhausted))
         self._close_attempt()
         # The exception may have interrupted an update of the local state, so the next attempt restores all of it.
         self._environment.close_stores()

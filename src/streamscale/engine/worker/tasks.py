@@ -33,6 +33,11 @@ class Epoch:
         for origin, share in origin_shares.items():
             self.get_origin_report(origin).work_s += work_s * share
 
+    def record_memory_load(self, load: float, origin_shares: dict[str, float]) -> None:
+        for origin, share in origin_shares.items():
+            report = self.get_origin_report(origin)
+            report.memory_load = max(report.memory_load, load * share)
+
     def get_origin_report(self, origin: str) -> OriginReport:
         return self.done.origins.setdefault(origin, OriginReport())
 
@@ -66,7 +71,7 @@ class FinishCallsTask:
     counted: CallTotals = field(default_factory=CallTotals)  # the part of calls.totals that the metrics include
 
     def count_completed_calls(self) -> int:
-        """Add the calls that have completed since the previous call to the metrics, and return their number."""
+        """Add the calls that have completed since the previous call to the metrics. Count them and their yields."""
         if self.calls is None:
             return 0
         previous, self.counted = self.counted, replace(self.calls.totals)
@@ -75,7 +80,7 @@ class FinishCallsTask:
         counters.call_s += self.counted.call_s - previous.call_s
         counters.cpu_s += self.counted.cpu_s - previous.cpu_s
         counters.busy_s += self.counted.get_busy_s(concurrency) - previous.get_busy_s(concurrency)
-        return self.counted.completed_count - previous.completed_count
+        return self.counted.completed_count - previous.completed_count + self.counted.yield_count - previous.yield_count
 
 
 @dataclass(slots=True)
@@ -116,6 +121,14 @@ class TaskQueue:
 
     def list_call_tasks(self) -> list[FinishCallsTask]:
         return [task for queue in self._call_queues.values() for task in queue]
+
+    def count_queued_records(self, operator_index: int) -> int:
+        """Return the records that other workers have sent for the operator's later epochs."""
+        inboxes = [inbox for (_, index), inbox in list(self.inboxes.items()) if index == operator_index]
+        return sum([chunk.count_records() for inbox in inboxes for chunk in inbox.chunks])
+
+    def count_queued_tasks(self, operator_index: int) -> int:
+        return len(self._queues[operator_index])
 
     def receive_message(self, message: OperatorInput) -> None:
         inbox = self.inboxes[message.epoch, message.operator_index]

@@ -33,6 +33,11 @@ class WorkTimer:
         self._counters.cpu_s += min(busy_s, self._times.cpu_s - previous.cpu_s)
         self._counters.core_wait_s += self._times.core_wait_s - previous.core_wait_s
 
+    def measure_busy_s(self) -> float:
+        """Return the running task's busy time so far."""
+        self.update_counters()
+        return self._busy_s
+
     def finish_task(self, other_thread_cpu_s: float = 0.0) -> float:
         """Charge the slot budget, and return the task's work time."""
         self.update_counters()

@@ -1,0 +1,64 @@
+"""The bounds of an epoch's size other than its work time: memory, and failures. See journal/epoch-bounds.md."""
+
+import math
+
+from streamscale.engine.protocol import EpochDone
+
+MAX_RECORD_LIMIT = 120_000  # per worker
+_MEMORY_DECAY = 0.8  # per epoch with records
+_RETRY_RECORD_LIMIT = 8
+# The limit of a retry doubles in this time. Small epochs follow each other without a pause.
+_DOUBLING_S = 1.0
+# Above half the size of a retry that failed too, each further failure slows that growth by this factor.
+_SLOWDOWN_FACTOR = 8
+_MAX_DOUBLING_S = 600.0
+
+
+class SizeBounds:
+    def __init__(self) -> None:
+        self._memory_loads: dict[str, float] = {}  # by origin: OriginReport.memory_load per record of all workers
+        self._output_load = 0.0  # the sum of EpochDone.output_load since a checkpoint started
+        self._retry_limit = self._slow_growth_limit = math.inf
+        self._slow_doubling_s = _DOUBLING_S
+
+    @property
+    def is_retrying(self) -> bool:
+        return self._retry_limit < MAX_RECORD_LIMIT
+
+    @property
+    def can_shrink(self) -> bool:
+        return self._retry_limit >= 2
+
+    @property
+    def is_output_full(self) -> bool:
+        return self._output_load >= 1
+
+    def get_limit(self, origin: str, worker_count: int) -> int:
+        """Return the most records for each of an origin's worker_count workers."""
+        load = self._memory_loads.get(origin, 0.0) * worker_count
+        return max(1, int(min(MAX_RECORD_LIMIT, self._retry_limit, 1 / load if load else math.inf)))
+
+    def record_epoch(self, total: EpochDone, span_s: float) -> None:
+        self._output_load += total.output_load
+        for name, origin in total.origins.items():
+            if origin.total_count:
+                decayed_load = _MEMORY_DECAY * self._memory_loads.get(name, 0.0)
+                self._memory_loads[name] = max(origin.memory_load / origin.total_count, decayed_load)
+        if self.is_retrying:
+            doubling_s = _DOUBLING_S if self._retry_limit < self._slow_growth_limit else self._slow_doubling_s
+            self._retry_limit *= 2 ** (min(span_s, _DOUBLING_S) / doubling_s)
+
+    def record_checkpoint_start(self) -> None:
+        self._output_load = 0.0
+
+    def record_failure(self) -> None:
+        """An epoch may have been too large."""
+        if self.is_retrying:
+            self._slow_growth_limit = self._retry_limit / 2
+            self._slow_doubling_s = min(_MAX_DOUBLING_S, self._slow_doubling_s * _SLOWDOWN_FACTOR)
+        else:
+            self._slow_doubling_s = _DOUBLING_S
+        self._retry_limit = max(1.0, min(_RETRY_RECORD_LIMIT, self._retry_limit / _RETRY_RECORD_LIMIT))
+
+    def forget_failures(self) -> None:
+        self._retry_limit = math.inf

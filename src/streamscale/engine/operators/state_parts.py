@@ -1,0 +1,31 @@
+"""Divides a batch by key, so that an operator holds a bounded part of its stored values in memory at a time."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from streamscale.engine.grouping import group_identities
+from streamscale.engine.operators.base import StatefulOperator
+from streamscale.engine.operators.batch_state import compute_identities
+from streamscale.engine.ordering import OrderedBatch
+from streamscale.engine.state.values import split_by_size
+
+
+def split_by_state_size(
+    operator: StatefulOperator, records: OrderedBatch, operator_index: int, max_bytes: int
+) -> Iterator[OrderedBatch]:
+    """Yield parts whose keys have max_bytes of state, plus one value at most. A key's records stay in order in one."""
+    if len(records) * operator.store.max_value_bytes <= max_bytes:
+        yield records
+        return
+    hashes, tags = compute_identities(records.batch.keys, operator.compute_window_ends_ms(records.batch))
+    grouping = group_identities(hashes, tags)
+    first_indexes = grouping.get_first_indexes()
+    sizes = operator.store.measure_values(hashes.take(first_indexes), tags.take(first_indexes))
+    if len(parts := split_by_size(sizes, max_bytes)) == 1:
+        yield records
+        return
+    bounds = np.append(0, grouping.sizes.cumsum())
+    for part in parts:
+        indexes = np.sort(grouping.order[bounds[part.start] : bounds[part.stop]])
+        yield records.order_output(records.batch.take(indexes), operator_index)
