@@ -19,18 +19,19 @@ from streamscale.autoscaler.constrain import (
     reserve_slots,
 )
 from streamscale.autoscaler.damp import damp_sizes
-from streamscale.autoscaler.decision import Decision, Environment, Headroom, OperatorExplanation, Parallelism
+from streamscale.autoscaler.decision import Decision, Environment, Headroom, Hold, OperatorExplanation, Parallelism
 from streamscale.autoscaler.estimate import restore_estimate, update_estimate
 from streamscale.autoscaler.explanation import describe_constraint, explain_operators
 from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.proposal import Proposal
-from streamscale.autoscaler.risk import Plan, add_freshness, add_plan, choose_headroom
+from streamscale.autoscaler.risk import list_holds, measure_spike, restore_risk, update_risk
 from streamscale.autoscaler.samples import create_observation, observe_sample
 from streamscale.autoscaler.saved_state import SavedState, decode_state
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.size import JobSize, size_job
 from streamscale.autoscaler.spares import uses_spare_slots
+from streamscale.autoscaler.utilization import choose_headroom
 from streamscale.graph.spec import JobGraph
 
 
@@ -46,19 +47,20 @@ class JobAutoscaler:
         self._observation = create_observation(self._config)
         self._estimate = restore_estimate(self._config, saved.estimate)
         self._damping = saved.damping
-        self._risk = replace(saved.risk, time_s=None, recent_plan=None, plans=())
-        self._headroom = choose_headroom(self._config, self._risk)
+        self._risk = restore_risk(self._config, saved.risk)
+        self._headroom = choose_headroom(self._config, self._risk.freshness)
         self._flink_policy = FlinkRulesPolicy(self._config)
         self._parallelism: Parallelism = {}
         self._measured_groups: Groups = {}
         self._is_measured = False
         self._metrics: JobMetrics | None = None
-        self._hold: Decision | None = None  # the last decision, if it changed nothing and no sample was added since
+        # The last decision, if it changed nothing and no sample was added since.
+        self._steady_decision: Decision | None = None
 
     def update_settings(self, settings: JobSettings) -> None:
-        previous, self._hold = self._config, None
+        previous, self._steady_decision = self._config, None
         self._config = build_config(previous.graph, settings, previous.environment)
-        self._headroom = choose_headroom(self._config, self._risk)
+        self._headroom = choose_headroom(self._config, self._risk.freshness)
         if settings.policy != previous.settings.policy:
             self._flink_policy = FlinkRulesPolicy(self._config)
         self._flink_policy.update_config(self._config)
@@ -66,18 +68,22 @@ class JobAutoscaler:
     def observe_metrics(self, metrics: JobMetrics, parallelism: Parallelism) -> None:
         """Add a sample taken at parallelism. Any interval works. metrics is kept, so do not modify it afterwards."""
         config, previous, self._metrics = self._config, self._metrics, metrics
-        if self._hold and previous and can_skip_sample(config, self._estimate, self._hold, previous, metrics):
+        if (
+            self._steady_decision
+            and previous
+            and can_skip_sample(config, self._estimate, self._steady_decision, previous, metrics)
+        ):
             self._observation = replace(self._observation, time_s=metrics.time_s)
             return
-        self._hold = None
+        self._steady_decision = None
         if observation := observe_sample(config, self._observation, metrics, parallelism):
             self._observation = observation
-            self._estimate = update_estimate(config, self._estimate, observation, self._headroom)
-            lag_s = self._estimate.get_lag_s()
-            self._risk = add_freshness(config, self._risk, metrics.time_s, metrics.freshness_s, lag_s)
-            self._headroom = choose_headroom(config, self._risk)
+            estimate = update_estimate(config, self._estimate, observation, self._headroom)
+            self._risk = update_risk(config, self._risk, self._estimate, estimate, metrics, self._headroom)
+            self._estimate = estimate
+            self._headroom = choose_headroom(config, self._risk.freshness)
             if config.settings.policy == "flink-rules":
-                self._flink_policy.add_observation(observation, lag_s > config.slack_s)
+                self._flink_policy.add_observation(observation, estimate.get_lag_s() > config.slack_s)
 
     def make_decision(
         self, now_s: float, parallelism: Parallelism, is_rescaling: bool = False, slot_limit: float = math.inf
@@ -87,17 +93,19 @@ class JobAutoscaler:
         The action stays "rescale" until parallelism changes or the cause ends.
         """
         config, estimate, settings = self._config, self._estimate, self._config.settings
-        has_skipped_sample = self._hold is not None and self._hold.time_s < self._observation.time_s
+        has_skipped_sample = (
+            self._steady_decision is not None and self._steady_decision.time_s < self._observation.time_s
+        )
         if (
-            self._hold
+            self._steady_decision
             and has_skipped_sample
             and parallelism == self._parallelism
             and not is_rescaling
             and self._has_usable_metrics(now_s)
         ):
-            return replace(self._hold, time_s=now_s)
+            return replace(self._steady_decision, time_s=now_s)
         self._parallelism = parallelism
-        size = size_job(config, estimate, self._observation, self._headroom, now_s)
+        size = size_job(config, estimate, self._observation, self._risk, self._headroom, now_s)
         if is_rescaling:
             decision = self._build_decision(now_s, size, Proposal(parallelism, "A rescale is in flight."))
         elif proposal := clamp_to_bounds(config, parallelism):
@@ -118,20 +126,24 @@ class JobAutoscaler:
             decision = self._build_decision(
                 now_s, size, constrain_proposal(config, size, proposal, parallelism, now_s, end_s)
             )
-            decision = limit_decision(
-                config, size, self._measure_risk(size, decision, decision.groups), parallelism, slot_limit
-            )
+            decision = limit_decision(config, size, decision, parallelism, slot_limit)
             if settings.advisory:
                 decision = convert_to_advice(decision, reserve_slots(size, Proposal(parallelism, ""), parallelism, {}))
         if decision.is_measured and not is_rescaling:
             self._measured_groups = decision.groups
-        self._hold = decision if decision.is_measured and decision.action == "hold" and not is_rescaling else None
-        if is_rescaling and decision.is_measured:
-            return self._measure_risk(size, decision, self._measured_groups or decision.groups)
-        return decision
+        self._steady_decision = (
+            decision if decision.is_measured and decision.action == "hold" and not is_rescaling else None
+        )
+        return self._add_spike(decision, size)
 
     def get_headroom(self) -> Headroom:
         return self._headroom
+
+    def list_holds(self, job: str) -> list[Hold]:
+        """Return the slots that the job reserves for the return of incidents. job is its name."""
+        if self._config.settings.policy not in ("default", "whole-job"):
+            return []
+        return list_holds(self._config, self._risk, self._estimate, self._headroom, job)
 
     def explain_decision(self, decision: Decision) -> list[OperatorExplanation]:
         """Return one row per operator for the last result of make_decision."""
@@ -153,7 +165,7 @@ class JobAutoscaler:
             awaits_input = (
                 not any(source.trend.rate or source.backlog for source in sources)
                 and any(cost.parallelism > 1 for cost in costs)
-                and self._risk.observed_s < self._config.timing.reversal_window_s
+                and self._risk.freshness.observed_s < self._config.timing.reversal_window_s
             )
             has_samples = all(cost.parallelism for cost in costs) and all(each.trend.sample_count for each in sources)
             self._is_measured = has_samples and not awaits_input
@@ -184,12 +196,15 @@ class JobAutoscaler:
             headroom=self._headroom,
         )
 
-    def _measure_risk(self, size: JobSize, decision: Decision, planned: Groups) -> Decision:
-        if not uses_spare_slots(self._config.settings):
+    def _add_spike(self, decision: Decision, size: JobSize) -> Decision:
+        has_rise = any(source.rise for source in self._risk.sources.values())
+        if not (has_rise and decision.is_measured and uses_spare_slots(self._config.settings)):
             return decision
-        plan = Plan(decision.time_s, sum([group.reserved_slots for group in planned.values()]))
-        self._risk = add_plan(self._config, self._estimate, size, self._risk, self._headroom, plan)
-        return replace(decision, unforecast_slots=self._risk.unforecast_slots)
+        # Load that no permitted size can process needs no capacity.
+        target, quota = self._headroom.target_utilization, self._config.settings.slot_quota or math.inf
+        load = sum([min(group.load, group.steady_parallelism * target) for group in size.groups.values()])
+        spike = measure_spike(self._config, self._risk, self._estimate, self._headroom, min(load, quota * target))
+        return replace(decision, spike=spike)
 
     def _defer_decision(self, now_s: float, size: JobSize) -> Decision:
         reason = "Waiting for the first records to be measured."

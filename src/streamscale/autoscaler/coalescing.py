@@ -3,11 +3,12 @@
 import math
 
 from streamscale.autoscaler.config import JobConfig
-from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO
 from streamscale.autoscaler.decision import Decision
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.trend import OUTLIER_DEVIATIONS
+
+RATE_TOLERANCE = 0.2  # the relative change of the arrivals that can wait
 
 
 def can_skip_sample(
@@ -33,7 +34,7 @@ def can_skip_sample(
         load += (sample.busy_s - earlier.busy_s) / duration_s
         if source := estimate.sources.get(name):
             expected_count = source.trend.rate * duration_s
-            tolerance = (SIMILAR_LOAD_RATIO - 1) * expected_count + OUTLIER_DEVIATIONS * math.sqrt(expected_count)
+            tolerance = RATE_TOLERANCE * expected_count + OUTLIER_DEVIATIONS * math.sqrt(expected_count)
             error = sample.records_arrived - earlier.records_arrived - expected_count
             if abs(error) > tolerance or sample.backlog > config.slack_s * source.trend.rate:
                 return False

@@ -1,13 +1,14 @@
 """Predicts a source's rate from the same time on the previous two days."""
 
 import math
+import statistics
 
 import msgspec
 
 BINS_PER_DAY = 144
-# A past day is comparable if, over the last COMPARED_BIN_COUNT bins, today's rate is a nearly constant multiple of it.
+# A past day is comparable if today's multiple of it varied by at most SIMILAR_LOAD_RATIO in so many bins.
 COMPARED_BIN_COUNT = 12
-SIMILAR_LOAD_RATIO = 1.2  # traffic wanders by up to this factor without a cause
+SIMILAR_LOAD_RATIO = 1.2
 
 
 class DailyPattern(msgspec.Struct, frozen=True):
@@ -34,8 +35,9 @@ class DailyPattern(msgspec.Struct, frozen=True):
         predictions = [factor * max(self.peaks[start : start + bin_count]) for start, factor in self.past_days]
         return min(predictions, default=0.0)
 
-    def get_recent_peak(self, duration_days: float) -> float:
-        return max((self.bin_peak, *self.peaks[-math.ceil(duration_days * BINS_PER_DAY) :]))
+    def get_median(self, duration_days: float) -> float:
+        """Return the median peak of the bins of the last duration_days."""
+        return statistics.median_low(self.peaks[-max(round(duration_days * BINS_PER_DAY), 1) :] or (self.bin_peak,))
 
 
 def _find_past_days(peaks: tuple[float, ...]) -> tuple[tuple[int, float], ...]:

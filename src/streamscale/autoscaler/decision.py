@@ -17,6 +17,7 @@ Parallelism = dict[str, int]
 Action = Literal["hold", "rescale", "recommend", "defer", "refuse"]
 DeferralReason = Literal["incomplete_metrics", "stale_metrics", "no_scale_down_period"]
 RefusalReason = Literal["state_fit", "slot_quota", "cluster_capacity"]
+IncidentKind = Literal["spike", "outage", "stall"]
 # What determines a recommended parallelism.
 Constraint = Literal[
     "demand",
@@ -47,6 +48,7 @@ class Environment(msgspec.Struct, frozen=True):
 
     timing: Timing = Timing()
     node_startup_s: float = 0.0
+    slots_per_node: int = 1
     disk_per_node_bytes: float = math.inf
     # Assumed until JobAutoscaler.record_rescale reports a measurement.
     rescale_duration_s: float = 3.0  # from the request, with nodes ready, to completion
@@ -77,6 +79,25 @@ class Headroom(msgspec.Struct, frozen=True):
         return (1 + self.max_utilization) / 2
 
 
+class Spike(msgspec.Struct, frozen=True, array_like=True):
+    """A rise of a job's demand that was faster than nodes start."""
+
+    start_time_s: float
+    load_slots: float  # the job's load during it
+    missing_slots: float  # what the job needs beyond the slots that it had before
+
+
+class Hold(msgspec.Struct, frozen=True):
+    """Slots that are paid for because an incident may return."""
+
+    job: str
+    location: Literal["job", "spare_pool"]  # reserved by the job, or free for any job
+    incident: IncidentKind
+    incident_time_s: float
+    slots: float
+    expiry_time_s: float  # a recurrence extends it
+
+
 class GroupDecision(msgspec.Struct, frozen=True):
     """The size of one forward group. Loads are busy seconds per second, summed over its subtasks."""
 
@@ -93,6 +114,7 @@ class GroupDecision(msgspec.Struct, frozen=True):
     detail: str = ""  # names the key, the partition or the limit
     # Replaces reserved_slots while a scale-up waits for nodes: load that has not come yet must not displace any.
     interim_slots: float | None = None
+    planned_slots: float = 0.0  # what a scale-up made now would reserve, within parallelism
 
     def get_current_slots(self) -> float:
         """Return the slots to set aside in the current placement."""
@@ -111,8 +133,7 @@ class Decision(msgspec.Struct, frozen=True):
     refusal: RefusalReason | None = None  # also set with "rescale", when it goes to the nearest size that fits
     is_catching_up: bool = False  # a backlog is draining, which the pause of an optional migration would prolong
     headroom: Headroom = Headroom()
-    # The slots that the current demand needs beyond those planned one node start-up ago; see SpareSizer.
-    unforecast_slots: float = 0.0
+    spike: Spike | None = None  # for the spare pool
 
     def get_parallelism(self) -> Parallelism:
         return {name: group.parallelism for name, group in self.groups.items()}

@@ -24,8 +24,7 @@ def describe_constraint(
             partitions = [source.lagging_partition for source in sources if source.lagging_partition]
             return f"most of the backlog is in partition {', '.join(partitions)}"
         case "returning_load":
-            rate = sum(source.returning_rate for source in estimate.sources.values())
-            return f"traffic is likely to return to {rate:,.0f} records/s faster than nodes start"
+            return "traffic is likely to return faster than nodes start"
         case "external_limit" if limit := size.capacity.estimate.detector.limit:
             return f"throughput is limited to {limit.rate:,.0f} records/s"
         case "state_fit":

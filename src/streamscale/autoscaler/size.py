@@ -5,16 +5,17 @@ import msgspec
 from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, build_capacity
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Headroom
-from streamscale.autoscaler.demand import forecast_demand, get_notice_s
+from streamscale.autoscaler.demand import forecast_demand, get_request_lead_s
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
+from streamscale.autoscaler.risk import Risk
 from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.utilization import CATCH_UP_UTILIZATION
 from streamscale.graph.fitting import count_subtasks_for_state
 
 # A backlog should be gone this many times the slack, or the pause of a rescale, after its capacity is ready.
 DRAIN_FACTOR = 10.0
-CATCH_UP_UTILIZATION = 0.95
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -46,12 +47,14 @@ class JobSize(msgspec.Struct, frozen=True):
 
 
 def size_job(
-    config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom, now_s: float
+    config: JobConfig, estimate: Estimate, observation: Observation, risk: Risk, headroom: Headroom, now_s: float
 ) -> JobSize:
     graph, target = config.graph, headroom.target_utilization
     capacities = {name: build_capacity(config, estimate, observation, headroom, name, now_s) for name in graph.groups}
     max_loads = {name: capacity.get_max_load() for name, capacity in capacities.items()}
-    demands = {name: forecast_demand(config, estimate, headroom, name, now_s) for name in graph.sources}
+    demands = {
+        name: forecast_demand(config, estimate, risk.sources[name], headroom, name, now_s) for name in graph.sources
+    }
     rates = {name: source.trend.rate for name, source in estimate.sources.items()}
     current = compute_reachable_loads(graph, estimate, rates, max_loads)
     known, required, planned = (
@@ -115,10 +118,10 @@ def _compute_burst_loads(
     """Return the loads that process the bursts of firings that are frequent or due soon within the slack."""
     rates = {}
     for name, firings in estimate.firings.items():
-        notice_s, due_count = get_notice_s(estimate.get_lead_s(config)), observation.latest[name].due_count
+        request_lead_s, due_count = get_request_lead_s(estimate.get_lead_s(config)), observation.latest[name].due_count
         interval_s = max(firings.period_s, now_s - firings.open_cycle.start_s)
-        is_frequent = interval_s <= 2 * (notice_s + config.timing.reversal_window_s)
-        if is_frequent or due_count or abs(firings.next_time_s - now_s) <= notice_s:
+        is_frequent = interval_s <= 2 * (request_lead_s + config.timing.reversal_window_s)
+        if is_frequent or due_count or abs(firings.next_time_s - now_s) <= request_lead_s:
             # The slack already limits the time for a burst, so it gets no more headroom than catching up needs.
             duration_s = config.slack_s * SATURATED_BUSY_FRACTION / target_utilization
             rates[name] = max(firings.burst_count, due_count / 2) / duration_s

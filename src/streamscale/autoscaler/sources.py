@@ -3,15 +3,13 @@
 import msgspec
 from msgspec.structs import replace
 
-from streamscale.autoscaler.bursts import Bursts
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
-from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO, DailyPattern
+from streamscale.autoscaler.daily_pattern import DailyPattern
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 from streamscale.autoscaler.trend import Trend
 
-OUTAGE_FRACTION = 0.05  # of the recent peak rate
 # One of more than two partitions that has this share of the backlog is reported instead of drained.
 CONCENTRATED_BACKLOG_SHARE = 0.8
 
@@ -19,10 +17,6 @@ CONCENTRATED_BACKLOG_SHARE = 0.8
 class SourceEstimate(msgspec.Struct, frozen=True):
     trend: Trend = Trend()
     pattern: DailyPattern = DailyPattern()
-    bursts: Bursts = Bursts()
-    outage_time_s: float | None = None  # when the rate was last below OUTAGE_FRACTION of its recent peak
-    # The rate that is likely to return faster than nodes start: that of recurring bursts, or from before an outage.
-    returning_rate: float = 0.0
     unsampled: tuple[float, float] = (0.0, 0.0)  # (duration_s, record count) of the arrivals since the last sample
     backlog: int = 0  # without that of lagging_partition
     lag_s: float = 0.0  # backlog in seconds of arrivals
@@ -40,14 +34,7 @@ class SourceEstimate(msgspec.Struct, frozen=True):
         timing = config.timing
         trend = self.trend.add_sample((time_s, duration_s, count / duration_s), timing.trend_s)
         pattern = self.pattern.add_rate(time_s / timing.day_s, duration_s / timing.day_s, trend.rate)
-        bursts = self.bursts.add_rate(time_s, duration_s, trend.rate, trend.margin, lead_s, timing.hold_s)
-        recent_peak = pattern.get_recent_peak(timing.hold_s / timing.day_s)
-        outage_time_s = time_s if trend.rate < OUTAGE_FRACTION * recent_peak else self.outage_time_s
-        is_outage = outage_time_s is not None and time_s - outage_time_s < timing.reversal_window_s
-        returning_rate = max(bursts.get_recurring_rate(), recent_peak * is_outage)
-        if not trend.slope_margin and trend.rate <= SIMILAR_LOAD_RATIO * returning_rate:
-            trend = replace(trend, slope=0.0)  # a step to a known level is not extrapolated beyond it
-        return SourceEstimate(trend, pattern, bursts, outage_time_s, returning_rate)
+        return SourceEstimate(trend, pattern)
 
     def add_backlog(self, sample: OperatorMetrics, interval: Interval, slack_s: float) -> "SourceEstimate":
         # Without arrivals, a backlog is as long as it takes to read.

@@ -1,39 +1,74 @@
-"""Sizes the free slots that a cluster holds for spikes, from the error of its jobs' summed forecasts."""
+"""Prices the free slots that a cluster holds for its jobs' spikes and for the loss of a node."""
 
-import math
+from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 
-from streamscale.autoscaler.exceedances import Exceedances
+from streamscale.autoscaler.config import STEADY_LAG_S
+from streamscale.autoscaler.decision import Hold, Spike
+from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, Incident, IncidentHistory, RunningMean, compute_budget_s
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.timing import Timing
 
-# A rise that lasts is unlikely to repeat on top of itself, so the pool lets the demand exceed its recent peak only
-# by this fraction.
-MAX_GROWTH_FRACTION = 0.2
-# Spares for a lost node are held only if they cost at most this fraction of the cluster.
-MAX_FAILOVER_FRACTION = 0.03
+NODE_LIFETIME_DAYS = 365  # the mean time until a node is lost
+# A spike of more jobs at once is attributed to those with the largest shares.
+MAX_JOBS_PER_INCIDENT = 16
+
+JobSpikes = dict[str, Spike]  # by job name
 
 
 class SpareSizer(msgspec.Struct, frozen=True):
-    """Encodes as JSON, so that it can survive a controller failover."""
+    """The incidents of all jobs. Spikes at different times share the spare slots, and simultaneous ones add up."""
 
     time_s: float | None = None
-    errors: Exceedances = Exceedances()
-    demand_slots: float = 0.0
-    peak_slots: float = 0.0
+    mean_slots: RunningMean = RunningMean()  # the summed demand, headroom included
+    spikes: IncidentHistory[JobSpikes] = IncidentHistory()
 
-    def add_demand(self, now_s: float, demand_slots: float, unforecast_slots: float, timing: Timing) -> "SpareSizer":
-        """Add sums over all jobs. Spikes at different times therefore share the pool, and simultaneous ones add up."""
+    def add_demand(
+        self, now_s: float, demand_slots: float, spikes: JobSpikes, node_startup_s: float, timing: Timing
+    ) -> "SpareSizer":
         # A longer gap is an outage of the controller, during which nothing was measured.
         duration_s = 0.0 if self.time_s is None else min(max(now_s - self.time_s, 0.0), timing.smoothing_s)
-        errors = self.errors.add_value(unforecast_slots, duration_s, timing.day_s)
-        excess_slots = max(self.peak_slots - demand_slots, 0.0) * math.exp(-duration_s / timing.day_s)
-        return SpareSizer(now_s, errors, demand_slots, demand_slots + excess_slots)
+        mean_slots, history = self.mean_slots.add_value(demand_slots, duration_s, timing.day_s), self.spikes
+        if spikes:
+            incident = _build_incident(now_s, spikes)
+            for last in history.incidents[-1:]:
+                if incident.start_time_s <= last.start_time_s + node_startup_s:
+                    highest = max(last, incident, key=lambda each: each.level)
+                    incident = replace(highest, start_time_s=last.start_time_s, time_s=now_s)
+            lateness_s = _estimate_lateness_s(node_startup_s)
+            history = history.add_incident(incident, mean_slots.value, lateness_s, timing, must_recur=False)
+        return SpareSizer(now_s, mean_slots, history)
 
-    def count_spike_slots(self) -> int:
-        max_slots = max(self.peak_slots - self.demand_slots, MAX_GROWTH_FRACTION * self.demand_slots)
-        return min(math.ceil(self.errors.get_high_quantile()), round(max_slots))
+    def remove_job(self, name: str) -> "SpareSizer":
+        incidents = []
+        for incident in self.spikes.incidents:
+            if spikes := {key: spike for key, spike in incident.cause.items() if key != name}:
+                incidents.append(replace(incident, cause=spikes, level=_sum_missing_slots(spikes)))
+        return replace(self, spikes=IncidentHistory(tuple(incidents)))
+
+    def list_holds(self, now_s: float, reserved_slots: Mapping[str, float]) -> list[Hold]:
+        """Return the holds of the incident that needs the most slots. The others share those.
+
+        reserved_slots has the jobs that can use spare slots. One that reserves enough for its spike needs none.
+        """
+        candidates = [
+            [
+                Hold(name, "spare_pool", "spike", spike.start_time_s, spike.missing_slots, incident.expiry_time_s)
+                for name, spike in incident.cause.items()
+                if reserved_slots.get(name, spike.load_slots) < spike.load_slots
+            ]
+            for incident in self.spikes.list_held(now_s)
+        ]
+        return max(candidates, key=lambda holds: sum([hold.slots for hold in holds]), default=[])
+
+    def count_failover_slots(self, slots_per_node: int, node_startup_s: float, timing: Timing) -> int:
+        """Return the slots of one node if the budget of a lost node pays for them until the next loss, and else 0."""
+        mean_slots = self.mean_slots.value
+        losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * timing.day_s)
+        budget_slot_s = mean_slots * compute_budget_s(_estimate_lateness_s(node_startup_s), MAX_RECURRENCE_COUNT)
+        return slots_per_node if slots_per_node <= budget_slot_s * losses_per_s else 0
 
 
 def uses_spare_slots(settings: JobSettings) -> bool:
@@ -42,5 +77,18 @@ def uses_spare_slots(settings: JobSettings) -> bool:
     return is_autoscaled and settings.target_utilization is None
 
 
-def count_failover_slots(held_slots: float, slots_per_node: int) -> int:
-    return slots_per_node if slots_per_node <= MAX_FAILOVER_FRACTION * held_slots else 0
+def _estimate_lateness_s(node_startup_s: float) -> float:
+    """Return the lateness that spare slots avoid."""
+    return max(node_startup_s - STEADY_LAG_S, 0.0)
+
+
+def _sum_missing_slots(spikes: JobSpikes) -> float:
+    return sum([spike.missing_slots for spike in spikes.values()])
+
+
+def _build_incident(now_s: float, spikes: JobSpikes) -> Incident[JobSpikes]:
+    largest = sorted(spikes.items(), key=lambda item: -item[1].missing_slots)[:MAX_JOBS_PER_INCIDENT]
+    level = _sum_missing_slots(spikes)
+    scale = level / _sum_missing_slots(dict(largest))
+    shares = {name: replace(spike, missing_slots=scale * spike.missing_slots) for name, spike in largest}
+    return Incident(shares, largest[0][1].start_time_s, now_s, level)

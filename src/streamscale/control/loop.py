@@ -98,6 +98,7 @@ class ControlLoop:
         self._outcomes.pop(name, None)
         self._recorded_outcomes.pop(name, None)
         self._migrator.remove_job(name)
+        self.provisioner.spare_pool.remove_job(name)
         self._ledger.set_footprints(name, {})
         for names in (self._changed_jobs, self._jobs_on_unknown_nodes, self._resizing_jobs):
             names.discard(name)
@@ -178,6 +179,7 @@ class ControlLoop:
         environment = Environment(
             timing=settings.policy_timing,
             node_startup_s=settings.node_startup_s,
+            slots_per_node=capacity.slot_count,
             disk_per_node_bytes=capacity.disk_bytes,
         )
         if view.restarts_to_rescale:

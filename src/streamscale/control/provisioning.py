@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 import msgspec
 
+from streamscale.autoscaler.decision import Hold
 from streamscale.control.actions import Plan
 from streamscale.control.cycle import Cycle
 from streamscale.control.spares import SparePool
@@ -22,6 +23,7 @@ class SpareStatus(msgspec.Struct, frozen=True):
     ready_slots: int = 0
     starting_slots: int = 0
     reason: str = ""  # for target_slots
+    holds: list[Hold] = []
 
 
 def is_request_overdue(node: NodeView, settings: ClusterSettings, now_s: float) -> bool:
@@ -50,7 +52,7 @@ class Provisioner:
         for node_id in needed_node_ids:
             self.retain_node(node_id, settings, now_s)
         self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}
-        pool.update_target(cycle.jobs, settings, sum(node.capacity.slot_count for node in nodes.values()), now_s)
+        pool.update_target(cycle.jobs, settings, now_s)
 
         request_count += new_node_count
         while len(nodes) + request_count < settings.min_nodes or (
@@ -74,4 +76,6 @@ class Provisioner:
                 plan.released_node_ids.append(node_id)
                 surplus_count -= 1
                 spare_slots[node.is_ready] -= node.spare_slots
-        self.spare_status = SpareStatus(pool.target_slots, spare_slots[True], spare_slots[False], pool.reason)
+        self.spare_status = SpareStatus(
+            pool.target_slots, spare_slots[True], spare_slots[False], pool.reason, pool.holds
+        )

@@ -1,3 +1,4 @@
+from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.spares import SpareSizer
 from streamscale.cluster.api import RescaleRequest
 from streamscale.cluster.config import ControllerConfig
@@ -43,10 +44,10 @@ async def test_new_leader_inherits_the_history_of_the_spare_pool(tmp_path, objec
     config = ControllerConfig(access=None, controller_id="controller")
     async with acquire_term(tmp_path) as term:
         archive = Archive(object_store, 0)
-        archive.records[FLEET_NAME].spare_sizer = SpareSizer(peak_slots=100)
+        archive.records[FLEET_NAME].spare_sizer = SpareSizer(mean_slots=RunningMean(100, 86400))
         await archive.save_record(FLEET_NAME)
         async with start_leader(config, term, object_store, None) as leader:
-            await wait_until_async(lambda: leader.driver.loop.provisioner.spare_pool.sizer.peak_slots > 90)
+            await wait_until_async(lambda: leader.driver.loop.provisioner.spare_pool.sizer.mean_slots.value > 90)
 
 
 async def test_new_leader_inherits_the_node_speeds(tmp_path, object_store, monkeypatch):
