@@ -29,10 +29,12 @@ def run_status(arguments: argparse.Namespace) -> None:
     if arguments.json:
         print_json({"cluster": cluster, "jobs": jobs})
         return
+    basis = cluster.saving_basis
     print(
         f"Nodes: {cluster.node_count} of at most {cluster.max_nodes}. "
-        f"Slots: {cluster.reserved_slots:.2f} of {cluster.slot_count} reserved. "
-        f"Last day's saving against static allocations: {cluster.machine_saving:z.0%}.\n"
+        f"Slots: {cluster.reserved_slots:.2f} of {cluster.slot_count} reserved.\n"
+        f"Saving in the last {basis.period_s / 3600:.1f} h: {cluster.machine_saving:z.0%} "
+        f"({basis.mean_node_count:.1f} nodes on average; the static size is {basis.mean_static_node_count:.1f}).\n"
     )
     if jobs:
         print_jobs(jobs)

@@ -157,10 +157,13 @@ class TimelinePoint(msgspec.Struct, kw_only=True, gc=False):
     parallelism: Parallelism = {}
     reserved_slots: float | None = None
     mean_node_count: float | None = None
+    load_slots: float | None = None  # a mean too: the job's demand, without headroom or backlog
     sample_count: int = 1
 
     @classmethod
-    def from_status(cls, time_s: float, status: JobStatus, parallelism: Parallelism) -> Self:
+    def from_status(
+        cls, time_s: float, status: JobStatus, parallelism: Parallelism, load_slots: float | None = None
+    ) -> Self:
         return cls(
             t_s=time_s,
             source_rate=status.source_rate,
@@ -168,6 +171,7 @@ class TimelinePoint(msgspec.Struct, kw_only=True, gc=False):
             freshness_s=status.freshness_s,
             parallelism=parallelism,
             reserved_slots=status.reserved_slots,
+            load_slots=load_slots,
         )
 
 
@@ -189,6 +193,21 @@ class NodeLedgerEntry(msgspec.Struct, kw_only=True):
     released_at_s: float | None = None
 
 
+class SavingBasis(msgspec.Struct, kw_only=True, frozen=True):
+    """What ClusterStatus.machine_saving compares."""
+
+    period_s: float = 0.0  # at most a day
+    mean_node_count: float = 0.0
+    mean_static_node_count: float = 0.0
+    # The static allocations of the running jobs: those that users stated, and those derived from the measured load.
+    stated_slots: float = 0.0
+    measured_slots: float = 0.0
+
+    @property
+    def saving(self) -> float:
+        return 1 - self.mean_node_count / self.mean_static_node_count if self.mean_static_node_count else 0.0
+
+
 class ClusterStatus(msgspec.Struct, kw_only=True):
     time_s: float
     controller_id: str
@@ -198,11 +217,10 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     slot_count: int
     reserved_slots: float
     worst_freshness_s: float | None
-    # Over the last day: the most nodes held, the nodes that the jobs' static allocations would need, and the node
-    # time saved against those.
-    peak_node_count: int
-    static_node_count: int
+    peak_node_count: int  # of the last day
+    static_node_count: int  # what the static allocations of the running jobs would need
     machine_saving: float
+    saving_basis: SavingBasis = SavingBasis()
     spare_slots: int  # on ready nodes
     spare_target_slots: float
     spare_reason: str

@@ -16,6 +16,7 @@ import structlog
 from streamscale.autoscaler.spares import SpareSizer
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
 from streamscale.cluster.api import HistoryEntry, LogLine
+from streamscale.cluster.controller.saving import StaticAllocation
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.records import JobEvent
 from streamscale.control.node_speeds import SavedSpeeds
@@ -49,6 +50,7 @@ class ArchiveRecord(msgspec.Struct):
     refused: dict[str, int] = {}
     spare_sizer: SpareSizer | None = None
     node_speeds: SavedSpeeds | None = None
+    deleted_allocations: list[StaticAllocation] = []  # of the deleted jobs that ran in the last day
     # Ordered sets of encoded JobEvents. They are separate, so that much output cannot displace a crash.
     events: dict[bytes, None] = {}
     output: dict[bytes, None] = {}

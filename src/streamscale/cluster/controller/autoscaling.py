@@ -91,7 +91,9 @@ class AutoscalingDriver:
             metrics = job.consume_metrics()
             if not job.awaits_first_metrics(now_s):
                 self.loop.evaluate_job(job.name, metrics, now_s)
-            point = TimelinePoint.from_status(now_s, self.build_status(job, now_s), job.parallelism)
+            outcome = self.loop.get_outcome(job.name) if job.placement else None
+            load_slots = sum([group.load_slots for group in outcome.decision.groups.values()]) if outcome else None
+            point = TimelinePoint.from_status(now_s, self.build_status(job, now_s), job.parallelism, load_slots)
             self._archive.records[job.name].timeline.add_point(point)
 
     def resolve_ended_requests(self, job: TrackedJob) -> None:

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from streamscale.autoscaler.settings import JobSettings
+from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
 from streamscale.cluster.controller.job_changes import (
@@ -18,7 +18,7 @@ from streamscale.cluster.controller.job_changes import (
     resolve_manual_parallelism,
 )
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
-from streamscale.cluster.controller.saving import compute_saving
+from streamscale.cluster.controller.saving import count_nodes
 from streamscale.cluster.controller.status_reason import describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord
@@ -63,7 +63,8 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
     """Get the fleet's totals."""
     now_s, statuses, fleet = time.time(), leader.list_job_statuses(), leader.archive.records[FLEET_NAME]
     node_slot_count, spares = leader.driver.loop.settings.node_capacity.slot_count, leader.driver.loop.spare_status
-    peak_count, static_count, saving = compute_saving(fleet.timeline, leader.static_slots, node_slot_count, now_s)
+    node_counts = [point.node_count or 0 for point in fleet.timeline.points if point.t_s > now_s - DAY_S]
+    basis = leader.saving_basis
     evaluated_at_s = min((job.evaluated_at_s for job in leader.table.jobs.values() if job.is_active), default=now_s)
     return api.ClusterStatus(
         time_s=now_s,
@@ -74,12 +75,13 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
         slot_count=sum(leader.nodes.get_capacity(node_id).slot_count for node_id in leader.nodes.nodes),
         reserved_slots=sum(status.reserved_slots for status in statuses if status.backend == "streamscale"),
         worst_freshness_s=get_worst_freshness_s(statuses),
-        peak_node_count=peak_count,
-        static_node_count=static_count,
+        peak_node_count=max(node_counts, default=0),
+        static_node_count=count_nodes(basis.stated_slots + basis.measured_slots, node_slot_count),
         spare_slots=spares.ready_slots,
         spare_target_slots=spares.target_slots,
         spare_reason=spares.reason,
-        machine_saving=saving,
+        machine_saving=basis.saving,
+        saving_basis=basis,
         max_evaluation_age_s=now_s - evaluated_at_s,
         deferred=fleet.deferred,
         refused=fleet.refused,

@@ -10,7 +10,8 @@ from contextlib import asynccontextmanager, closing, suppress
 import structlog
 from msgspec.structs import replace
 
-from streamscale.cluster.api import JobStatus, TimelinePoint
+from streamscale.autoscaler.settings import DAY_S
+from streamscale.cluster.api import JobStatus, SavingBasis, TimelinePoint
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
@@ -18,9 +19,10 @@ from streamscale.cluster.controller.election import LeadershipLostError, Term
 from streamscale.cluster.controller.external_jobs import ExternalJobs
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
-from streamscale.cluster.controller.saving import compute_static_slots
+from streamscale.cluster.controller.saving import StaticAllocation, estimate_allocation, measure_saving
 from streamscale.cluster.controller.subscriptions import follow_encoded_summaries
-from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S
+from streamscale.cluster.controller.timeline import Timeline
+from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S, TrackedJob
 from streamscale.cluster.controller.upgrades import Upgrades
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
@@ -69,7 +71,7 @@ class Leader:
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, store, tasks)
         self.upgrades = Upgrades(self.table, store, lambda: self.driver.loop.settings.node_capacity)
         self.external = ExternalJobs(term, self.archive)
-        self.static_slots = 0.0  # see compute_static_slots
+        self.saving_basis = SavingBasis()
         self._loop_lock = asyncio.Lock()
 
     def list_job_statuses(self) -> list[JobStatus]:
@@ -99,7 +101,7 @@ class Leader:
             tasks.create_task(self._sample_fleet())
             tasks.create_task(self._save_archive())
             tasks.create_task(self._expire_records())
-            tasks.create_task(self._update_static_slots())
+            tasks.create_task(self._update_saving())
 
     async def _evaluate_jobs(self, names: Collection[str], rate_per_s: float, max_pass_duration_s: float) -> None:
         """names is a live view. The first pass is not paced, because every job has waited through the election."""
@@ -141,19 +143,30 @@ class Leader:
             self.archive.records[FLEET_NAME].timeline.add_point(point)
             await asyncio.sleep(1.0)
 
-    async def _update_static_slots(self) -> None:
+    async def _update_saving(self) -> None:
+        records = self.archive.records
         while True:
-            jobs, records, total_slots = list(self.table.jobs.values()), self.archive.records, 0.0
-            async for job in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S):
-                if job.name in records:
-                    timeline, fleet = records[job.name].timeline, records[FLEET_NAME].timeline
-                    total_slots += compute_static_slots(timeline, job.record.static_slots, fleet, time.time())
-            self.static_slots = total_slots
+            allocations = list(records[FLEET_NAME].deleted_allocations)
+            jobs = [(job, records[name].timeline) for name, job in self.table.jobs.items() if name in records]
+            async for job, timeline in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S):
+                allocations.append(_estimate_job_allocation(job, timeline))
+            slot_count = self.driver.loop.settings.node_capacity.slot_count
+            self.saving_basis = measure_saving(records[FLEET_NAME].timeline, allocations, slot_count, time.time())
             await asyncio.sleep(1.0)
+
+    def _retain_allocation(self, job: TrackedJob) -> None:
+        """Keep a deleted job in the saving for the time in which it ran."""
+        fleet, start_s = self.archive.records[FLEET_NAME], time.time() - DAY_S
+        allocation = _estimate_job_allocation(job, self.archive.records[job.name].timeline)
+        fleet.deleted_allocations = [
+            each for each in (*fleet.deleted_allocations, allocation) if each.spans_s and each.spans_s[-1][1] > start_s
+        ]
+        self.archive.unsaved_names.add(FLEET_NAME)
 
     async def _remove_deleted_jobs(self) -> None:
         for name in await self.table.find_deleted_names():
             async with self._loop_lock:
+                self._retain_allocation(self.table.jobs[name])
                 self.driver.remove_job(name)
                 self.table.remove_job(name)
             with suppress(StoreError):  # The next job of that name replaces the record.
@@ -202,6 +215,11 @@ class Leader:
                 if is_expired and await self.table.compare_and_swap(revision, replace(record, manual_parallelism=None)):
                     reason = f"The manual rescale could not be placed within {timeout_s:.0f} s."
                     self.archive.add_entry(name, create_entry(now_s, "refuse", reason))
+
+
+def _estimate_job_allocation(job: TrackedJob, timeline: Timeline) -> StaticAllocation:
+    utilization = job.record.settings.target_utilization
+    return estimate_allocation(timeline, job.record.static_slots, utilization, job.is_active, time.time())
 
 
 def get_worst_freshness_s(statuses: list[JobStatus]) -> float | None:

@@ -1,59 +1,89 @@
-"""The machine time that a running cluster has saved against a static allocation for each job's peak demand."""
+"""The machine time that a running cluster has saved against static allocations, which no reservation affects."""
 
+import bisect
 import math
-from itertools import pairwise
-from statistics import median
+from collections.abc import Iterable
+from itertools import accumulate, groupby
 
-from streamscale.autoscaler.settings import DAY_S
+import msgspec
+import numpy as np
+
+from streamscale.autoscaler.settings import DAY_S, DEFAULT_TARGET_UTILIZATION
+from streamscale.cluster.api import SavingBasis
 from streamscale.cluster.controller.timeline import Timeline
 
-# Traffic above this quantile, about half an hour of a day, is taken for an incident.
-PEAK_QUANTILE = 0.98
+# A level that is not sustained for this fraction of a job's history, within this range, is an incident.
+INCIDENT_FRACTION = 1 / 12
+INCIDENT_RANGE_S = (60.0, 600.0)
 
 
-def estimate_peak_slots(timeline: Timeline, now_s: float) -> float:
-    """Return the slots that the last day's peak traffic needs at the job's usual cost per record.
+class StaticAllocation(msgspec.Struct, frozen=True):
+    """The slots that one job would hold without autoscaling, and when."""
 
-    Slots that drained a backlog, or covered a temporary rise in cost, do not raise it.
-    """
-    samples = [
-        (point.source_rate or 0.0, point.reserved_slots)
-        for point in timeline.points
-        if point.reserved_slots and point.t_s > now_s - DAY_S
-    ]
-    if not samples:
+    slots: float
+    is_stated: bool
+    spans_s: list[tuple[float, float]]  # (start, end) of each time for which the job ran
+
+
+def estimate_allocation(
+    timeline: Timeline, stated_slots: float | None, stated_utilization: float | None, is_running: bool, now_s: float
+) -> StaticAllocation:
+    spans_s = []
+    for holds_slots, group in groupby(timeline.get_points_with_gaps(), key=lambda point: bool(point.reserved_slots)):
+        if holds_slots:
+            points = list(group)
+            is_open = is_running and points[-1] is timeline.points[-1]
+            spans_s.append((points[0].t_s - timeline.interval_s, math.inf if is_open else points[-1].t_s))
+    slots = stated_slots or estimate_peak_load(timeline, now_s) / (stated_utilization or DEFAULT_TARGET_UTILIZATION)
+    return StaticAllocation(slots, bool(stated_slots), spans_s)
+
+
+def estimate_peak_load(timeline: Timeline, now_s: float) -> float:
+    """Return the last day's highest sustained load, but at most that of its sustained traffic at the usual cost."""
+    points = [point for point in timeline.points if point.load_slots and point.t_s > now_s - DAY_S]
+    if not points:
         return 0.0
-    rates, slots = sorted(rate for rate, _ in samples), sorted(reserved for _, reserved in samples)
-    peak_index = int(PEAK_QUANTILE * (len(samples) - 1))
-    if not (peak_rate := rates[peak_index]):
-        return median(slots)
-    # At low rates, fixed costs and minimum reservations overstate the cost per record.
-    estimate = median(reserved * peak_rate / rate for rate, reserved in samples if rate >= peak_rate / 2)
-    return min(estimate, slots[peak_index])
+    rates, loads = samples = np.array([(point.source_rate or 0.0, point.load_slots) for point in points]).T
+    history_s = max(points[-1].t_s - points[0].t_s, timeline.interval_s)
+    incident_s = min(max(INCIDENT_FRACTION * history_s, INCIDENT_RANGE_S[0]), INCIDENT_RANGE_S[1])
+    # An incident also touches the points at its ends. It affects less than half of a window of this size.
+    spacing_s = max(float(np.median(np.diff([point.t_s for point in points], prepend=points[0].t_s))), 1.0)
+    window_size = min(2 * math.ceil(incident_s / spacing_s) + 3, len(points))
+    windows = np.lib.stride_tricks.sliding_window_view(samples, window_size, axis=1)
+    peak_rate, peak_load = np.sort(windows)[:, :, (window_size - 1) // 2].max(axis=1)
+    if not peak_rate:
+        return float(peak_load)
+    # At low rates, fixed costs overstate the cost per record. Above peak_rate, a backlog understates it.
+    is_busy = (peak_rate / 2 <= rates) & (rates <= peak_rate * 1.5)
+    return float(min(peak_load, peak_rate * np.median(loads[is_busy] / rates[is_busy])))
 
 
-def compute_static_slots(job: Timeline, stated_slots: float | None, fleet: Timeline, now_s: float) -> float:
-    """Return the job's static allocation, times the fraction of the fleet's last day in which the job was running."""
-    start_s = max(now_s - DAY_S, fleet.points[0].t_s if fleet.points else now_s)
-    fraction = min(1.0, _measure_duration_s(job, start_s) / (_measure_duration_s(fleet, start_s) or math.inf))
-    return fraction * (stated_slots or estimate_peak_slots(job, now_s))
-
-
-def compute_saving(fleet: Timeline, static_slots: float, node_slot_count: int, now_s: float) -> tuple[int, int, float]:
-    """Return the last day's peak node count, its static node count, and the saving. Downtime counts for neither."""
+def measure_saving(
+    fleet: Timeline, allocations: Iterable[StaticAllocation], node_slot_count: int, now_s: float
+) -> SavingBasis:
+    """Compare the last day's nodes with those for the jobs that ran at each time. Downtime counts for neither."""
     points = [point for point in fleet.points if point.t_s > now_s - DAY_S and point.mean_node_count]
-    peak_count = max((point.node_count or 0 for point in points), default=0)
-    static_count = math.ceil(static_slots / node_slot_count)
-    if not (points and static_count):
-        return peak_count, static_count, 0.0
-    node_samples = sum(max(1.0, point.mean_node_count or 0.0) * point.sample_count for point in points)
-    return peak_count, static_count, 1 - node_samples / (static_count * sum(point.sample_count for point in points))
-
-
-def _measure_duration_s(timeline: Timeline, start_s: float) -> float:
-    """Return the time since start_s in which slots or nodes were held."""
-    return sum(
-        point.t_s - previous.t_s
-        for previous, point in pairwise(timeline.get_points_with_gaps())
-        if previous.t_s >= start_s and previous.sample_count and (point.reserved_slots or point.mean_node_count)
+    times_s, slot_changes = [point.t_s for point in points], [0.0] * (len(points) + 1)
+    running_slots = {True: 0.0, False: 0.0}  # by StaticAllocation.is_stated
+    for allocation in allocations:
+        for start_s, end_s in allocation.spans_s:
+            slot_changes[bisect.bisect_left(times_s, start_s)] += allocation.slots
+            slot_changes[bisect.bisect_right(times_s, end_s)] -= allocation.slots
+            running_slots[allocation.is_stated] += allocation.slots * (end_s == math.inf)
+    if not (sample_count := sum(point.sample_count for point in points)):
+        return SavingBasis()
+    node_sum = static_sum = 0.0
+    for point, slots in zip(points, accumulate(slot_changes[:-1]), strict=True):
+        node_sum += point.sample_count * max(point.mean_node_count or 0.0, 1.0)
+        static_sum += point.sample_count * max(count_nodes(slots, node_slot_count), 1)
+    return SavingBasis(
+        period_s=times_s[-1] - times_s[0] + fleet.interval_s,
+        mean_node_count=node_sum / sample_count,
+        mean_static_node_count=static_sum / sample_count,
+        stated_slots=running_slots[True],
+        measured_slots=running_slots[False],
     )
+
+
+def count_nodes(slots: float, node_slot_count: int) -> int:
+    return math.ceil(round(slots / node_slot_count, 6))

@@ -13,6 +13,7 @@ MAX_POINT_COUNT = 240
 # Longer than the time between two evaluations of a job, or two reports of an external one.
 MIN_OUTAGE_S = 20.0
 _PEAK_FIELDS = ("source_rate", "backlog", "freshness_s", "node_count", "reserved_slots")
+_MEAN_FIELDS = ("mean_node_count", "load_slots")
 
 
 class Timeline(msgspec.Struct):
@@ -58,7 +59,8 @@ class Timeline(msgspec.Struct):
             if point.parallelism != earlier.parallelism:
                 point.parallelism = dict(Counter(point.parallelism) | Counter(earlier.parallelism))
             point.sample_count += earlier.sample_count
-            if point.mean_node_count is not None and earlier.mean_node_count is not None:
-                weight = earlier.sample_count / point.sample_count
-                point.mean_node_count += weight * (earlier.mean_node_count - point.mean_node_count)
+            for name in _MEAN_FIELDS:
+                if (value := getattr(earlier, name)) is not None:
+                    latest = value if getattr(point, name) is None else getattr(point, name)
+                    setattr(point, name, latest + (value - latest) * earlier.sample_count / point.sample_count)
         self.points.append(point)
