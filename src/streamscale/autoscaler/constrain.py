@@ -85,6 +85,7 @@ def reserve_slots(size: JobSize, proposal: Proposal, current: Parallelism, previ
             utilization=current_slots / current[name],
             constraint=constraint,
             interim_slots=interim_slots if is_growing else None,
+            planned_slots=min(capacity.predict_busy_slots(group.planned_load, count) / target, count),
         )
     return groups
 

@@ -53,8 +53,6 @@ class Environment(msgspec.Struct, frozen=True):
     # Assumed until JobAutoscaler.record_rescale reports a measurement.
     rescale_duration_s: float = 3.0  # from the request, with nodes ready, to completion
     rescale_pause_s: float = 0.1  # the part of it during which no record is processed
-    # A new subtask loads its state at about this rate on one slow core. See journal/large-state.md.
-    state_load_bytes_per_s: float = 40e6
     max_metrics_age_s: float = 5.0  # measurements with a larger OperatorMetrics.age_s are stale
     has_partial_edges: bool = False  # an edge can carry a part or a multiple of its upstream operator's output
     can_rebalance: bool = True  # key groups can be reassigned by load

@@ -83,14 +83,14 @@ def restore_estimate(config: JobConfig, saved: Estimate) -> Estimate:
 
 
 def update_estimate(config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom) -> Estimate:
-    time_s, timing, lead_s = observation.time_s, config.timing, estimate.get_lead_s(config)
+    time_s, timing = observation.time_s, config.timing
     sources, operators, firings = dict(estimate.sources), dict(estimate.operators), dict(estimate.firings)
     is_complete = len(observation.intervals) == len(operators)
     for name, interval in observation.intervals.items():
         sample, parallelism = observation.latest[name], observation.parallelism[config.graph.group_names[name]]
         operators[name] = cost = operators[name].add_interval(config, interval, parallelism)
         if name in sources:
-            source = sources[name].add_arrivals(config, time_s, interval, lead_s)
+            source = sources[name].add_arrivals(config, time_s, interval)
             sources[name] = source.add_backlog(sample, interval, config.slack_s)
         elif config.environment.has_partial_edges and is_complete:
             edges = config.graph.operators_by_name[name].inputs

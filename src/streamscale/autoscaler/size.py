@@ -31,7 +31,7 @@ class GroupSize(msgspec.Struct, frozen=True):
     parallelism: int  # for planned_load and drain_load, within the bounds
     steady_parallelism: int  # for planned_load alone
     constraint: Constraint
-    state_bytes: int
+    state_bytes: int  # when a move that is decided now would end
     state_parallelism: int  # the fewest subtasks whose disks hold the state
 
     def is_too_small(self, parallelism: int) -> bool:
@@ -68,7 +68,7 @@ def size_job(
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
     drain_loads, late_share = _compute_drain_loads(config, estimate, observation, capacities, current)
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
-    groups = {}
+    groups, lead_s = {}, estimate.get_lead_s(config)
     for name, capacity in capacities.items():
         burst_load = burst_loads.get(name, 0.0)
         required_load, planned_load = max(required[name], burst_load), max(planned[name], burst_load)
@@ -94,7 +94,7 @@ def size_job(
         operators = graph.groups[name].operators
         if any(source.lagging_partition is not None and key in operators for key, source in estimate.sources.items()):
             constraint = "partition_backlog"
-        state_bytes = sum([observation.latest[operator].state_bytes for operator in operators])
+        state_bytes = estimate.state_growth[name].predict_bytes(lead_s)
         groups[name] = GroupSize(
             capacity,
             current[name],
@@ -139,11 +139,8 @@ def _compute_drain_loads(
     lag_s = estimate.get_lag_s()
     if lag_s <= config.slack_s:
         return None, 0.0
-    is_stalled = any(
-        not observation.intervals[name].records_in and source.lag_s == lag_s
-        for name, source in estimate.sources.items()
-        if name in observation.intervals
-    )
+    # A source reads nothing while a later operator works on a long epoch.
+    is_stalled = bool(observation.intervals) and not any(each.records_in for each in observation.intervals.values())
     if is_stalled or any(capacity.estimate.detector.limit for capacity in capacities.values()):
         return dict.fromkeys(loads, 0.0) if is_stalled else None, 0.0
     planned_s = drain_s = DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1])

@@ -7,34 +7,44 @@ from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.daily_pattern import DailyPattern
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.samples import Interval
+from streamscale.autoscaler.stalls import StallFilter
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 from streamscale.autoscaler.trend import Trend
 
 # One of more than two partitions that has this share of the backlog is reported instead of drained.
 CONCENTRATED_BACKLOG_SHARE = 0.8
+# A sample lasts until it has, or should have, this many records. Fewer cannot tell a change from chance.
+MIN_SAMPLE_RECORD_COUNT = 10
 
 
 class SourceEstimate(msgspec.Struct, frozen=True):
     trend: Trend = Trend()
     pattern: DailyPattern = DailyPattern()
+    stall_filter: StallFilter = StallFilter()
     unsampled: tuple[float, float] = (0.0, 0.0)  # (duration_s, record count) of the arrivals since the last sample
     backlog: int = 0  # without that of lagging_partition
     lag_s: float = 0.0  # backlog in seconds of arrivals
     lagging_partition: str | None = None
 
-    def add_arrivals(self, config: JobConfig, time_s: float, interval: Interval, lead_s: float) -> "SourceEstimate":
+    def add_arrivals(self, config: JobConfig, time_s: float, interval: Interval) -> "SourceEstimate":
         # The first epoch of a generation counts arrivals from before the generation started.
         if interval.starts_generation and interval.duration_s <= 2 * MIN_MEASURED_S:
             return self
         duration_s, count = self.unsampled[0] + interval.duration_s, self.unsampled[1] + interval.records_arrived
         # A backlog absorbs variation within the slack, so a longer freshness target allows longer samples.
         sample_s = min(config.slack_s - STEADY_LAG_S, config.timing.smoothing_s / 2)
-        if self.trend.sample_count and duration_s + interval.duration_s / 2 < sample_s:
+        timing, trend = config.timing, self.trend
+        if max(count, trend.rate * duration_s) < MIN_SAMPLE_RECORD_COUNT and trend.rate:
+            sample_s = timing.smoothing_s / 2
+        if trend.sample_count and duration_s + interval.duration_s / 2 < sample_s:
             return replace(self, unsampled=(duration_s, count))
-        timing = config.timing
-        trend = self.trend.add_sample((time_s, duration_s, count / duration_s), timing.trend_s)
+        stall_filter, samples = self.stall_filter.filter_sample(
+            (time_s, duration_s, count / duration_s), trend.rate, timing.smoothing_s
+        )
+        for sample in samples:
+            trend = trend.add_sample(sample, timing.trend_s)
         pattern = self.pattern.add_rate(time_s / timing.day_s, duration_s / timing.day_s, trend.rate)
-        return SourceEstimate(trend, pattern)
+        return SourceEstimate(trend, pattern, stall_filter)
 
     def add_backlog(self, sample: OperatorMetrics, interval: Interval, slack_s: float) -> "SourceEstimate":
         # Without arrivals, a backlog is as long as it takes to read.

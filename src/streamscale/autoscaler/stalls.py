@@ -8,8 +8,8 @@ from streamscale.autoscaler.trend import Sample
 # A sample belongs to a stall below the first multiple of the rate before it, and to the flush above the second.
 STALL_RATIO = 0.01
 FLUSH_RATIO = 1.2
-# The traffic can have grown by this factor during the stall.
-MAX_GROWTH_RATIO = 2.0
+# The traffic can have changed by this factor during the stall.
+MAX_CHANGE_RATIO = 2.0
 
 
 class StallFilter(msgspec.Struct, frozen=True, gc=False):
@@ -45,7 +45,7 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
             record_count=state.record_count + sample_rate * duration_s,
         )
         if state._is_outage(timeout_s):
-            samples.append((time_s, duration_s, min(sample_rate, state.rate)))
+            samples.append((time_s, duration_s, sample_rate if sample_rate < FLUSH_RATIO * state.rate else state.rate))
         return state, samples
 
     def _is_stall(self, sample_rate: float) -> bool:
@@ -53,8 +53,12 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
 
     def _is_flush(self, sample_rate: float, timeout_s: float) -> bool:
         """A flush that lasts for timeout_s needs capacity like any other traffic."""
-        max_count = self.rate * (MAX_GROWTH_RATIO * self.stall_s + self.flush_s)
-        return sample_rate > FLUSH_RATIO * self.rate and self.record_count < max_count and self.flush_s < timeout_s
+        delayed_s = self.record_count / self.rate - self.flush_s  # the part of the stall whose records have arrived
+        if self.flush_s >= timeout_s or delayed_s >= MAX_CHANGE_RATIO * self.stall_s:
+            return False
+        # The flush can begin after the traffic has resumed, or at the end of a sample.
+        is_awaited = self.flush_s < self.stall_s and delayed_s < self.stall_s / MAX_CHANGE_RATIO
+        return sample_rate >= (STALL_RATIO if is_awaited else FLUSH_RATIO) * self.rate
 
     def _is_outage(self, timeout_s: float) -> bool:
         return self.stall_s > min(self.traffic_s, timeout_s)

@@ -1,0 +1,106 @@
+"""Incidents and noise do not count as demand. Settings and timing are the defaults."""
+
+import math
+
+import numpy as np
+import pytest
+
+from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from tests.autoscaler.fluid_job import FluidJob
+
+
+def create_job(**fields):
+    return FluidJob(**{"settings": JobSettings(), "environment": Environment()} | fields)
+
+
+def list_loads(job, duration_s):
+    step_count = round(duration_s / job.step_s)
+    return [job.run_for(job.step_s).decision.groups["sessions"].load_slots for _ in range(step_count)]
+
+
+@pytest.mark.parametrize("step_s", [1, 5])
+@pytest.mark.parametrize(("stall_s", "flush_s"), [(5, 5), (20, 5), (20, 40), (100, 15), (600, 5), (600, 50)])
+def test_flush_after_a_stall_is_not_demand(step_s, stall_s, flush_s):
+    job = create_job(step_s=step_s, noise=0.03).run_for(200)
+    job.rates = {"events": 0}
+    job.run_for(stall_s).rates = {"events": 10_000 * (1 + stall_s / flush_s)}
+    loads = list_loads(job, flush_s)
+    job.rates = {"events": 10_000}
+    loads += list_loads(job, 60)
+    assert (max(loads), loads[-1]) == pytest.approx((7, 7), rel=0.1)
+
+
+def test_lasting_rise_after_a_stall_is_demand():
+    job = create_job().run_for(200)
+    job.rates = {"events": 0}
+    job.run_for(900).rates = {"events": 30_000}
+    assert list_loads(job, 70)[-1] == pytest.approx(21)
+
+
+@pytest.mark.parametrize("period_s", [2, 3, 10])
+def test_producer_that_begins_to_write_in_batches_keeps_its_rate(period_s):
+    job = create_job().run_for(100)
+    job.rates = {"events": lambda time_s: 0 if time_s % period_s else 10_000 * period_s}
+    assert list_loads(job, 200) == pytest.approx([7] * 200, rel=0.01)
+
+
+@pytest.mark.parametrize("rate", [0.3, 3, 15, 60])
+def test_random_arrivals_of_nearly_idle_sources_cause_no_scale_up(rate):
+    sources = [OperatorSpec(name, "source") for name in "abcd"]
+    graph = JobGraph((*sources, OperatorSpec("store", "sink", tuple(Edge(name, "hash") for name in "abcd"))), 128)
+    job = create_job(
+        graph=graph,
+        parallelism=dict.fromkeys(graph.groups, 1),
+        rates=dict.fromkeys("abcd", rate),
+        costs_s=dict.fromkeys(graph.groups, 100e-6),
+    )
+    # Records are read one sample after they arrive.
+    for read_counts, arrived_counts in np.lib.stride_tricks.sliding_window_view(
+        np.random.default_rng(1).poisson(rate, (600, 4)).cumsum(axis=0), (2, 4)
+    )[:, 0].tolist():
+        job.gauges = {
+            name: {"records_in": read, "records_out": read, "records_arrived": arrived, "backlog": arrived - read}
+            for name, read, arrived in zip("abcd", read_counts, arrived_counts, strict=True)
+        }
+        assert sum(group.reserved_slots for group in job.run_for(1).decision.groups.values()) < 0.5
+    assert job.rescales == []
+
+
+def test_slow_fetches_that_end_add_few_subtasks_for_a_limited_time():
+    job = create_job().run_for(100)
+    job.fetch_rates = {"events": 200}
+    job.run_for(8).fetch_rates = {}
+    assert max(job.run_for(1500).get_history("events")) <= 12
+    assert job.parallelism["events"] == 3
+
+
+@pytest.mark.parametrize(("freshness_target_s", "warm_up_s"), [(5, 2), (30, 10)])
+def test_cold_caches_after_a_scale_down_do_not_undo_it(freshness_target_s, warm_up_s):
+    job = create_job(settings=JobSettings(freshness_target_s=freshness_target_s))
+    job.parallelism["sessions"] = 20
+    for _ in range(1200):
+        age_s = job.time_s - job.rescales[-1][0] if job.rescales else math.inf
+        job.costs_s["sessions"] = 700e-6 * (1 + math.exp(-age_s / warm_up_s))
+        job.run_for(1)
+    history = job.get_history("sessions")
+    assert history == sorted(history, reverse=True)
+    assert history[0] <= 10
+
+
+def test_load_that_moves_between_groups_on_a_full_cluster_moves_their_slots():
+    job = create_job().run_for(100)
+    job.slot_limit = sum(job.parallelism.values())
+    job.costs_s |= {"sessions": 200e-6, "store": 1400e-6}
+    assert job.run_for(90).backlogs == {"events": 0}
+
+
+def test_growing_state_is_split_before_it_fills_a_disk():
+    job = create_job(
+        environment=Environment(node_startup_s=300, disk_per_node_bytes=30e9), rates={"events": 100}, step_s=5
+    )
+    job.parallelism = dict.fromkeys(job.parallelism, 1)
+    while job.time_s < 6000:
+        job.gauges = {"sessions": {"state_bytes": (state_bytes := int(15e6 * job.time_s))}}
+        assert state_bytes / job.run_for(5).parallelism["sessions"] < 30e9
