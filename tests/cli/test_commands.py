@@ -48,7 +48,7 @@ def run_main(cluster, capsys, monkeypatch):
     [
         ("status", "job flink running on 1,200/s 5 1.5 s 3"),
         ("status job", r"job is running: key \x1b[2J[bold]"),
-        ("explain job", r"count 1,200/s 667/s 90% 2 3 hot key: key \x1b[2J[bold]"),
+        ("explain job", r"count 1,200/s 667/s 90% 2 3 - hot key: key \x1b[2J[bold]"),
         ("history job", "2027-01-15 08:00:00 rescale committed count 1->2 0.25 s 3.0 s 4,000,000"),
         ("nodes", "NODE STATE"),
         ("configure job", "policy default"),

@@ -1,7 +1,10 @@
-"""`submit`, `rollback`, `logs`, `history` and `delete` on a running cluster."""
+"""The commands that deploy, configure, inspect and delete a job, on a running cluster."""
 
 import json
+import re
+from datetime import UTC, datetime
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -216,3 +219,23 @@ def test_changed_key_keeps_or_drops_state_only_on_request(project):
     project.run_command("rollback", "--drop-state=sum")
     project.append_amount(6)
     project.assert_output("1eur 2eur 5eur 9eur 6eur")
+
+
+def test_state_size_is_shown_for_each_operator(project, cluster):
+    wait_until(lambda: "State size: sum " in project.run_command("status"), interval_s=0.2)
+    wait_until(lambda: re.search(r"^sum .* [1-9][\d.]* k?B ", project.run_command("explain"), re.M), interval_s=0.2)
+    client = cluster.create_client()
+    client.list_jobs()
+    request = Request(f"{client.leader_url}/metrics", headers={"Authorization": f"Bearer {client.credentials.token}"})
+    with urlopen(request) as response:
+        assert re.search(rf'state_bytes{{job_name="{project.name}",operator="sum"}} [1-9]', response.read().decode())
+
+
+def test_schedule_follows_daylight_saving_time(project, cluster):
+    options = ("--schedule", "events", "1", "18:00", "22:00", "--time-zone")
+    assert "IANA name" in project.run_command("configure", *options, "../Berlin", expected_status=2)
+    assert "18:00 to 22:00 Europe/Berlin daily" in project.run_command("configure", *options, "Europe/Berlin")
+    (schedule,) = cluster.create_client().get_job(project.name).settings.schedules
+    for day, expected_hours in ((30, [17, 18, 19, 20]), (31, [16, 17, 18, 19])):
+        times_s = [datetime(2030, 3, day, hour, tzinfo=UTC).timestamp() for hour in range(24)]
+        assert [hour for hour, time_s in enumerate(times_s) if schedule.overlaps(time_s, time_s)] == expected_hours

@@ -1,14 +1,19 @@
 """The dashboard and report.html in Chromium."""
 
 import json
+import re
 import shutil
 from importlib.resources import files
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
-from streamscale.autoscaler.decision import Headroom
+from streamscale.autoscaler.decision import Headroom, Hold
+from streamscale.cluster.api import SavingBasis
 from streamscale.cluster.viewer_token import format_dashboard_url
+from streamscale.redaction import mark_private
 from tests.support.cluster import run_command, start_cluster
 from tests.support.reported_jobs import build_report
 
@@ -33,12 +38,17 @@ def page():
     errors = []
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(timezone_id="Asia/Tokyo")
+        page = browser.new_page(timezone_id="Asia/Tokyo", has_touch=True)
         page.on("pageerror", lambda error: errors.append(error.message))
         page.on("console", lambda message: "Content Security" in message.text and errors.append(message.text))
         yield page
         browser.close()
     assert not errors
+
+
+def count_overflowing_elements(page):
+    script = "elements => elements.filter(element => element.scrollWidth > element.clientWidth).length"
+    return page.locator("html, .card, .scroll").evaluate_all(script)
 
 
 def test_dashboard_searches_a_large_fleet_and_explains_a_job(page, tmp_path):
@@ -137,8 +147,7 @@ def test_report_of_a_compressed_day_has_times_of_day_and_reasons_and_fits_a_phon
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.get_by_role("region", name="Traffic")).to_contain_text("12:00")
     expect(page.locator("td[data-title=Reason]")).to_have_text(reasons)
-    overflow = "elements => elements.filter(element => element.scrollWidth > element.clientWidth).length"
-    assert page.locator("html, .card, .scroll").evaluate_all(overflow) == 0
+    assert count_overflowing_elements(page) == 0
 
 
 def test_report_is_one_file_with_the_charts(page, tmp_path):
@@ -162,3 +171,44 @@ def test_flink_report_lists_the_job_with_its_saving(page, tmp_path):
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.get_by_role("button", name=MARKUP)).to_be_visible()
     expect(page.get_by_role("cell", name="3.0 (75%)")).to_be_visible()
+
+
+def test_dashboard_explains_the_saving_holds_and_an_overspent_budget_on_a_phone(page, tmp_path):
+    hold = Hold("video", "spare_pool", "spike", 1_800_000_000, 6, 1_800_000_600)
+    basis = SavingBasis(period_s=86400, mean_node_count=6.2, mean_static_node_count=12, stated_slots=24)
+    with start_cluster(tmp_path, coordinator_count=0) as cluster:
+        client = cluster.create_client()
+        report = build_report(
+            "video", f"KeyError: {mark_private('secret')}", freshness_s=42.0, state_bytes={"count": 7_000_000}
+        )
+        report.detail.headroom, report.detail.version, report.detail.rolled_back_to = Headroom(0.8, "", 90, 86), 3, 1
+        client.report_external_job(report)
+        status = msgspec.to_builtins(replace(client.get_cluster_status(), holds=[hold], saving_basis=basis))
+        page.route("**/cluster", lambda route: route.fulfill(json=status))
+        page.set_viewport_size({"width": 390, "height": 800})
+        page.goto(format_dashboard_url(client.leader_url, cluster.credentials))
+        capacity = page.get_by_role("region", name="Capacity")
+        expect(capacity).to_contain_text("last 24 h the cluster held 6.2 nodes on average")
+        expect(capacity).to_contain_text("12.0: 24 slots that users stated")
+        expect(capacity).to_contain_text(re.compile(r"6 spare slots for job video.*Released at 2027-01-15 17:10:00"))
+        expect(page.locator("td[data-title=Freshness]")).to_have_text("42 s")
+        assert count_overflowing_elements(page) == 0
+        client.report_external_job(report)
+        page.get_by_role("link", name="video").click()
+        for text in ("42 s behind", "budget is overspent", "`streamscale status video` shows", "code of version 1"):
+            expect(page.get_by_text(text)).to_be_in_viewport()
+        expect(page.locator("td[data-title='State size']")).to_contain_text(["7 MB"])
+
+
+def test_report_of_recorded_traffic_has_its_time_of_day_and_net_saving(page, tmp_path):
+    (tmp_path / "scenario.toml").write_text("prices.node_per_hour = 0.2\n" + SCENARIO)
+    (tmp_path / "traffic.csv").write_text("timestamp,value\n2030-05-01T19:50+02:00,5\n2030-05-01T20:10+02:00,5\n")
+    result = run_command("simulate", "scenario.toml", "--traffic", "traffic.csv", "--output", ".", cwd=tmp_path)
+    assert result.returncode == 0, result.stderr
+    page.goto((tmp_path / "report.html").as_uri())
+    traffic = page.get_by_role("region", name="Traffic of job")
+    expect(traffic).to_contain_text("20:00")
+    traffic.locator(".plot").tap()
+    expect(traffic.locator(".tooltip")).to_be_visible()
+    expect(page.locator(".tile", has_text="Net saving")).to_contain_text("instead of 0.20")
+    expect(page.locator("dt")).to_have_text(["Saved", "Ideal", "Limit", "Net"])

@@ -7,12 +7,14 @@ import msgspec
 
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
+from streamscale.time_zones import convert_to_local_s, load_time_zone
 
 PolicyName = Literal["default", "static", "whole-job", "flink-rules"]
 POLICY_NAMES: tuple[PolicyName, ...] = get_args(PolicyName)
 DEFAULT_RESCALE_MODE: Final = "live"
 DEFAULT_TARGET_UTILIZATION = 0.75  # of the static size, and of a job that has not been measured yet
 DAY_S = 86400.0
+_MAX_DATE_S = 2.5e11  # before the year 10000
 
 
 def _validate_range(name: str, value: float, minimum: float, maximum: float = math.inf) -> None:
@@ -43,19 +45,25 @@ class Period(_Settings, frozen=True, kw_only=True):
     start_s: float
     end_s: float
     repeat_s: float | None = None
+    time_zone: str | None = None  # repetitions keep their wall-clock time there, through daylight saving time
 
     def __post_init__(self) -> None:
         _validate_range("start_s", self.start_s, 0)
         _validate_range("end_s", self.end_s, self.start_s)
         if self.repeat_s is not None:
             _validate_range("repeat_s", self.repeat_s, max(self.end_s - self.start_s, 1))
+        if self.time_zone is not None:
+            load_time_zone(self.time_zone)
+            _validate_range("end_s", self.end_s, 0, _MAX_DATE_S)
 
     def overlaps(self, from_s: float, to_s: float) -> bool:
         """Return whether any occurrence intersects [from_s, to_s]."""
-        if to_s < self.start_s:
-            return False
-        shift_s = (to_s - self.start_s) // self.repeat_s * self.repeat_s if self.repeat_s else 0.0
-        return from_s < self.end_s + shift_s
+        if to_s < self.start_s or not self.repeat_s:
+            return self.start_s <= to_s and from_s < self.end_s
+        start_s, end_s, from_s, to_s = (
+            convert_to_local_s(time_s, self.time_zone) for time_s in (self.start_s, self.end_s, from_s, to_s)
+        )
+        return from_s < end_s + (max(from_s, to_s) - start_s) // self.repeat_s * self.repeat_s
 
 
 class Schedule(Period, frozen=True, kw_only=True):

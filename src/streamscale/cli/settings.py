@@ -7,6 +7,7 @@ from typing import Any
 from streamscale.autoscaler.settings import DAY_S, POLICY_NAMES, JobSettings
 from streamscale.cli.arguments import parse_assignment, parse_number, parse_positive_count
 from streamscale.errors import InvalidInputError
+from streamscale.time_zones import load_time_zone
 
 # Any past date serves as the first occurrence of a daily period.
 FIRST_DAILY_DATE = date(2000, 1, 1)
@@ -26,7 +27,7 @@ def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group(
         "autoscaling settings",
         "START and END are both times of day (18:00), which repeat daily, or both ISO 8601 date-times "
-        "(2030-05-01T18:00). They are in UTC unless they have an offset (18:00+02:00).",
+        "(2030-05-01T18:00). They are in --time-zone unless they have an offset (18:00+02:00).",
     )
     group.add_argument("--policy", choices=POLICY_NAMES, help=f"initially {defaults.policy}")
     group.add_argument(
@@ -63,6 +64,9 @@ def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
         metavar=("START", "END"),
         help="a period without scale-down; repeatable; replaces earlier periods",
     )
+    group.add_argument(
+        "--time-zone", metavar="NAME", help="of the periods in this command, such as Europe/Berlin (default: UTC)"
+    )
     group.add_argument("--advisory", action=argparse.BooleanOptionalAction, help="only recommend rescales")
 
 
@@ -73,9 +77,13 @@ def build_settings_patch(arguments: argparse.Namespace) -> dict[str, Any]:
     if arguments.bounds:
         patch["bounds"] = dict(arguments.bounds)
     if arguments.schedule:
-        patch["schedules"] = [_parse_schedule(*values) for values in arguments.schedule]
+        patch["schedules"] = [_parse_schedule(arguments.time_zone, *values) for values in arguments.schedule]
     if arguments.no_scale_down:
-        patch["no_scale_down_periods"] = [_parse_period(*values) for values in arguments.no_scale_down]
+        patch["no_scale_down_periods"] = [
+            _parse_period(arguments.time_zone, *values) for values in arguments.no_scale_down
+        ]
+    if arguments.time_zone is not None and not (arguments.schedule or arguments.no_scale_down):
+        raise InvalidInputError("--time-zone needs --schedule or --no-scale-down in the same command")
     return patch
 
 
@@ -93,15 +101,15 @@ def _parse_bounds(text: str) -> tuple[str, dict[str, int | None] | None]:
     return operator, {"min_parallelism": lower, "max_parallelism": upper} if lower or upper else None
 
 
-def _parse_schedule(source: str, rate: str, start: str, end: str) -> dict[str, object]:
+def _parse_schedule(time_zone: str | None, source: str, rate: str, start: str, end: str) -> dict[str, object]:
     try:
-        return {"source": source, "min_rate": parse_number(rate), **_parse_period(start, end)}
+        return {"source": source, "min_rate": parse_number(rate), **_parse_period(time_zone, start, end)}
     except argparse.ArgumentTypeError as error:
         raise InvalidInputError(f"--schedule: RATE {error}") from error
 
 
-def _parse_period(start: str, end: str) -> dict[str, float]:
-    (start_s, is_daily), (end_s, is_end_daily) = _parse_time(start), _parse_time(end)
+def _parse_period(time_zone: str | None, start: str, end: str) -> dict[str, object]:
+    (start_s, is_daily), (end_s, is_end_daily) = _parse_time(start, time_zone), _parse_time(end, time_zone)
     if is_daily != is_end_daily:
         raise InvalidInputError(f"START {start!r} and END {end!r} must both be times of day, or both be date-times")
     if is_daily:
@@ -109,13 +117,13 @@ def _parse_period(start: str, end: str) -> dict[str, float]:
             raise InvalidInputError(
                 f"START {start!r} and END {end!r} are the same time of day; for all day, give two periods or date-times"
             )
-        return {"start_s": start_s, "end_s": start_s + duration_s, "repeat_s": DAY_S}
+        return {"start_s": start_s, "end_s": start_s + duration_s, "repeat_s": DAY_S, "time_zone": time_zone}
     if end_s <= start_s:
         raise InvalidInputError(f"END {end!r} is not after START {start!r}")
     return {"start_s": start_s, "end_s": end_s}
 
 
-def _parse_time(text: str) -> tuple[float, bool]:
+def _parse_time(text: str, time_zone: str | None) -> tuple[float, bool]:
     """Return the Unix time, and whether text is a time of day."""
     text = f"0{text}" if text[1:2] == ":" else text
     is_daily = text[2:3] == ":"
@@ -125,4 +133,7 @@ def _parse_time(text: str) -> tuple[float, bool]:
         )
     except ValueError as error:
         raise InvalidInputError(f"time {text!r} must be HH:MM or an ISO 8601 date-time") from error
-    return value.replace(tzinfo=value.tzinfo or UTC).timestamp(), is_daily
+    if value.tzinfo and time_zone is not None:
+        raise InvalidInputError(f"time {text!r} has an offset, so it cannot be combined with --time-zone")
+    zone = UTC if time_zone is None else load_time_zone(time_zone)
+    return value.replace(tzinfo=value.tzinfo or zone).timestamp(), is_daily

@@ -10,6 +10,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import DAY_S, JobSettings, Period
 from streamscale.cluster.api import HistoryEntry, JobDetail, JobStatus, get_autoscaling_mode
+from streamscale.time_zones import convert_to_local_s
 
 MISSING = "-"
 # Keys and exception messages come from a job's input, which must not be able to control the terminal.
@@ -38,6 +39,13 @@ def format_value(value: float | None, format_spec: str, unit: str = "") -> str:
     return MISSING if value is None else f"{value:{format_spec}}{unit}"
 
 
+def format_bytes(size_bytes: int | None) -> str:
+    if size_bytes is None:
+        return MISSING
+    exponent = min(4, (len(str(size_bytes)) - 1) // 3)
+    return f"{size_bytes / 1000**exponent:.4g} {('B', 'kB', 'MB', 'GB', 'TB')[exponent]}"
+
+
 def format_time(time_s: float, pattern: str = "%Y-%m-%d %H:%M:%S") -> str:
     return datetime.fromtimestamp(time_s, UTC).strftime(pattern)
 
@@ -54,11 +62,12 @@ def print_jobs(statuses: Sequence[JobStatus]) -> None:
             format_value(status.freshness_s, ".1f", " s"),
             status.subtask_count,
             f"{status.reserved_slots:.2f}",
+            format_bytes(sum(status.state_bytes.values()) if status.state_bytes else None),
         )
         for status in statuses
     ]
     headers = ("JOB", "BACKEND", "STATE", "AUTOSCALING", ">TRAFFIC", ">BACKLOG", ">FRESHNESS", ">SUBTASKS", ">SLOTS")
-    print_table(headers, rows)
+    print_table((*headers, ">STATE SIZE"), rows)
     for status in statuses:
         if status.reason:
             print_text(f"\n{status.name} is {status.condition}:\n{indent(status.reason.rstrip(), '  ')}")
@@ -74,11 +83,13 @@ def print_explanation(detail: JobDetail) -> None:
                 format_value(row.utilization, ".0%"),
                 row.current_parallelism,
                 row.recommended_parallelism,
+                format_bytes(detail.status.state_bytes.get(row.operator)),
                 row.constraint.replace("_", " ") + (f": {row.detail}" if row.detail else ""),
             )
             for row in detail.operators
         ]
-        print_table(("OPERATOR", ">DEMAND", ">TRUE RATE", ">UTILIZATION", ">CURRENT", ">RECOMMENDED", "BOUND BY"), rows)
+        headers = ("OPERATOR", ">DEMAND", ">TRUE RATE", ">UTILIZATION", ">CURRENT", ">RECOMMENDED", ">STATE SIZE")
+        print_table((*headers, "BOUND BY"), rows)
         print_text(f"\nDecision ({detail.decision_action}): {detail.decision_reason}")
     else:
         print_text(f"{detail.status.name} is {detail.status.state} and has no current decision.")
@@ -132,6 +143,7 @@ def print_settings(settings: JobSettings) -> None:
 
 def _format_period(period: Period) -> str:
     if period.repeat_s == DAY_S:
-        return f"{format_time(period.start_s, '%H:%M')} to {format_time(period.end_s, '%H:%M')} UTC daily"
+        start_s, end_s = (convert_to_local_s(time_s, period.time_zone) for time_s in (period.start_s, period.end_s))
+        return f"{format_time(start_s, '%H:%M')} to {format_time(end_s, '%H:%M')} {period.time_zone or 'UTC'} daily"
     repetition = f" every {period.repeat_s:g} s" if period.repeat_s else ""
     return f"{format_time(period.start_s)} to {format_time(period.end_s)} UTC{repetition}"

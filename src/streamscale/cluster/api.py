@@ -4,7 +4,7 @@ from typing import Literal, Self
 
 import msgspec
 
-from streamscale.autoscaler.decision import Headroom, OperatorExplanation, Parallelism
+from streamscale.autoscaler.decision import Headroom, Hold, OperatorExplanation, Parallelism
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.graph.spec import JobGraph
 
@@ -46,6 +46,7 @@ class JobStatus(msgspec.Struct, kw_only=True):
     dead_letter_count: int | None = None
     watermark_lag_s: float | None = None
     has_input_warning: bool = False  # such as a partition whose records are mostly rejected; see reason
+    state_bytes: dict[str, int] = {}  # by stateful operator, as last measured
 
     @property
     def is_over_target(self) -> bool:
@@ -89,10 +90,12 @@ class JobDetail(msgspec.Struct, kw_only=True):
     decision_time_s: float | None = None
     messages: list[str] = []  # what limits autoscaling, such as a missing metric
     version: int | None = None  # of the job's code
+    rolled_back_to: int | None = None  # the version whose code a rollback restored
     lag_cause: str = ""  # why the job is over its freshness target
     busy_fractions: dict[str, float] = {}  # by operator: its own share of the time of its busiest subtask
     headroom: Headroom | None = None
     spare_reason: str = ""  # why the cluster holds its spare slots
+    holds: list[Hold] = []  # for this job's incidents
 
 
 class LogLine(msgspec.Struct, frozen=True, order=True):
@@ -224,6 +227,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     spare_slots: int  # on ready nodes
     spare_target_slots: float
     spare_reason: str
+    holds: list[Hold] = []  # in the spare pool
     max_evaluation_age_s: float  # the longest time for which a running job has not been evaluated
     # Decisions not applied since the cluster was created, by reason.
     deferred: dict[str, int]

@@ -15,6 +15,7 @@ class Curve:
     times_s: Floats
     values: Floats
     peak_value: float = 1.0  # the maximum before scaling
+    time_of_day_s: float = 0.0  # at curve time 0
 
     @property
     def period_s(self) -> float:

@@ -2,6 +2,7 @@
 
 import csv
 import re
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
@@ -132,4 +133,6 @@ def _build_curve(samples: list[tuple[Cell, Cell]], time_column: str, has_decimal
         raise ValueError("no row has a positive value")
     times_s, values = np.array(sorted(points.items())).T
     origin_s = 0.0 if time_column == "time_s" else times_s[0]
-    return Curve(times_s - origin_s, values / values.max(), float(values.max()))
+    offset = re.search(r":.*([+-]\d\d:?\d\d)$", samples[parsed_times_s.index(times_s[0])][0].text)
+    offset_s = -datetime.fromisoformat(f"1970-01-01T00:00{offset[1]}").timestamp() if offset else 0.0
+    return Curve(times_s - origin_s, values / values.max(), float(values.max()), float(origin_s + offset_s) % 86400)

@@ -45,6 +45,7 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
         for fault, recovery_s in zip(run.faults, recovery_times_s, strict=True)
         if fault.fired_at_s is not None
     ]
+    source = next(iter(scenario.jobs[0].sources.values()))
     output_violations = dataclasses.asdict(run.output_violations or OutputViolations())
     return {
         "format_version": REPORT_FORMAT_VERSION,
@@ -56,7 +57,10 @@ def build_report(scenario: Scenario, run: RunMeasurements) -> Report:
         "duration_s": table.duration_s,
         "warmup_s": table.warmup_s,
         "time_scale": table.time_scale,
-        "curve_start_s": next(iter(scenario.jobs[0].sources.values())).table.curve_start_s,
+        "curve_start_s": source.table.curve_start_s,
+        "start_time_of_day_s": source.table.curve and (source.curve.time_of_day_s + source.table.curve_start_s) % 86400,
+        "first_job": scenario.jobs[0].name,
+        "job_count": len(scenario.jobs),
         "node_seconds": node_seconds,
         "peak_node_count": int(
             _count_nodes(starts_s, ends_s, measured_starts_s[measured_starts_s < table.duration_s]).max(initial=0)

@@ -7,7 +7,7 @@ from collections import Counter
 import structlog
 from msgspec.structs import replace
 
-from streamscale.autoscaler.decision import Decision, OperatorExplanation
+from streamscale.autoscaler.decision import Decision, Hold, OperatorExplanation
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.api import JobStatus, TimelinePoint
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
@@ -71,7 +71,17 @@ class AutoscalingDriver:
 
     def explain_job(self, name: str) -> list[OperatorExplanation]:
         decision = self.get_decision(name)
-        return self.loop.jobs[name].autoscaler.explain_decision(decision) if decision else []
+        rows = self.loop.jobs[name].autoscaler.explain_decision(decision) if decision else []
+        # The policy recommends no change while a rescale is in flight.
+        if request := self._table.jobs[name].request:
+            for row in rows:
+                row.recommended_parallelism = len(request.placement.get(row.group, ())) or row.recommended_parallelism
+        return rows
+
+    def list_holds(self, name: str) -> list[Hold]:
+        """Return what is held for the job's incidents, by the job itself and in the spare pool."""
+        reserved = self.loop.jobs[name].autoscaler.list_holds(name) if name in self.loop.jobs else []
+        return reserved + [hold for hold in self.loop.spare_status.holds if hold.job == name]
 
     def export_learned_state(self, name: str) -> None:
         """Copy what the control loop has learned about the job to its archive record."""

@@ -80,6 +80,7 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
         spare_slots=spares.ready_slots,
         spare_target_slots=spares.target_slots,
         spare_reason=spares.reason,
+        holds=spares.holds,
         machine_saving=basis.saving,
         saving_basis=basis,
         max_evaluation_age_s=now_s - evaluated_at_s,
@@ -151,9 +152,11 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         decision_reason=decision.reason if decision else "",
         decision_time_s=decision.time_s if decision else None,
         version=job.record.version,
+        rolled_back_to=job.record.origin.rolled_back_to,
         busy_fractions={name: operator.max_busy_fraction for name, operator in metrics.items()},
         headroom=decision.headroom if decision else None,
         spare_reason=leader.driver.loop.spare_status.reason,
+        holds=leader.driver.list_holds(name),
     )
     return replace(detail, lag_cause=describe_lag_cause(detail, leader.nodes.provisioning_error))
 

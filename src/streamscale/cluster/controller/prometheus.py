@@ -55,6 +55,11 @@ async def render_metrics(leader: Leader | None) -> bytes:
         metrics += _get_fleet_metrics(leader, await get_cluster_status(leader), statuses)
     active = [status for status in statuses if status.state != "cancelled"]
     families = [_render_job_family(name, active) async for name in iterate_in_time_slices(JOB_METRICS)]
+    name = "streamscale_operator_state_bytes"
+    families.append(f"# HELP {name} The size of a stateful operator's state.\n# TYPE {name} gauge\n")
+    async for job in iterate_in_time_slices(active):
+        for operator, size_bytes in job.state_bytes.items():
+            families.append(f'{name}{{job_name="{job.name}",operator="{operator}"}} {size_bytes}\n')
     return generate_latest(_Snapshot(metrics)) + "".join(families).encode()
 
 

@@ -9,6 +9,7 @@ from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.api import JobStatus, get_autoscaling_mode
+from streamscale.cluster.controller.arrival_rate import ArrivalRateMeter
 from streamscale.cluster.controller.job_changes import get_changed_bounds
 from streamscale.cluster.controller.status_reason import describe_input_warnings, describe_missing_output
 from streamscale.cluster.controller.subscriptions import decode_summary
@@ -59,8 +60,9 @@ class TrackedJob:
         self.is_writing_request = False
         self.recorded_rescale: RescaleRecord | None = None  # the latest outcome added to the history
         self.evaluated_at_s = now_s
-        self.source_rate: float | None = None
         self.backlog: int | None = None
+        self._arrivals = ArrivalRateMeter()
+        self._state_bytes: dict[str, int] = {}  # by operator
         self._is_parallel = False
         self._summary: JobSummary | None = None
         self._header: SummaryHeader | None = None
@@ -174,17 +176,16 @@ class TrackedJob:
         )
 
     def consume_metrics(self) -> JobMetrics | None:
-        """Return the metrics if they are new, and derive source_rate and backlog from them."""
+        """Return the metrics if they are new, and derive the arrival rate, backlog and state sizes from them."""
         if not (self.summary and self.summary.metrics and self.has_new_metrics):
             return None
-        previous, metrics = self._consumed_metrics, self.summary.metrics
-        self._consumed_metrics = metrics
+        metrics = self._consumed_metrics = self.summary.metrics
         sources = [metrics.operators.get(name) for name in self.graph.sources]
         self.backlog = sum(source.backlog for source in sources if source) if all(sources) else None
-        if previous and (previous.attempt, previous.generation) == (metrics.attempt, metrics.generation):
-            rates = [_compute_arrival_rate(previous, metrics, name) for name in self.graph.sources]
-            if None not in rates:
-                self.source_rate = sum(rate or 0.0 for rate in rates)
+        self._arrivals.add_metrics(metrics, self.graph.sources)
+        for name, operator in metrics.operators.items():
+            if operator.subtask_count == self.parallelism.get(self.graph.group_names.get(name, "")):
+                self._state_bytes[name] = operator.state_bytes
         return msgspec.structs.replace(metrics, freshness_s=self.summary.freshness_s or 0.0)
 
     def get_deployed_graph(self) -> JobGraph:
@@ -248,7 +249,7 @@ class TrackedJob:
             reason=reason,
             subtask_count=sum(self.parallelism.values()),
             reserved_slots=reserved_slots,
-            source_rate=self.source_rate if is_measured else None,
+            source_rate=self._arrivals.rate if is_measured else None,
             backlog=self.backlog if is_measured else None,
             freshness_s=freshness_s,
             freshness_target_s=self.record.settings.freshness_target_s,
@@ -256,6 +257,11 @@ class TrackedJob:
             dead_letter_count=self.summary.dead_letter_count if self.summary else None,
             watermark_lag_s=self.summary.watermark_lag_s if self.summary and self.is_active else None,
             has_input_warning=bool(warnings),
+            state_bytes={
+                operator.name: self._state_bytes[operator.name]
+                for operator in self.graph.operators
+                if operator.is_stateful and operator.name in self._state_bytes
+            },
         )
         self._running_status = status if state == "running" else None
         return self._add_summary_age(status, now_s)
@@ -295,11 +301,3 @@ def _get_control_fields(summary: JobSummary) -> tuple[object, ...]:
         summary.failed_nodes,
         summary.last_rescale,
     )
-
-
-def _compute_arrival_rate(previous: JobMetrics, current: JobMetrics, source: str) -> float | None:
-    before, after = previous.operators.get(source), current.operators.get(source)
-    if not (before and after and before.subtask_count == after.subtask_count and after.elapsed_s > before.elapsed_s):
-        return None
-    elapsed_s = (after.elapsed_s - before.elapsed_s) / after.subtask_count
-    return max(0, after.records_arrived - before.records_arrived) / elapsed_s

@@ -69,10 +69,13 @@ class TimeChart {
   constructor(title, { formatValue, isStep = false, timeAxis }) {
     Object.assign(this, { title, formatValue, isStep, timeAxis, times: [], series: [], pointerX: null });
     this.legend = createElement("div", { class: "row muted" });
+    const followPointer = (event) => this.showTooltip(event.clientX - this.plot.getBoundingClientRect().left);
     this.plot = createElement("div", {
       class: "plot",
-      onpointermove: (event) => this.showTooltip(event.clientX - this.plot.getBoundingClientRect().left),
-      onpointerleave: () => this.showTooltip(null),
+      onpointerdown: followPointer,
+      onpointermove: followPointer,
+      // A finger leaves at the end of each tap.
+      onpointerleave: (event) => event.pointerType === "mouse" && this.showTooltip(null),
     });
     this.element = createCard(title, this.legend, this.plot);
     new ResizeObserver(() => this.draw()).observe(this.plot);
@@ -179,8 +182,10 @@ function getParallelismSeries(points) {
 }
 
 class TimelineCharts {
-  constructor(keys, timeAxis) {
-    this.charts = keys.map((key) => [key, new TimeChart(TIMELINE_CHARTS[key].title, { ...TIMELINE_CHARTS[key], timeAxis })]);
+  // subjects: by key, the jobs that a chart shows.
+  constructor(keys, timeAxis, subjects = {}) {
+    const getTitle = (key) => TIMELINE_CHARTS[key].title + (subjects[key] ? ` of ${subjects[key]}` : "");
+    this.charts = keys.map((key) => [key, new TimeChart(getTitle(key), { ...TIMELINE_CHARTS[key], timeAxis })]);
     this.element = createElement("div", { class: "charts" }, this.charts.map(([, chart]) => chart.element));
   }
 

@@ -95,6 +95,10 @@ function createTile(label, value, note, tone = "", buttonAttributes = null) {
     createElement("div", { class: "muted" }, note));
 }
 
+function createDescriptionList(entries) {
+  return entries.filter(Boolean).map(([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)]);
+}
+
 function createCard(title, controls, ...content) {
   return createElement("section", { class: "card", "aria-label": title },
     createElement("div", { class: "row spread" }, createElement("h2", {}, title), controls), content);

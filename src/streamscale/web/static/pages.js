@@ -9,6 +9,7 @@ const STATE_TONES = {
 };
 const UNHEALTHY_CONDITIONS = ["failing", "stalled", "unknown", "unhealthy"];
 const PROBLEM_CONDITIONS = [...UNHEALTHY_CONDITIONS, "lagging", "pending"]; // in the order in which jobs are listed
+const MAX_LISTED_HOLD_COUNT = 5;
 
 function createStateBadge(state) {
   return createBadge(state, STATE_TONES[state] ?? "neutral");
@@ -42,8 +43,18 @@ function createBanner(key, tone, text) {
   return text ? createElement("pre", { class: `banner ${tone}`, "data-key": key }, text) : null;
 }
 
-function createDescriptionList(entries) {
-  return entries.filter(Boolean).map(([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)]);
+function describeSaving({ saving_basis: basis }) {
+  const sources = [
+    basis.stated_slots > 0 && `${formatCount(basis.stated_slots)} slots that users stated with --static-slots`,
+    basis.measured_slots > 0 && `${formatCount(basis.measured_slots)} slots for the sustained peak of the measured load`,
+  ].filter(Boolean).join(", and ");
+  return `In the last ${formatDuration(Math.round(basis.period_s))} the cluster held ${basis.mean_node_count.toFixed(1)} nodes on average. ` +
+    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}${sources && `: ${sources}`}.`;
+}
+
+function describeHold(hold) {
+  return `${formatCount(hold.slots)} ${hold.location === "job" ? "reserved" : "spare"} slots for job ${hold.job}, after its ` +
+    `${hold.incident} at ${formatZonedTime(hold.incident_time_s)}. Released at ${formatZonedTime(hold.expiry_time_s)} unless it recurs.`;
 }
 
 function createNumberColumn(title, key, format) {
@@ -88,6 +99,7 @@ const OPERATOR_COLUMNS = [
   { title: "Utilization", render: (row) => createMeter(row.utilization) },
   createNumberColumn("Parallelism", "current_parallelism", String),
   createNumberColumn("Recommended", "recommended_parallelism", String),
+  createNumberColumn("State size", "state_bytes", formatBytes),
   {
     title: "Bound by", class: "wrap",
     render: (row) => [row.constraint.replaceAll("_", " "), " ", createElement("span", { class: "muted" }, row.detail)],
@@ -122,14 +134,14 @@ class FleetPage {
   charts = new TimelineCharts(["source_rate", "node_count", "freshness_s", "backlog"], TIME_AXES.unix);
   jobTable = new PagedTable(JOB_COLUMNS, "No matching jobs.", "name", "problem_rank");
   nodeTable = new PagedTable(NODE_COLUMNS, "No nodes are held.", "node_id", "node_id");
-  spareReason = createElement("span", { class: "muted" });
+  capacity = createElement("dl");
   search = createElement("input", {
     type: "search", placeholder: "Search name, state or backend", "aria-label": "Search jobs", size: 30,
     oninput: () => this.jobTable.setRows(this.filterJobs(), 0),
   });
   element = createElement("div", { class: "stack" },
-    createElement("h1", {}, this.title), this.tiles, this.charts.element,
-    createCard("Jobs", this.search, this.jobTable.element), createCard("Nodes", this.spareReason, this.nodeTable.element));
+    createElement("h1", {}, this.title), this.tiles, createCard("Capacity", null, this.capacity), this.charts.element,
+    createCard("Jobs", this.search, this.jobTable.element), createCard("Nodes", null, this.nodeTable.element));
 
   filterJobs() {
     const terms = this.search.value.toLowerCase().split(/\s+/);
@@ -158,7 +170,7 @@ class FleetPage {
       this.createFilterTile("Worst freshness", formatDuration(cluster.worst_freshness_s),
         `${formatJobCount(isOverFreshnessTarget)} over target`, isOverFreshnessTarget),
       createTile("Machine time saved", formatPercent(cluster.machine_saving),
-        `against a static size of ${cluster.static_node_count}`, cluster.machine_saving > 0 ? "good" : ""),
+        `in the last ${formatDuration(Math.round(cluster.saving_basis.period_s))}`, cluster.machine_saving > 0 ? "good" : ""),
       createTile("Nodes", cluster.node_count.toLocaleString("en"), `of at most ${cluster.max_nodes.toLocaleString("en")}`),
       createTile("Reserved slots", formatCount(cluster.reserved_slots), `of ${formatCount(cluster.slot_count)}`),
       createTile("Spare slots", formatCount(cluster.spare_slots), `target ${formatCount(cluster.spare_target_slots)}`));
@@ -168,7 +180,13 @@ class FleetPage {
     this.cluster = cluster;
     this.jobs = jobs.map((job) => ({ ...job, problem_rank: getProblemRank(job) }));
     this.updateTiles();
-    updateChildren(this.spareReason, cluster.spare_reason && `Spare slots: ${cluster.spare_reason}`);
+    updateChildren(this.capacity, createDescriptionList([
+      ["Saving", describeSaving(cluster)],
+      cluster.spare_reason && ["Spare slots", cluster.spare_reason],
+      ...cluster.holds.toSorted((first, second) => second.slots - first.slots).slice(0, MAX_LISTED_HOLD_COUNT)
+        .map((hold) => ["Held", describeHold(hold)]),
+      cluster.holds.length > MAX_LISTED_HOLD_COUNT && ["Held", `\`streamscale nodes\` lists all ${cluster.holds.length} holds.`],
+    ]));
     this.charts.setPoints(timeline);
     this.jobTable.refreshRows(this.filterJobs());
     this.nodeTable.refreshRows(nodes.map((node) => ({ ...node, age_s: cluster.time_s - node.requested_at_s })));
@@ -182,6 +200,7 @@ class JobPage {
   charts = new TimelineCharts(["source_rate", "parallelism", "freshness_s", "backlog"], TIME_AXES.unix);
   headroom = createElement("dl");
   decision = createElement("span", { class: "muted" });
+  historyHint = createElement("span", { class: "muted" });
   operatorTable = new PagedTable(OPERATOR_COLUMNS, "The job has not been evaluated yet.", "operator");
   historyTable = new PagedTable(HISTORY_COLUMNS, "Nothing has happened yet.", "entry_id");
 
@@ -194,18 +213,23 @@ class JobPage {
       this.heading, this.tiles, createCard("Graph", legend, this.graph), this.charts.element,
       createCard("Headroom", null, this.headroom),
       createCard("Operators", this.decision, this.operatorTable.element),
-      createCard("History", null, this.historyTable.element));
+      createCard("History", this.historyHint, this.historyTable.element));
   }
 
-  updateHeading({ status, version, lag_cause: lagCause, messages }) {
+  updateHeading({ status, version, rolled_back_to: restoredVersion, lag_cause: lagCause, messages, headroom }) {
+    const redactionHint = status.reason.includes("[redacted]") ? `\`streamscale status ${status.name}\` shows the redacted text.` : "";
     const lag = `Output is ${formatDuration(status.freshness_s)} behind; the target is ${formatDuration(status.freshness_target_s)}.`;
     updateChildren(this.heading,
       createElement("div", { class: "row" },
         createElement("h1", {}, status.name), createStateBadge(getCondition(status)), createBadge(status.backend, "neutral"),
         createBadge(`autoscaling ${status.autoscaling}`, status.autoscaling === "on" ? "neutral" : "warning"),
-        version != null && createBadge(`version ${version}`, "neutral")),
+        version != null && createBadge(`version ${version}`, "neutral"),
+        restoredVersion != null && createBadge(`runs the code of version ${restoredVersion}`, "idle")),
       createBanner("lag", "bad", isOverFreshnessTarget(status) && `${lag} ${lagCause}`),
-      createBanner("reason", isUnhealthy(status) ? "bad" : "warning", [status.reason, ...messages].join("\n").trim()));
+      createBanner("reason", isUnhealthy(status) ? "bad" : "warning", [status.reason, ...messages, redactionHint].join("\n").trim()),
+      createBanner("budget", "warning", headroom?.over_target_s > headroom?.budget_s &&
+        `The freshness budget is overspent: output was late for ${formatDuration(headroom.over_target_s)} in about the last day, ` +
+        `and the budget is ${formatDuration(headroom.budget_s)}.`));
   }
 
   update(job, timeline, history) {
@@ -228,10 +252,13 @@ class JobPage {
       headroom && ["Sized for", `A utilization of ${formatPercent(headroom.target_utilization)}. ${headroom.reason}`],
       headroom && ["Freshness budget", `${headroom.over_target_s.toFixed(0)} s of ${headroom.budget_s.toFixed(0)} s a day spent.`],
       job.spare_reason && ["Spare slots", job.spare_reason],
+      ...job.holds.map((hold) => ["Held", describeHold(hold)]),
     ]));
     this.headroom.parentElement.hidden = !this.headroom.hasChildNodes();
     updateChildren(this.decision, job.decision_action && `${job.decision_action}: ${job.decision_reason}`);
-    this.operatorTable.refreshRows(job.operators);
+    this.operatorTable.refreshRows(job.operators.map((row) => ({ ...row, state_bytes: status.state_bytes[row.operator] })));
+    updateChildren(this.historyHint, history.some((entry) => (entry.reason + entry.outcome_reason).includes("[redacted]")) &&
+      `\`streamscale history ${status.name}\` shows the redacted text.`);
     this.historyTable.refreshRows(history.toReversed());
   }
 }

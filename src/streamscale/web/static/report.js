@@ -8,13 +8,15 @@ function formatReasonCounts(counts) {
 }
 
 function createReportTiles(report) {
-  const { freshness, rescales } = report;
+  const { freshness, rescales, cost_per_hour: cost } = report;
   const violationCount = Object.values(report.violations).reduce((sum, count) => sum + (count ?? 0), 0);
   const isFresh = freshness.worst_job_within_target >= REQUIRED_WITHIN_TARGET;
   return createElement("div", { class: "tiles" },
     createTile("Machine time saved", formatPercent(report.machine_saving, 1),
       `ideal ${formatPercent(report.ideal_saving, 1)}, limit ${formatPercent(report.saving_limit, 1)}`,
       isFresh && report.machine_saving > 0 ? "good" : ""),
+    cost && createTile("Net saving", formatPercent(cost.net_saving, 1),
+      `${formatPrice(cost.total)} an hour, instead of ${formatPrice(cost.static_nodes)}`, isFresh && cost.net_saving > 0 ? "good" : ""),
     createTile("Within freshness target", formatPercent(freshness.within_target, 2),
       `worst job ${formatPercent(freshness.worst_job_within_target, 2)}`, isFresh ? "good" : "warning"),
     createTile("Rescales", formatCount(rescales.count), `longest pause ${formatDuration(rescales.max_pause_s)}`),
@@ -22,6 +24,23 @@ function createReportTiles(report) {
     createTile("Violations", formatCount(violationCount),
       report.violations.lost == null ? "output is not simulated" : `${formatCount(report.events_appended)} source events`,
       violationCount ? "bad" : "good"));
+}
+
+function formatPrice(price) {
+  return price.toLocaleString("en", { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+}
+
+function createSavingCard(report) {
+  const meanNodeCount = report.node_seconds / (report.duration_s - report.warmup_s);
+  const cost = report.cost_per_hour;
+  return createCard("Saving", null, createElement("dl", {}, createDescriptionList([
+    ["Saved", `${meanNodeCount.toFixed(1)} nodes on average, against ${report.static_node_count} if sized for the peak. ` +
+      `Against a static size at the autoscaler's own utilization, the saving is ${formatPercent(report.equal_utilization_saving, 1)}.`],
+    ["Ideal", "The saving if the static sizing followed the traffic instantly and at no cost."],
+    ["Limit", "The saving if every node were always fully busy. No policy that stays fresh exceeds it."],
+    cost && ["Net", `An hour costs ${formatPrice(cost.nodes)} for nodes, ${formatPrice(cost.control_plane)} for the control plane ` +
+      `and ${formatPrice(cost.store_requests)} for store requests. The static cluster pays only for its nodes.`],
+  ])));
 }
 
 function createFigureTable(title, rows) {
@@ -76,12 +95,13 @@ function createReportTables({ rescales, violations, faults }, formatRunTime) {
 }
 
 function showReport({ report, freshness_target_s: targetS }) {
-  // A compressed run is labelled with the time of day of its traffic curve.
-  const isCompressed = report.time_scale > 1;
-  const timeAxis = isCompressed ? TIME_AXES.timeOfDay : TIME_AXES.elapsed;
-  const convertTime = (runS) => (isCompressed ? report.curve_start_s + runS * report.time_scale : runS);
+  const hasCurve = report.start_time_of_day_s != null;
+  const timeAxis = hasCurve ? TIME_AXES.timeOfDay : TIME_AXES.elapsed;
+  const convertTime = (runS) => (hasCurve ? report.start_time_of_day_s + runS * report.time_scale : runS);
   const formatRunTime = (runS) => timeAxis.formatTime(convertTime(runS));
-  const charts = new TimelineCharts(Object.keys(TIMELINE_CHARTS), timeAxis);
+  const [allJobs, worstJob] = report.job_count > 1 ? [`all ${report.job_count} jobs`, "the worst job"] : [report.first_job, report.first_job];
+  const charts = new TimelineCharts(Object.keys(TIMELINE_CHARTS), timeAxis,
+    { source_rate: allJobs, backlog: allJobs, freshness_s: worstJob, parallelism: report.first_job });
   charts.element.append(createFigureTable("Freshness percentiles", [
     ["Median", formatDuration(report.freshness.p50_s)],
     ["99th percentile", formatDuration(report.freshness.p99_s)],
@@ -93,7 +113,8 @@ function showReport({ report, freshness_target_s: targetS }) {
   populateElement(document.querySelector("main"), {}, [
     createElement("div", { class: "row" }, createElement("h1", {}, report.scenario),
       createBadge(report.mode === "simulate" ? "simulated" : "measured", "idle"), createBadge(`policy ${report.policy}`, "neutral")),
-    createReportTiles(report), charts.element, createRescaleTable(report, formatRunTime), createReportTables(report, formatRunTime),
+    createReportTiles(report), createSavingCard(report), charts.element,
+    createRescaleTable(report, formatRunTime), createReportTables(report, formatRunTime),
   ]);
   charts.setPoints(report.timeline.map((point) => ({ ...point, t_s: convertTime(point.t_s) })), {
     node_count: { value: report.static_node_count, label: "sized for the peak" },

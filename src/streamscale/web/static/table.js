@@ -7,7 +7,7 @@ const PAGE_ROW_COUNT = 50;
 class PagedTable {
   constructor(columns, emptyText, keyField, sortKey = null) {
     Object.assign(this, { columns, emptyText, keyField, sortKey, sortDirection: 1, pageIndex: 0, rows: [] });
-    this.body = createElement("div", { class: "scroll" });
+    this.body = createElement("div", { class: "scroll stacked" });
     this.position = createElement("span", { class: "muted" });
     this.previousButton = createElement("button", { onclick: () => this.showPage(this.pageIndex - 1) }, "Previous");
     this.nextButton = createElement("button", { onclick: () => this.showPage(this.pageIndex + 1) }, "Next");
