@@ -30,9 +30,13 @@ coordinator:
   tolerations: []
 
 agent:
-  slots: 4  # cores
-  memoryMb: 8192
-  diskMb: 32768
+  # These fit a machine with 2 vCPUs, 4 GiB and a 20 GiB disk, which is the default of an EKS node group.
+  slots: 1  # cores
+  memoryMb: 2048  # for the workers; the pod gets 18% more, so that the agent ends a worker before the kernel ends the pod
+  diskMb: 10240
+  # Kubernetes' syntax. File sources and sinks need a ReadWriteMany volume.
+  volumes: []
+  volumeMounts: []
   port: 7342
   workerPorts: 7400-8399
   terminationGracePeriodSeconds: 120  # the agent drains for at most 5 s less

@@ -27,6 +27,9 @@ volumes:
       defaultMode: 0440
   - name: cache
     emptyDir: {}
+  {{- range (get $values .role).volumes }}
+  - {{ toJson . }}
+  {{- end }}
 containers:
   - name: {{ .role }}
     image: {{ required "set image" $values.image | quote }}
@@ -39,6 +42,9 @@ containers:
     volumeMounts:
       - { name: credentials, mountPath: /etc/streamscale/credentials, readOnly: true }
       - { name: cache, mountPath: /var/cache/streamscale }
+      {{- range (get $values .role).volumeMounts }}
+      - {{ toJson . }}
+      {{- end }}
     {{- with $values.environmentSecret }}
     envFrom:
       - secretRef: { name: {{ quote . }} }

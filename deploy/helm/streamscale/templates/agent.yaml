@@ -11,6 +11,15 @@ template:
   spec:
     # The controller replaces a node that has exited.
     restartPolicy: Never
+    # The default scheduler spreads pods, which leaves no machine empty.
+    affinity:
+      podAffinity:
+        preferredDuringSchedulingIgnoredDuringExecution:
+          - weight: 100
+            podAffinityTerm:
+              topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "streamscale.labels" $context | nindent 18 }}
     {{- with .Values.agent }}
     terminationGracePeriodSeconds: {{ .terminationGracePeriodSeconds }}
     {{- include "streamscale.podSpec" $context | nindent 4 }}
@@ -22,8 +31,9 @@ template:
           {{- range .extraArgs }}
           - {{ quote . }}
           {{- end }}
+        {{- $memoryMb := div (mul (int .memoryMb) 118) 100 }}
         resources:
           # A CPU limit would throttle the workers' I/O threads.
-          requests: { cpu: {{ int .slots }}, memory: {{ int .memoryMb }}Mi, ephemeral-storage: {{ int .diskMb }}Mi }
-          limits: { memory: {{ int .memoryMb }}Mi }
+          requests: { cpu: {{ int .slots }}, memory: {{ $memoryMb }}Mi, ephemeral-storage: {{ int .diskMb }}Mi }
+          limits: { memory: {{ $memoryMb }}Mi }
     {{- end }}

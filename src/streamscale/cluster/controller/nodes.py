@@ -262,6 +262,9 @@ class NodeManager:
             ):
                 self._failure_count, self.provisioning_error = 0, ""
                 node.operation = self._tasks.create_task(self._admit_node(node, self._agents[node_id]))
+        for node_id in self._provider.select_nodes_to_drain(self._config.node_startup_s, now_s):
+            if (held := self.nodes.get(node_id)) and (not held.operation or held.operation.done()):
+                held.operation = self._tasks.create_task(self._save_allocation(held, is_draining=True))
         self._used_node_ids = used_node_ids
         self._is_growth_blocked = self._compute_is_growth_blocked(used_node_ids, now_s)
 

@@ -36,6 +36,10 @@ class NodeProvider(ABC):
         """Return the machines that are known to exist. One without an allocation is adopted."""
         return ()
 
+    def select_nodes_to_drain(self, node_startup_s: float, now_s: float) -> Collection[str]:
+        """Return the nodes whose replacement would free a machine that several nodes share. Called in every cycle."""
+        return ()
+
     def get_start_problem(self, node_id: str) -> str:
         """Return why a requested machine does not start, if that is known."""
         return ""
