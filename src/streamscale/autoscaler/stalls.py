@@ -22,7 +22,8 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
     traffic_s: float = 0.0  # since the last outage that had no flush
     rate: float = 0.0  # before the stall; 0 without one
     stall_s: float = 0.0
-    flush_s: float = 0.0
+    flush_s: float = 0.0  # since the stall ended
+    excess_s: float = 0.0  # the part of flush_s with more arrivals than before the stall
     record_count: float = 0.0
 
     def filter_sample(self, sample: Sample, rate: float, timeout_s: float) -> tuple["StallFilter", list[Sample]]:
@@ -37,15 +38,16 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
             if sample_rate >= STALL_RATIO * rate:
                 return StallFilter(state.traffic_s + duration_s if sample_rate else 0.0), [*samples, sample]
             state = StallFilter(state.traffic_s, rate)
-        is_stall = state._is_stall(sample_rate)
+        is_stall, is_excess = state._is_stall(sample_rate), sample_rate >= FLUSH_RATIO * state.rate
         state = replace(
             state,
             stall_s=state.stall_s + duration_s * is_stall,
             flush_s=state.flush_s + duration_s * (not is_stall),
+            excess_s=state.excess_s + duration_s * is_excess,
             record_count=state.record_count + sample_rate * duration_s,
         )
         if state._is_outage(timeout_s):
-            samples.append((time_s, duration_s, sample_rate if sample_rate < FLUSH_RATIO * state.rate else state.rate))
+            samples.append((time_s, duration_s, state.rate if is_excess else sample_rate))
         return state, samples
 
     def _is_stall(self, sample_rate: float) -> bool:
@@ -54,10 +56,10 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
     def _is_flush(self, sample_rate: float, timeout_s: float) -> bool:
         """A flush that lasts for timeout_s needs capacity like any other traffic."""
         delayed_s = self.record_count / self.rate - self.flush_s  # the part of the stall whose records have arrived
-        if self.flush_s >= timeout_s or delayed_s >= MAX_CHANGE_RATIO * self.stall_s:
+        if self.excess_s >= timeout_s or delayed_s >= MAX_CHANGE_RATIO * self.stall_s:
             return False
         # The flush can begin after the traffic has resumed, or at the end of a sample.
-        is_awaited = self.flush_s < self.stall_s and delayed_s < self.stall_s / MAX_CHANGE_RATIO
+        is_awaited = self.flush_s < min(self.stall_s, timeout_s) and delayed_s < self.stall_s / MAX_CHANGE_RATIO
         return sample_rate >= (STALL_RATIO if is_awaited else FLUSH_RATIO) * self.rate
 
     def _is_outage(self, timeout_s: float) -> bool:
