@@ -2,7 +2,17 @@ from random import Random
 
 import pytest
 
-from streamscale.engine.state import arrays, checkpoints, compaction, copies, exports, index, loading, segments, values
+from streamscale.engine.state import (
+    arrays,
+    background,
+    checkpoints,
+    compaction,
+    exports,
+    index,
+    loading,
+    segments,
+    values,
+)
 from tests.engine.state.cluster import StoreCluster
 
 
@@ -23,7 +33,7 @@ def cluster(request, tmp_path, monkeypatch):
     monkeypatch.setattr(exports, "SEGMENT_BYTES", 10_000)
     monkeypatch.setattr(values, "MIN_FILE_BYTES", 2000)
     monkeypatch.setattr(values, "COPY_BYTES", 2000)
-    monkeypatch.setattr(copies, "REQUEST_COST_BYTES", 300)
+    monkeypatch.setattr(background, "REQUEST_COST_BYTES", 300)
     monkeypatch.setattr(checkpoints, "MAX_INLINE_COMPACTION_BYTES", 3000)
     monkeypatch.setattr(checkpoints, "_INITIAL_UPLOAD_EPOCH_COUNT", 4)
     cluster = StoreCluster(tmp_path, getattr(request, "param", 0))

@@ -19,7 +19,7 @@ def download_part(tmp_path, monkeypatch):
     def download_part(cpu_s, wait_s, sleep_s):
         totals_s[:] = totals_s[0] + cpu_s, totals_s[1] + wait_s, totals_s[2] + sleep_s
         path.write_text(f"{totals_s[0] * 1e9:.0f} {totals_s[1] * 1e9:.0f} 1\n")
-        return pacer.compute_pause_s(PART_BYTES)
+        return pacer.compute_pause_s(PART_BYTES, 0)
 
     return download_part
 
@@ -42,4 +42,4 @@ def test_wait_before_a_download_hardly_delays_it(download_part):
 
 def test_download_is_not_paced_without_schedstat(tmp_path, monkeypatch):
     monkeypatch.setattr(core_pacer, "Path", lambda _: tmp_path / "absent")
-    assert CorePacer().compute_pause_s(PART_BYTES) == 0
+    assert CorePacer().compute_pause_s(PART_BYTES, 0) == 0

@@ -10,9 +10,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from typing import Any, TypeVar
 
-from streamscale.checkpoint.references import ObjectRange
+from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange
 from streamscale.engine.state.core_pacer import CorePacer
 from streamscale.engine.state.read_limiter import ReadLimiter
+from streamscale.engine.state.sources import MAX_GAP_BYTES
 from streamscale.storage.base import ObjectStore, StoreUnavailableError
 
 Result = TypeVar("Result")
@@ -40,6 +41,9 @@ class BackgroundIo:
         self.is_throttled = True
         # The total time for which the compute thread has waited for values from the checkpoint store.
         self.download_wait_s = 0.0
+        # A store that needs no threads to hide its latency is a local directory.
+        self.request_cost_bytes = REQUEST_COST_BYTES if object_store.read_thread_count > 1 else MAX_GAP_BYTES
+        self.core_pacer = CorePacer()
         self._object_store = object_store
         self._wake = wake
         self._limiter: ReadLimiter | None = None
@@ -47,7 +51,6 @@ class BackgroundIo:
         self._disk_wait_time_s = self._disk_read_time_s = -math.inf
         self._compute_thread_id = threading.get_ident()
         self._pacing_lock = threading.Lock()
-        self._core_pacer = CorePacer()
         self._unsynced_bytes = 0
         self._completed = threading.Event()
         self._closed = threading.Event()
@@ -116,7 +119,7 @@ class BackgroundIo:
     def has_recent_disk_read(self) -> bool:
         return time.monotonic() - self._disk_read_time_s < _UNCACHED_HORIZON_S
 
-    def pace_copies(self, descriptor: int, size_bytes: int, disk_time_s: float, is_download: bool) -> None:
+    def pace_copies(self, descriptor: int, size_bytes: int, disk_time_s: float, download_cpu_s: float | None) -> None:
         """Block a thread that has completed a copy into descriptor until it may start the next."""
         with self._pacing_lock:
             self._unsynced_bytes += size_bytes
@@ -129,9 +132,8 @@ class BackgroundIo:
                 disk_time_s += time.monotonic() - start_s
             ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
             pause_s = ratio * disk_time_s
-            # Only a prefetch has a limiter. The downloads of a restore save its records slower reads.
-            if is_download and self._limiter is not None:
-                pause_s = max(pause_s, self._core_pacer.compute_pause_s(size_bytes))
+            if download_cpu_s is not None:
+                pause_s = max(pause_s, self.core_pacer.compute_pause_s(size_bytes, download_cpu_s))
             self._closed.wait(min(_MAX_BACKOFF_S, pause_s))
 
     def read_ranges(

@@ -42,13 +42,12 @@ class HashIndex:
     def reserve_slots(self, added_count: int, existing_row_count: int) -> None:
         """Prepare for insert_rows. This is the only step that can fail, on a full disk."""
         if self._used_slot_count + added_count > _MAX_LOAD_FACTOR * len(self._slots):
-            self._start_rehash(existing_row_count + added_count)
-        else:
-            self._used_slot_count += added_count
+            self._start_rehash(existing_row_count, added_count)
 
     def insert_rows(self, rows: Rows, hashes: Hashes) -> None:
+        self._used_slot_count += len(rows)
         _fill_slots(self._slots, rows, hashes)
-        self.continue_rehash(max(REHASH_STEP_ROW_COUNT, 2 * len(rows)))
+        self.continue_rehash(2 * len(rows))
 
     def continue_rehash(self, row_count: int = REHASH_STEP_ROW_COUNT) -> bool:
         """Migrate up to row_count rows to the new slot array, and return whether a rehash was in progress."""
@@ -63,10 +62,10 @@ class HashIndex:
             self._previous_slots = None
         return True
 
-    def _start_rehash(self, row_count: int) -> None:
+    def _start_rehash(self, row_count: int, added_count: int) -> None:
         self.continue_rehash(len(self._unmigrated_rows))
         self._rehash_count += 1
-        slot_count = 1 << int(1.5 * row_count / _MAX_LOAD_FACTOR).bit_length()
+        slot_count = 1 << int(1.5 * (row_count + added_count) / _MAX_LOAD_FACTOR).bit_length()
         slots = SpillingArray(np.uint32, slot_count, self._directory / f"index-{self._rehash_count}")
         self._previous_slots, self._slots = self._slots, slots
         self._used_slot_count = row_count

@@ -26,7 +26,7 @@ LoadTask = Generator[bool, None, int]
 STEP_ROW_COUNT = 16384
 _READ_AHEAD_BYTES = 32 << 20
 _READ_AHEAD_COUNT = 64
-# Small segments are read whole, which saves the requests for their values. They stay in memory until the load ends.
+# Small segments are read whole, which saves the requests for their values. This bounds the rows' delay.
 MAX_WHOLE_READ_BYTES = 16 << 20
 
 
@@ -50,6 +50,8 @@ class SegmentLoader:
         layout = self._table.layout
         # Limited reads must not occupy the threads for which records may wait.
         submit = self._background.submit_download if limiter else self._background.submit_read
+        bases = [(segment, key_groups) for segment, key_groups in segments if segment.info.since_epoch == 0]
+        self._table.reserve_rows(int(sum(_estimate_row_count(*base) for base in bases)))
         unread = deque(segments)
         reads: deque[tuple[Future[SegmentRows], float]] = deque()
         buffered_bytes = 0.0
@@ -60,21 +62,32 @@ class SegmentLoader:
                 is_whole = is_whole and is_cheaper_read_whole(segment.info, key_groups, segment.location.length)
                 whole_read_bytes += is_whole * segment.location.length
                 future = submit(partial(self._read_segment, segment, key_groups, is_whole, limiter))
-                row_count = segment.info.row_count * int(np.count_nonzero(key_groups)) / segment.info.key_group_count
-                size_bytes = row_count * layout.dtype.itemsize
+                size_bytes = _estimate_row_count(segment, key_groups) * layout.dtype.itemsize
                 reads.append((future, size_bytes))
                 buffered_bytes += size_bytes
             future, size_bytes = reads.popleft()
             while not future.done():
                 yield False
-            yield from self.apply_rows(future.result())
+            yield from self.apply_rows(future.result(), is_stored=True)
             buffered_bytes -= size_bytes
             row_bytes += future.result().records.nbytes
         return row_bytes
 
-    def apply_rows(self, segment: SegmentRows) -> Task:
+    def apply_rows(self, segment: SegmentRows, is_stored: bool) -> Task:
+        """The values of a segment that is not stored were verified by its sender, and will be at each read."""
+        has_only_new_keys = not self._table.key_group_row_counts.take(segment.records["key_group"]).any()
         for start in range(0, len(segment.records), STEP_ROW_COUNT):
-            self._apply_records(segment, segment.records[start : start + STEP_ROW_COUNT])
+            records = segment.records[start : start + STEP_ROW_COUNT]
+            if has_only_new_keys:
+                self._resolve_references(segment, records, np.zeros(len(records), records.dtype), is_stored)
+                self._table.insert_records(records)
+            else:
+                rows, previous = self._table.index.find_rows(records["hash"].copy(), records["tag"])
+                self._resolve_references(segment, records, previous, is_stored)
+                is_new = rows == NO_ROW
+                self._table.replace_records(rows[~is_new], records.compress(~is_new), previous.compress(~is_new))
+                if is_new.any():
+                    self._table.insert_records(records.compress(is_new))
             yield True
 
     def download_values(self) -> Task:
@@ -89,14 +102,15 @@ class SegmentLoader:
         location = segment.location
         description = f"state segment {location.path} (offset {location.offset})"
         read_ranges = partial(self._background.read_ranges, location, limiter)
-        source = ByteSource(description, read_ranges, is_in_checkpoint_store=True)
+        source = ByteSource(description, read_ranges)
         if is_whole:
             source = create_memory_source(description, source.read_ranges([(0, location.length)])[0])
         return read_rows(source, location.length, segment.info, key_groups, self._table.layout)
 
-    def _apply_records(self, segment: SegmentRows, records: Records) -> None:
-        hashes = records["hash"].copy()
-        rows, previous_records = self._table.index.find_rows(hashes, records["tag"])
+    def _resolve_references(
+        self, segment: SegmentRows, records: Records, previous_records: Records, is_stored: bool
+    ) -> None:
+        """Convert the references in records from their stored form."""
         for name, value_log in self._table.value_logs.items():
             references, previous = records[name], previous_records[name]
             is_omitted, is_in_segment = references["location"] == UNCHANGED, references["location"] >= INCLUDED
@@ -105,10 +119,20 @@ class SegmentLoader:
             # A merged delta can repeat values that an earlier prefetch round has downloaded.
             is_repeated = is_in_segment & (previous["location"] > OFFSET_MASK)
             is_repeated &= (previous["checksum"] == references["checksum"]) & (previous["epoch"] == references["epoch"])
-            if (is_in_segment & ~is_repeated).any():
-                first_location = value_log.add_segment(segment.source) + segment.values_offset
-                references["location"] += (first_location - INCLUDED) * is_in_segment
+            if len(indexes := np.flatnonzero(is_in_segment & ~is_repeated)):
+                offsets = references["location"][indexes] + (segment.values_offset - INCLUDED)
+                lengths, source = references["length"][indexes].astype(np.int64), segment.source
+                if source.content is None:
+                    locations = value_log.add_blocks(source, offsets, lengths)
+                elif not is_stored and (end := offsets[-1] + lengths[-1]) - offsets[0] == lengths.sum():
+                    locations = value_log.import_values([memoryview(source.content)[offsets[0] : end]], lengths)
+                else:
+                    values = source.read_coalesced(offsets, lengths)
+                    source.verify_checksums(values, references["checksum"][indexes])
+                    locations = value_log.import_values(values, lengths)
+                references["location"][indexes] = locations
             np.copyto(view_opaque(references), view_opaque(previous), where=is_omitted | is_repeated)
-        if len(missing := np.flatnonzero(rows == NO_ROW)):
-            rows[missing] = self._table.allocate_rows(hashes[missing])
-        self._table.replace_records(rows, records)
+
+
+def _estimate_row_count(segment: SegmentRef, key_groups: KeyGroupMask) -> float:
+    return segment.info.row_count * int(np.count_nonzero(key_groups)) / segment.info.key_group_count

@@ -19,7 +19,7 @@ class ByteSource(NamedTuple):
     description: str
     # Returns the bytes of each (offset, length).
     read_ranges: Callable[[Sequence[tuple[int, int]]], list[bytes]]
-    is_in_checkpoint_store: bool = False
+    content: bytes | None = None  # if it is in memory
 
     def read_coalesced(self, offsets: NDArray[np.int64], lengths: NDArray[Any]) -> list[bytes]:
         """Read ascending, disjoint ranges, with one request for each run of nearly adjacent ones."""
@@ -53,4 +53,6 @@ def compute_checksums(buffers: Sequence[Buffer]) -> NDArray[np.uint64]:
 
 
 def create_memory_source(description: str, content: bytes) -> ByteSource:
-    return ByteSource(description, lambda ranges: [content[offset : offset + length] for offset, length in ranges])
+    return ByteSource(
+        description, lambda ranges: [content[start : start + length] for start, length in ranges], content
+    )

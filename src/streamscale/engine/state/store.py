@@ -6,6 +6,7 @@ import shutil
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
@@ -65,6 +66,7 @@ class StateStore:
         self._tasks: deque[Task] = deque()
         self._wake = wake
         self._restore_task: Task | None = None  # until a restore has loaded its rows; it runs before _tasks
+        self._is_downloading = False  # the values of a restore
         self._epoch = 0
         self._committed_epoch = 0
         self._owned = np.zeros(key_group_count, bool)
@@ -86,6 +88,23 @@ class StateStore:
         """An upper bound of the bytes that one key has outside its row."""
         return sum([value_log.max_value_bytes for value_log in self._table.value_logs.values()])
 
+    def has_remote_values(self) -> bool:
+        """Return whether a restore has loaded its rows, but not all values of the columns that the operator reads."""
+        if not self._is_downloading:
+            return False
+        self._is_downloading = self._table.count_remote_bytes() > 0
+        return any(each.has_been_read and each.count_remote_bytes() for each in self._table.value_logs.values())
+
+    def request_values(self, hashes: Hashes, tags: Hashes, epoch: int) -> list[Future[Any]]:
+        """Start the reads of a later epoch, whose identities may repeat. wake() follows the completion of each."""
+        records = self._table.get_records(np.unique(self._table.index.find_rows(hashes, tags)[0]))
+        return [
+            future
+            for name, value_log in self._table.value_logs.items()
+            if value_log.has_been_read
+            for future in value_log.request_values(records[name], epoch)
+        ]
+
     def take_download_wait_s(self) -> float:
         """Return how long reads have waited for the checkpoint store since the previous call."""
         wait_s, self._background.download_wait_s = self._background.download_wait_s, 0.0
@@ -94,6 +113,7 @@ class StateStore:
     def begin_epoch(self, epoch: int) -> None:
         self._finish_restore()
         self._epoch = epoch
+        self._discard_fetched_values(epoch)
 
     def find_rows(self, hashes: Hashes, tags: Hashes) -> tuple[Rows, NDArray[np.bool_]]:
         """Return (rows, is_new). A missing key gets a row of zeros and empty values."""
@@ -120,7 +140,7 @@ class StateStore:
         self._table.write_field(get_field_name(column), rows, values)
 
     def read_bytes(self, column: str, rows: Rows) -> list[bytes]:
-        return self._table.value_logs[get_field_name(column)].read_rows(rows)
+        return self._table.value_logs[get_field_name(column)].read_rows(rows, self._epoch)
 
     def write_bytes(self, column: str, rows: Rows, values: Sequence[bytes]) -> None:
         name = get_field_name(column)
@@ -171,6 +191,8 @@ class StateStore:
         """
         self._tasks.clear()
         self._background.cancel_read_limiter()
+        self._is_downloading = False
+        self._discard_fetched_values(math.inf)
         self._roll_back_table(epoch)
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, owned)
         kept = owned & self._find_valid_key_groups(epoch, live_segments)
@@ -273,7 +295,13 @@ class StateStore:
     ) -> Task:
         yield from self._loader.load_segments(segments, None)
         self._acquire_key_groups(owned, epoch)
-        self._restore_task = None
+        self._restore_task, self._is_downloading = None, self._table.count_remote_bytes() > 0
+        if self._is_downloading:
+            self._background.core_pacer.lower_rate()  # the outage has left a backlog
+
+    def _discard_fetched_values(self, before_epoch: float) -> None:
+        for value_log in self._table.value_logs.values():
+            value_log.fetcher.discard_values(before_epoch)
 
     def _finish_restore(self) -> None:
         if self._restore_task is not None:
@@ -346,7 +374,7 @@ class StateStore:
             yield True
         yield from self._prepare_load(added, segments)
         for content in contents:
-            yield from self._loader.apply_rows(content)
+            yield from self._loader.apply_rows(content, is_stored=False)
         self._writer.planner.record_handover(segments)
         return sum(content.records.nbytes for content in contents)
 

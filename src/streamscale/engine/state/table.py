@@ -1,17 +1,16 @@
 """The rows of one operator on one worker, with their index, values and size accounting."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.engine.state.arrays import RecordArray
+from streamscale.engine.state.arrays import RecordArray, SpillingArray
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.index import HashIndex
-from streamscale.engine.state.layout import FREE, LIVE, TOMBSTONE, Records, RowLayout, Rows, view_opaque
+from streamscale.engine.state.layout import LIVE, TOMBSTONE, Records, RowLayout, Rows, view_opaque
 from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.values import ValueLog
 from streamscale.graph.assignment import KeyGroupMask
@@ -36,8 +35,11 @@ class RowTable:
         self.layout = layout
         self.key_group_bytes = np.zeros(layout.key_group_count, np.int64)
         self.row_count = 0  # live rows and tombstones
+        self.key_group_row_counts = np.zeros(layout.key_group_count, np.int64)
         self.live_row_count = 0
         self._records = RecordArray(layout.dtype, _BLOCK_ROW_COUNT, directory / "rows")
+        # Each row's key group plus 1, or 0 if it is free. A selection scans these instead of the rows.
+        self._row_labels = SpillingArray(np.uint16, _BLOCK_ROW_COUNT, directory / "key-groups")
         self.index = HashIndex(self._records, directory)
         self.value_logs = {
             name: ValueLog(self._records, name, directory / f"values-{index}", background, quota)
@@ -67,15 +69,18 @@ class RowTable:
     def get_records(self, rows: Rows) -> Records:
         return self._records.take(rows)
 
+    def reserve_rows(self, added_count: int) -> None:
+        """Grow the index and the row array at once, which is cheaper than in steps."""
+        self.index.reserve_slots(added_count, self.row_count)
+        if 1 + self.row_count + added_count > len(self._records):
+            self._grow_records(1 + self.row_count + added_count)
+
     def allocate_rows(self, hashes: Hashes) -> Rows:
         """Return an indexed row for each hash. The caller must fill them with replace_records."""
-        appended_count = max(0, len(hashes) - (self._end_row - 1 - self.row_count))
-        end_row = self._end_row + appended_count
-        if end_row > len(self._records):
-            self._grow_records(end_row)
+        self.reserve_rows(len(hashes))
+        end_row = max(self._end_row, 1 + self.row_count + len(hashes))
         parts: list[Rows] = [np.arange(self._end_row, end_row)]
-        reused_count = len(hashes) - appended_count
-        self.index.reserve_slots(len(hashes), self.row_count)
+        reused_count = len(hashes) - len(parts[0])
         while reused_count:
             free_rows = self._free_rows.pop()
             parts.append(free_rows[:reused_count])
@@ -85,17 +90,27 @@ class RowTable:
         rows = np.concatenate(parts)
         self._end_row = end_row
         self.row_count += len(rows)
+        key_groups = get_key_groups(hashes, self.layout.key_group_count)
+        np.add.at(self.key_group_row_counts, key_groups, 1)
+        self._row_labels.put(rows, (key_groups + 1).astype(np.uint16))
         self.index.insert_rows(rows, hashes)
         return rows
+
+    def insert_records(self, records: Records) -> None:
+        """Add rows whose identities the table lacks."""
+        self.replace_records(self.allocate_rows(records["hash"].copy()), records, np.zeros(len(records), records.dtype))
 
     def free_rows(self, rows: Rows) -> None:
         if len(rows):
             self.replace_records(rows, self._free_record.repeat(len(rows)))
+            np.subtract.at(self.key_group_row_counts, self._row_labels.take(rows).astype(np.int64) - 1, 1)
+            self._row_labels.put(rows, np.zeros(len(rows), np.uint16))
             self._free_rows.append(rows.copy())
             self.row_count -= len(rows)
 
-    def replace_records(self, rows: Rows, records: Records) -> None:
-        previous = self.get_records(rows)
+    def replace_records(self, rows: Rows, records: Records, previous: Records | None = None) -> None:
+        """Pass the present content of rows as previous, if it is known."""
+        previous = self.get_records(rows) if previous is None else previous
         was_live, is_live = previous["status"] == LIVE, records["status"] == LIVE
         self.live_row_count += int(np.count_nonzero(is_live)) - int(np.count_nonzero(was_live))
         size_changes = is_live * self.layout.compute_sizes(records) - was_live * self.layout.compute_sizes(previous)
@@ -131,16 +146,18 @@ class RowTable:
 
     def select_rows(self, key_groups: KeyGroupMask, after_epoch: int = 0) -> Rows:
         """Return the live rows and tombstones of key_groups that changed after after_epoch."""
-
-        def is_selected(records: Records) -> NDArray[np.bool_]:
-            selection: NDArray[np.bool_] = key_groups.take(records["key_group"].astype(np.intp), mode="clip")
-            (indexes,) = selection.nonzero()
-            selection[indexes] = (
-                records["epoch"][indexes] > after_epoch if after_epoch else records["status"][indexes] != FREE
-            )
-            return selection
-
-        return self._scan_rows(is_selected)
+        (selected_labels,) = np.append(False, key_groups & (self.key_group_row_counts > 0)).nonzero()
+        if not len(selected_labels):
+            return selected_labels
+        first_label, last_label = int(selected_labels[0]), int(selected_labels[-1])
+        is_selected, parts = key_groups[first_label - 1 : last_label], []
+        for start, labels in self._row_labels.scan_chunks(self._end_row):
+            # A lower label wraps around. The comparison is several times faster than a lookup for each row.
+            distances = labels - first_label
+            (indexes,) = (distances < len(is_selected)).nonzero()
+            parts.append(start + indexes.compress(is_selected.take(distances.take(indexes))))
+        rows: Rows = np.concatenate(parts)
+        return rows.compress(self.read_field("epoch", rows) > after_epoch) if after_epoch else rows
 
     def create_value_readers(self) -> dict[str, ValueReader]:
         """Return, by value field, a function with which any thread can read the current values at any later time."""
@@ -152,7 +169,8 @@ class RowTable:
     def purge_tombstones(self, epochs: NDArray[np.int64]) -> None:
         """Free each key group's tombstones up to its element of epochs."""
         if self.row_count > self.live_row_count:
-            rows = self._scan_rows(lambda records: records["status"] == TOMBSTONE)
+            chunks = self._records.scan_chunks(self._end_row)
+            rows = np.concatenate([start + (records["status"] == TOMBSTONE).nonzero()[0] for start, records in chunks])
             self.free_rows(rows[self.read_field("epoch", rows) <= epochs[self.read_field("key_group", rows)]])
 
     def find_due_rows(self, name: str, limit: int, key_groups: KeyGroupMask) -> DueRows:
@@ -172,12 +190,9 @@ class RowTable:
             parts.append(DueRows(rows[is_due], values[is_due], records["hash"][is_due]))
         return parts[-1] if len(parts) <= 2 else DueRows(*map(np.concatenate, zip(*parts, strict=True)))
 
-    def _scan_rows(self, matches: Callable[[Records], NDArray[np.bool_]]) -> Rows:
-        chunks = self._records.scan_chunks(self._end_row)
-        return np.concatenate([start + matches(records).nonzero()[0] for start, records in chunks])
-
     def _grow_records(self, row_count: int) -> None:
         block_count = int(1.125 * row_count) // _BLOCK_ROW_COUNT + 1
         self._records.grow(block_count * _BLOCK_ROW_COUNT)
+        self._row_labels.grow(block_count * _BLOCK_ROW_COUNT)
         for name, minima in self._block_minima.items():
             self._block_minima[name] = np.append(minima, np.full(block_count - len(minima), _INT64.max))

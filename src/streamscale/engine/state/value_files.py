@@ -30,15 +30,13 @@ from streamscale.storage.base import CorruptObjectError
 MAX_MAPPED_BYTES = 1 << 30
 _FIRST_CHUNK_LENGTH = 512
 _CHUNK_GROWTH_FACTOR = 32
-# One call reads this much of a segment at most, so that it makes few requests and a slow one can be repeated.
-_DOWNLOAD_SPAN_BYTES = 2 << 20
 _INLINE_VALUE = np.dtype(
     {"names": ["value"], "formats": [f"S{MAX_INLINE_BYTES}"], "itemsize": VALUE_REFERENCE.itemsize}
 )
 
 
 class ValueFile:
-    """A segment or a handover chunk, with the bookkeeping that only the compute thread uses."""
+    """A block of a stored segment, with the bookkeeping that only the compute thread uses."""
 
     is_local = False
 
@@ -46,6 +44,7 @@ class ValueFile:
         self.file_id = file_id
         self.source = source
         self.size_bytes = 0
+        self.fetch_cost_bytes = 0  # of the reads of single values from a block
         # A superset of the rows that refer to the file and that no copy covers.
         self.rows: list[NDArray[np.uint32]] = []
         self.copy_count = 0  # unfinished copies from or to the file
@@ -77,7 +76,7 @@ class LocalFile(ValueFile):
         weakref.finalize(self, os.close, self.descriptor)
 
     def write_values(self, location: int, values: Sequence[Buffer]) -> None:
-        content, offset = memoryview(b"".join(values)), location & OFFSET_MASK
+        content, offset = memoryview(values[0] if len(values) == 1 else b"".join(values)), location & OFFSET_MASK
         while content:
             written_bytes = os.pwrite(self.descriptor, content, offset)
             content, offset = content[written_bytes:], offset + written_bytes
@@ -131,7 +130,7 @@ def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, refere
     values: list[bytes] = []
     # Mappings save a system call per value, but their page faults are serial and hold the GIL. The chunks start
     # small, so that few values are read that way once the page cache has lost them.
-    is_mappable = sum(file.size_bytes for file in files.values()) <= MAX_MAPPED_BYTES
+    is_mappable = sum([file.size_bytes for file in files.values() if file.is_local]) <= MAX_MAPPED_BYTES
     while is_mappable and len(values) < len(references) and not background.has_recent_disk_read():
         chunk = references[len(values) : _CHUNK_GROWTH_FACTOR * len(values) + _FIRST_CHUNK_LENGTH]
         with background.measure_disk_reads():
@@ -172,13 +171,12 @@ def _read_sorted_values(files: Mapping[int, ValueFile], background: BackgroundIo
     readers: list[Callable[[], list[bytes]]] = []
     downloads = []
     for part in split_at_changes(locations >> OFFSET_BITS):
-        if not (file := files[int(locations[part.start]) >> OFFSET_BITS]).source.is_in_checkpoint_store:
+        if (file := files[int(locations[part.start]) >> OFFSET_BITS]).is_local:
             file.announce_reads(references[part])
             readers.append(partial(file.read_verified, references[part]))
         else:
-            for span in split_at_changes(locations[part] // _DOWNLOAD_SPAN_BYTES):
-                downloads.append(background.submit_read(partial(file.read_verified, references[part][span])))
-                readers.append(downloads[-1].result)
+            downloads.append(background.submit_read(partial(file.read_verified, references[part])))
+            readers.append(downloads[-1].result)
     if downloads:
         with background.measure_download_wait():
             wait(downloads)

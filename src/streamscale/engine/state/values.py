@@ -1,24 +1,26 @@
 """The values of one "bytes" column, in append-only local files and in segments not yet downloaded.
 
-Downloading a segment and reclaiming a mostly dead local file are the same operation: a background thread copies the
+Downloading a block and reclaiming a mostly dead local file are the same operation: a background thread copies the
 live values, then the compute thread updates their locations.
 """
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from functools import partial
 from itertools import count
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
+from streamscale.buffers import Buffer
 from streamscale.engine.state.arrays import SpillingArray
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.copies import ValueCopy
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.state.fetches import ValueFetcher
 from streamscale.engine.state.layout import MAX_INLINE_BYTES, OFFSET_BITS, Records, Rows
 from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.sources import ByteSource
@@ -34,6 +36,8 @@ from streamscale.engine.state.value_files import (
 MAX_VALUE_BYTES = 1 << 30
 MIN_FILE_BYTES = 2 << 20
 COPY_BYTES = 2 << 20
+# Enough to occupy the download threads while the compute thread runs a task.
+_MAX_QUEUED_COPY_COUNT = 64
 _MAX_FILE_BYTES = 512 << 20
 # Gigabytes of dirty pages would be written back at once, and block reads and commits (journal/uncached-state.md).
 _MIN_SYNCED_FILE_BYTES = 16 << 20
@@ -53,14 +57,19 @@ class ValueLog:
         # A rollback to an earlier epoch would need values that were deleted to free disk space.
         self.min_rollback_epoch = 0
         self.max_value_bytes = 0  # of all values that it has held
+        self.has_been_read = False
         self._records = records
         self._field_name = field_name
         self._quota = quota
         self._directory = directory
         self._background = background
         self._files: dict[int, ValueFile] = {}
-        self._segment_ids: dict[ByteSource, int] = {}  # the file IDs of the files that are not local
-        self._live_bytes = np.zeros(1, np.int64)  # by file ID
+        self.fetcher = ValueFetcher(self._files, background)
+        self._blocks: dict[int, ValueFile] = {}  # the files that are not local
+        # By file ID.
+        self._live_bytes = np.zeros(1, np.int64)
+        self._is_allocated = np.zeros(1, bool)
+        self._is_remote = np.zeros(1, bool)
         self._active_files: dict[_Stream, LocalFile] = {}
         self._copies: dict[int, ValueCopy] = {}
         self._copy_keys = count()
@@ -73,7 +82,7 @@ class ValueLog:
 
     def count_remote_bytes(self) -> int:
         """Return the bytes of the live values that are not yet in a local file."""
-        return int(self._live_bytes[list(self._segment_ids.values())].sum()) if self._segment_ids else 0
+        return int(self._live_bytes[self._is_remote].sum()) if self._blocks else 0
 
     def append_values(self, values: Sequence[bytes]) -> Iterator[tuple[slice, Records]]:
         """Write values in parts, and yield each part with its references, which the caller must retain at once."""
@@ -88,17 +97,55 @@ class ValueLog:
                 np.copyto(references["location"][part], locations, where=lengths[part] > 0)
             yield part, references[part]
 
-    def add_segment(self, source: ByteSource) -> int:
-        """Return the location of the first byte of source. The caller must retain its references at once."""
-        if source not in self._segment_ids:
-            file_id = self._segment_ids[source] = self._allocate_file_id()
-            self._files[file_id] = ValueFile(file_id, source)
-        return self._segment_ids[source] << OFFSET_BITS
+    def import_values(self, content: Sequence[Buffer], lengths: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Write the concatenated values, and return their locations, which the caller must retain at once."""
+        file, locations = self._reserve_space("copied", lengths)
+        file.write_values(int(locations[0]), content)
+        return locations
 
-    def read_rows(self, rows: Rows) -> list[bytes]:
-        if self.count_remote_bytes():
-            self._download_needed_parts(self._records.read_field(self._field_name, rows))
-        return read_values(self._files, self._background, self._records.read_field(self._field_name, rows))
+    def add_blocks(self, source: ByteSource, offsets: NDArray[np.int64], lengths: NDArray[Any]) -> NDArray[np.int64]:
+        """Return locations for a stored segment's values at ascending offsets. The caller must retain them at once."""
+        locations = offsets.copy()
+        for part in split_by_size(lengths, COPY_BYTES):
+            file_id = self._allocate_file_id(is_remote=True)
+            block = self._files[file_id] = self._blocks[file_id] = ValueFile(file_id, source)
+            block.size_bytes = int(lengths[part].sum())
+            locations[part] += file_id << OFFSET_BITS
+        return locations
+
+    def request_values(self, references: Records, epoch: int) -> list[Future[Any]]:
+        """Start reading the remote ones of distinct references. read_rows will not wait once the result is done."""
+        references = references.compress(self._is_remote.take(references["location"] >> OFFSET_BITS))
+        downloading_ids = {copy.source.file_id for copy in self._copies.values() if copy.has_started}
+        fetches, blocks = self.fetcher.request_values(references, epoch, downloading_ids)
+        for block in blocks:
+            if block.rows:
+                self._start_copies(block, is_needed=True)
+        needed_blocks = set(blocks)
+        copies = [copy for copy in self._copies.values() if copy.source in needed_blocks]
+        for copy in copies:
+            if not copy.has_started:
+                self._background.submit_read(copy.run_copy)
+        return [*fetches, *(copy.completion for copy in copies)]
+
+    def read_rows(self, rows: Rows, epoch: int) -> list[bytes]:
+        self.has_been_read = True
+        references = self._records.read_field(self._field_name, rows)
+        if not self._blocks or not self._is_remote.take(references["location"] >> OFFSET_BITS).any():
+            return read_values(self._files, self._background, references)
+        with self._background.measure_download_wait():
+            completed = wait(self.request_values(references, epoch)).done
+            for key in [key for key, copy in self._copies.items() if copy.completion in completed]:
+                self._finish_copy(key)
+        references = self._records.read_field(self._field_name, rows)
+        (remote_indexes,) = self._is_remote.take(references["location"] >> OFFSET_BITS).nonzero()
+        fetched_values = self.fetcher.get_values(references.take(remote_indexes))
+        fetched = {index: value for index, value in zip(remote_indexes.tolist(), fetched_values, strict=True) if value}
+        references[list(fetched)] = 0
+        values = read_values(self._files, self._background, references)
+        for index, value in fetched.items():
+            values[index] = value
+        return values
 
     def create_reader(self) -> ValueReader:
         return partial(read_values, dict(self._files), self._background)
@@ -138,12 +185,13 @@ class ValueLog:
             self._background.release_files(deleted_files)
 
     def close(self) -> None:
-        self._files, self._active_files, self._copies = {}, {}, {}
+        self._files.clear()
+        self._active_files, self._copies = {}, {}
 
     def _remove_unused_files(self, undo_epochs: Sequence[int]) -> list[ValueFile]:
         deleted_files = []
-        for file_id, file in list(self._files.items()):
-            if self._live_bytes[file_id] or file in self._active_files.values():
+        for file_id in (self._is_allocated > self._live_bytes).nonzero()[0].tolist():
+            if (file := self._files[file_id]) in self._active_files.values():
                 continue
             if file.copy_count:
                 for copy in self._copies.values():
@@ -157,39 +205,22 @@ class ValueLog:
                     continue
                 self.min_rollback_epoch = max(self.min_rollback_epoch, file.last_undo_epoch + 1)
             del self._files[file_id]
+            self._is_allocated[file_id] = False
             if file.is_local:
                 (self._directory / str(file_id)).unlink(missing_ok=True)
                 deleted_files.append(file)
             else:
-                del self._segment_ids[file.source]
+                del self._blocks[file_id]
         return deleted_files
 
-    def _download_needed_parts(self, references: Records) -> None:
-        """Complete the copies that are cheaper than reads of the single values that references need from them."""
-        references = references.take(references["location"].argsort())
-        locations = references["location"].copy()
-        for file_id, _ in group_by_file(locations):
-            if self._files[file_id].source.is_in_checkpoint_store and self._files[file_id].rows:
-                self._start_copies(self._files[file_id])
-        downloads = [item for item in self._copies.items() if item[1].source.source.is_in_checkpoint_store]
-        bounds = locations.searchsorted(np.array([copy.location_range for _, copy in downloads], np.int64)).tolist()
-        needed = {
-            key: copy
-            for (key, copy), (start, end) in zip(downloads, bounds, strict=True)
-            if start < end and copy.record_demand(locations[start:end], references["length"][start:end])
-        }
-        for copy in needed.values():
-            self._background.submit_read(copy.run_copy)
-        if needed:
-            with self._background.measure_download_wait():
-                wait([copy.completion for copy in needed.values()])
-                for key in needed:
-                    self._finish_copy(key)
-
-    def _allocate_file_id(self) -> int:
-        file_id = next(file_id for file_id in count(1) if file_id not in self._files)
-        if file_id == len(self._live_bytes):
-            self._live_bytes = np.append(self._live_bytes, 0)
+    def _allocate_file_id(self, is_remote: bool) -> int:
+        if len(self._files) + 1 == len(self._live_bytes):
+            self._live_bytes, self._is_allocated, self._is_remote = (
+                np.append(array, np.zeros_like(array))
+                for array in (self._live_bytes, self._is_allocated, self._is_remote)
+            )
+        file_id = 1 + int(self._is_allocated[1:].argmin())
+        self._is_allocated[file_id], self._is_remote[file_id] = True, is_remote
         return file_id
 
     def _reserve_space(self, stream: _Stream, lengths: NDArray[np.int64]) -> tuple[LocalFile, NDArray[np.int64]]:
@@ -199,7 +230,7 @@ class ValueLog:
         if file is None or file.size_bytes >= limit_bytes:
             if file is not None and file.size_bytes >= _MIN_SYNCED_FILE_BYTES:
                 self._background.submit_local_copy(file.sync_data)
-            file_id = self._allocate_file_id()
+            file_id = self._allocate_file_id(is_remote=False)
             file = LocalFile(file_id, self._directory / str(file_id))
             self._files[file_id] = self._active_files[stream] = file
         locations = (file.file_id << OFFSET_BITS) + file.size_bytes + lengths.cumsum() - lengths
@@ -209,14 +240,14 @@ class ValueLog:
         return file, locations
 
     def _select_file_to_copy(self) -> ValueFile | None:
+        if len(self._copies) < _MAX_QUEUED_COPY_COUNT:
+            for block in self._blocks.values():
+                if block.rows and self._live_bytes[block.file_id]:
+                    return block
         live_bytes = self._live_bytes.tolist()
         candidates = []
         copying_bytes = 0
-        for file in self._files.values():
-            if not live_bytes[file.file_id]:
-                continue
-            if not file.is_local and file.rows:
-                return file
+        for file in map(self._files.__getitem__, (self._live_bytes * ~self._is_remote).nonzero()[0].tolist()):
             if file.copy_count:
                 copying_bytes += live_bytes[file.file_id]
             elif file not in self._active_files.values():
@@ -232,16 +263,17 @@ class ValueLog:
             return None
         return min(candidates, key=lambda file: live_bytes[file.file_id] / file.size_bytes)
 
-    def _start_copies(self, file: ValueFile) -> None:
+    def _start_copies(self, file: ValueFile, is_needed: bool = False) -> None:
+        """Queue the copies behind the other paced ones or, if is_needed, leave them to the caller."""
         rows = np.concatenate(file.rows).astype(np.int64)
         references = self._records.read_field(self._field_name, rows)
         locations, indexes = np.unique(references["location"], return_index=True)
         indexes = indexes[locations >> OFFSET_BITS == file.file_id]
         rows, references = rows[indexes], references.take(indexes)
         lengths, background = references["length"].astype(np.int64), self._background
-        submit = background.submit_download if file.source.is_in_checkpoint_store else background.submit_local_copy
+        submit = background.submit_local_copy if file.is_local else background.submit_download
         # The minimum size bounds the number of values in a copy, and so the time for which it holds the GIL.
-        for part in split_by_size(np.maximum(lengths, 256), COPY_BYTES):
+        for part in split_by_size(np.maximum(lengths, 256 * file.is_local), COPY_BYTES):
             target, new_locations = self._reserve_space("copied", lengths[part])
             key = next(self._copy_keys)
             copy = self._copies[key] = ValueCopy(file, target, rows[part], references[part], new_locations)
@@ -249,7 +281,8 @@ class ValueLog:
             target.copy_count += 1
             copy.completion.add_done_callback(partial(self._record_completion, key))
             background.watch_completion(copy.completion)
-            submit(partial(copy.run_paced_copy, background))
+            if not is_needed:
+                submit(partial(copy.run_paced_copy, background))
         file.rows = []
 
     def _record_completion(self, key: int, _completion: object) -> None:
