@@ -1,14 +1,15 @@
 import pytest
 
-from streamscale.autoscaler.external_limit import LimitDetector
+from streamscale.autoscaler.external_limit import LimitDetector, Throughput
 from streamscale.autoscaler.timing import Timing
 
 
 def list_limits(*periods):
-    """Return the confirmed limit's parallelism after each second of (duration_s, parallelism, rate, busy fraction)."""
+    """Return the confirmed limit's parallelism after each second of (duration_s, parallelism, rate, busy fractions)."""
     detector, limits = LimitDetector(), []
     for time_s, values in enumerate(values for duration_s, *values in periods for _ in range(duration_s)):
-        detector = detector.add_throughput(1.0, *values, True).conclude_comparison(time_s, values[-1], 3, Timing())
+        sample = Throughput(*values[:3], mean_fraction=values[-1])
+        detector = detector.add_throughput(1.0, sample, True).conclude_comparison(time_s, 3, Timing())
         limits.append(detector.limit.parallelism if detector.limit and detector.limit.probe_interval_s else None)
     return limits
 
@@ -53,3 +54,8 @@ def test_fall_after_a_scale_down_ends_the_limit_only_if_it_lasts_and_saturates(
 ):
     limits = list_limits((5, 2, 100, 0.98), (30, 4, 100, 0.98), (fall_s, 2, 45, busiest_fraction), (10, 2, 100, 0.98))
     assert limits[-1] == expected_parallelism
+
+
+def test_limit_is_found_behind_a_lock_although_the_busiest_subtask_waits_less():
+    periods = (10, 3, 100, 0.88, 0.53), (8, 5, 100, 0.7, 0.52), (30, 8, 100, 0.55, 0.5), (30, 3, 100, 0.92, 0.55)
+    assert set(list_limits(*periods)[24:]) == {3}

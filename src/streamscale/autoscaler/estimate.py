@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.costs import OperatorCost
 from streamscale.autoscaler.decision import Headroom
-from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
+from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
 from streamscale.autoscaler.groups import Gauges, GroupEstimate, Saturation
 from streamscale.autoscaler.samples import Observation
@@ -149,8 +149,12 @@ def _measure_gauges(config: JobConfig, estimate: Estimate, observation: Observat
 
 
 def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation, gauges: dict[str, Gauges]) -> _Limits:
-    group = max(gauges, key=lambda name: gauges[name].busiest)
-    (mean, busiest, hottest), count = gauges[group], observation.parallelism[group]
+    # Long tasks make the gauges vary, so the previous bottleneck keeps its smoothed value.
+    busiest, group = max(
+        (max(gauges[name].busiest, each.detector.current.busiest_fraction * (each.detector.bottleneck_s > 0)), name)
+        for name, each in estimate.groups.items()
+    )
+    (mean, _, hottest), count = gauges[group], observation.parallelism[group]
     shortfalls = estimate.shortfalls.values()
     is_backlogged = any(each.is_significant for each in shortfalls) or estimate.get_lag_s() > config.slack_s
     # A limit just above the arrival rate saturates the group without a backlog. A hot key saturates only one subtask.
@@ -196,9 +200,10 @@ def _update_groups(
         if (interval := observation.intervals.get(name)) is None:
             continue
         count, duration_s, busiest = observation.parallelism[name], interval.duration_s, gauges[name].busiest
-        detector = previous.detector.add_throughput(
-            duration_s, count, interval.records_in / duration_s, busiest, name == limits.bottleneck
-        ).conclude_comparison(time_s, busiest, lead_s, config.timing)
+        mean = min(gauges[name].mean, 1.0)
+        throughput = Throughput(count, interval.records_in / duration_s, max(busiest, mean), gauges[name].mean)
+        detector = previous.detector.add_throughput(duration_s, throughput, name == limits.bottleneck)
+        detector = detector.conclude_comparison(time_s, lead_s, config.timing)
         measured_s = duration_s + previous.measured_s * (count == previous.parallelism)
         if detector.limit:
             # The subtasks that wait for the external system show neither contention nor skew.
@@ -210,7 +215,9 @@ def _update_groups(
             load = sum([cost.cost_s * cost.input_rate for cost in costs])
             contention = contention.add_cost(count, load, costs[0].input_rate)
         if name == limits.bottleneck and limits.has_hidden_waits:
-            saturation = Saturation(busiest, time_s + config.timing.reversal_window_s)
+            saturation = Saturation(
+                max(busiest, detector.current.busiest_fraction), time_s + config.timing.reversal_window_s
+            )
         elif saturation.busy_fraction < 1:
             reached = max(saturation.busy_fraction, busiest) if time_s < saturation.expiry_time_s else 1.0
             saturation = Saturation(reached, saturation.expiry_time_s)

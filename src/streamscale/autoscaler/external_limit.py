@@ -34,71 +34,88 @@ class ExternalLimit(msgspec.Struct, frozen=True):
         return self.parallelism if self.probe_interval_s and now_s < self.probe_time_s else self.probe_parallelism
 
 
-class LimitDetector(msgspec.Struct, frozen=True):
-    """Compares the group's capacity, while it is the bottleneck, with a baseline at another parallelism.
+class Throughput(msgspec.Struct, frozen=True, gc=False):
+    parallelism: int = 0
+    rate: float = 0.0
+    busiest_fraction: float = 0.0
+    mean_fraction: float = 0.0
 
-    The capacity is the rate at which the busiest subtask would be saturated. The mean busy time would not do: behind
-    a lock or a rate limiter, most subtasks are idle.
-    """
+    def add_sample(self, sample: "Throughput", weight: float) -> "Throughput":
+        return Throughput(
+            sample.parallelism,
+            self.rate + weight * (sample.rate - self.rate),
+            self.busiest_fraction + weight * (sample.busiest_fraction - self.busiest_fraction),
+            self.mean_fraction + weight * (sample.mean_fraction - self.mean_fraction),
+        )
+
+    def scales_from(self, other: "Throughput") -> bool:
+        """Return whether the rates that would saturate the busiest and the mean subtask both follow the parallelism.
+
+        Behind a rate limiter, one subtask waits and the others are idle. Behind a lock, all wait for a part of the
+        time. If admission or an overloaded machine lowers the rate instead, both fractions fall with it.
+        """
+        if min(self.rate, self.mean_fraction, other.rate, other.mean_fraction) <= 0:
+            return True
+        busy_ratios = self.busiest_fraction / other.busiest_fraction, self.mean_fraction / other.mean_fraction
+        size_ratio = self.parallelism / other.parallelism
+        return all(math.log(self.rate / other.rate / ratio, size_ratio) >= MIN_GAIN for ratio in busy_ratios)
+
+
+class LimitDetector(msgspec.Struct, frozen=True):
+    """Compares the group's throughput, while it is the bottleneck, with that at another parallelism."""
 
     limit: ExternalLimit | None = None
-    parallelism: int = 0
-    capacity: float = 0.0  # smoothed
+    current: Throughput = Throughput()  # smoothed
     bottleneck_s: float = 0.0  # at this parallelism; negative for the time since the group was the bottleneck
-    # (parallelism, capacity). It stays until a comparison is conclusive, so several small scale-ups count as one.
-    baseline: tuple[int, float] | None = None
+    # It stays until a comparison is conclusive, so several small scale-ups count as one.
+    reference: Throughput | None = None
 
     @property
     def is_comparing(self) -> bool:
         """Whether the last scale-up has gained nothing so far. Another rescale would restart the comparison."""
-        if self.baseline is None or self.bottleneck_s <= 0 or self.parallelism < PROBE_RATIO * self.baseline[0]:
+        current, reference = self.current, self.reference
+        if reference is None or self.bottleneck_s <= 0 or current.parallelism < PROBE_RATIO * reference.parallelism:
             return False
-        return not self._has_gain(*self.baseline)
+        return not current.scales_from(reference)
 
-    def add_throughput(
-        self, duration_s: float, parallelism: int, rate: float, busiest_fraction: float, is_bottleneck: bool
-    ) -> "LimitDetector":
-        if not (is_bottleneck or self.baseline or self.limit):
+    def add_throughput(self, duration_s: float, sample: Throughput, is_bottleneck: bool) -> "LimitDetector":
+        if not (is_bottleneck or self.reference or self.limit):
             return self
         step_s = limit_evidence_s(duration_s) * (1 if is_bottleneck else -1)
-        history_s = self.bottleneck_s if parallelism == self.parallelism and self.bottleneck_s * step_s > 0 else 0.0
-        weight = duration_s / (min(abs(history_s), CONFIRMATION_S) + duration_s)
-        capacity = self.capacity + weight * ((rate / busiest_fraction if busiest_fraction else 0.0) - self.capacity)
-        limit, baseline, bottleneck_s = self.limit, self.baseline, history_s + step_s
-        if is_bottleneck and (baseline is None or baseline[0] == parallelism):
-            baseline = (parallelism, capacity)
+        is_continued = sample.parallelism == self.current.parallelism and self.bottleneck_s * step_s > 0
+        history_s = self.bottleneck_s * is_continued
+        current = self.current.add_sample(sample, duration_s / (min(abs(history_s), CONFIRMATION_S) + duration_s))
+        limit, reference, bottleneck_s = self.limit, self.reference, history_s + step_s
+        if is_bottleneck and (reference is None or reference.parallelism == current.parallelism):
+            reference = current
         elif bottleneck_s <= -CONFIRMATION_S:
-            limit, baseline = limit if limit and limit.probe_interval_s else None, None
-        if limit and abs(bottleneck_s) >= CONFIRMATION_S and capacity > PROBE_RATIO * limit.rate:
+            limit, reference = limit if limit and limit.probe_interval_s else None, None
+        # The rate of a group that is not the bottleneck is only that of the arrivals.
+        used_fraction = 1.0 if is_bottleneck else current.busiest_fraction
+        if limit and abs(bottleneck_s) >= CONFIRMATION_S and current.rate > PROBE_RATIO * limit.rate * used_fraction:
             limit = None
-        return LimitDetector(limit, parallelism, capacity, bottleneck_s, baseline)
+        return LimitDetector(limit, current, bottleneck_s, reference)
 
-    def conclude_comparison(
-        self, time_s: float, busiest_fraction: float, lead_s: float, timing: Timing
-    ) -> "LimitDetector":
-        if self.baseline is None or self.bottleneck_s < CONFIRMATION_S:
+    def conclude_comparison(self, time_s: float, lead_s: float, timing: Timing) -> "LimitDetector":
+        limit, current, reference = self.limit, self.current, self.reference
+        if reference is None or self.bottleneck_s < CONFIRMATION_S:
             return self
-        limit, baseline_parallelism = self.limit, self.baseline[0]
-        if self.parallelism < baseline_parallelism:
+        if current.parallelism < reference.parallelism:
             if self.bottleneck_s < 2 * CONFIRMATION_S:
                 return self
             # Epoch admission lowers the rate after a scale-down, so a loss must last, and saturate a subtask.
-            if self._has_gain(*self.baseline) and busiest_fraction >= SATURATED_BUSY_FRACTION:
+            if current.scales_from(reference) and current.busiest_fraction >= SATURATED_BUSY_FRACTION:
                 limit = None
-        elif self.parallelism >= PROBE_RATIO * baseline_parallelism and not self.is_comparing:
+        elif current.parallelism >= PROBE_RATIO * reference.parallelism and not self.is_comparing:
             limit = None
         elif limit and (self.is_comparing or (not limit.probe_interval_s and time_s >= limit.probe_time_s)):
             interval_s = min(max(2 * limit.probe_interval_s, timing.probe_interval_s), timing.memory_s)
             probe_parallelism = math.ceil(PROBE_RATIO * limit.parallelism)
             limit = ExternalLimit(limit.rate, limit.parallelism, probe_parallelism, time_s + interval_s, interval_s)
         elif self.is_comparing:
-            probe_parallelism, rate = math.ceil(PROBE_RATIO * self.parallelism), max(self.capacity, self.baseline[1])
-            limit = ExternalLimit(rate, baseline_parallelism, probe_parallelism, time_s + 2 * (lead_s + CONFIRMATION_S))
+            probe_parallelism, rate = math.ceil(PROBE_RATIO * current.parallelism), max(current.rate, reference.rate)
+            probe_time_s = time_s + 2 * (lead_s + CONFIRMATION_S)
+            limit = ExternalLimit(rate, reference.parallelism, probe_parallelism, probe_time_s)
         else:
             return self
-        return replace(self, limit=limit, baseline=(self.parallelism, self.capacity))
-
-    def _has_gain(self, parallelism: int, capacity: float) -> bool:
-        if min(capacity, self.capacity) <= 0:
-            return True
-        return math.log(self.capacity / capacity) / math.log(self.parallelism / parallelism) >= MIN_GAIN
+        return replace(self, limit=limit, reference=current)

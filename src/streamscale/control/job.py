@@ -130,6 +130,8 @@ class ManagedJob:
         if current:
             self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)
             self.moved_at_s, self._is_move_withdrawn = now_s, False
+            if action.cause == "policy":  # its reservations replace those that were held for input that had not begun
+                self._held_until_s = now_s
             self.is_move_optional = action.cause == "consolidation" or (
                 action.cause == "policy" and self.is_scaling_down
             )
