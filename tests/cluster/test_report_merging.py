@@ -1,5 +1,5 @@
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport
+from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport, SourceTime
 
 
 def build_report(*values):
@@ -12,11 +12,12 @@ def build_report(*values):
         origins={"events": OriginReport(max(values), max(values), sum(values), sum(values), max(values))},
         due_ranges={"count": [DueRange(5, 5, sum(values))]},
         total_records_read=sum(values),
+        output_load=max(values),
         unread_count=sum(values),
         offsets={"events": {value: value for value in values}},
         discovered_partitions={"events": list(map(str, values))},
-        active_watermarks_ms={"events": min(values)},
-        idle_watermarks_ms={"events": max(values)},
+        source_times={"events": SourceTime(30.0, max(values), 3 in values, min(values), str(min(values)))},
+        window_inputs={"count": (sum(values), len(values))},
         partition_states={"events": dict.fromkeys(values, b"state")},
         unread_since_s=min(values),
         download_wait_s=max(values),

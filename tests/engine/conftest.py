@@ -1,5 +1,6 @@
 import pytest
 
+from streamscale.engine.operators import series_times
 from tests.support.workers import WorkerHarness
 
 
@@ -18,3 +19,9 @@ def start_workers(tmp_path):
     yield deploy_job
     for harness in harnesses:
         harness.close()
+
+
+@pytest.fixture
+def immediate_confirmation(monkeypatch):
+    """Let a jump in event time at the end of a partition move its watermark at once."""
+    monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 0.0)

@@ -5,7 +5,9 @@ from unittest import mock
 import numpy as np
 
 from streamscale.engine.operators import source
+from streamscale.engine.operators.source_cut import combine_proposals
 from streamscale.engine.ordering import concatenate_ordered
+from streamscale.engine.protocol import IdleRule
 from tests.support.waiting import wait_until
 
 KEY_GROUPS = np.arange(6)
@@ -16,15 +18,18 @@ class SourceJob:
 
     def __init__(self, create_source, names=(), offsets=(), worker_count=1):
         self.names, self.offsets, self.states = list(names), dict(offsets), {}
-        self.dead_letters, self.batches = [], []
-        self._create_source, self._worker_count, self._epoch = create_source, worker_count, 0
+        self.dead_letters, self.batches, self.reached_times_ms = [], [], []
+        self.idle_rule = IdleRule()
+        self._create_source, self._worker_count, self.epoch = create_source, worker_count, 0
         self.restart()
 
     def restart(self, create_source=None):
         self._create_source = create_source or self._create_source
         self._owners, self._discovered = KEY_GROUPS % self._worker_count, []
+        sources = [self._create_source() for _ in range(self._worker_count)]
+        self._merges = sources[0].merges_by_event_time
         self.readers = [
-            source.SourceReader(self._create_source(), 0, self.names, self.offsets, self._owners == index, self.states)
+            source.SourceReader(sources[index], 0, self.names, self.offsets, self._owners == index, self.states)
             for index in range(self._worker_count)
         ]
 
@@ -38,23 +43,28 @@ class SourceJob:
     @mock.patch.object(source, "DISCOVERY_INTERVAL_S", 0)
     def run_epoch(self, record_limit=1000, admits_partitions=True):
         """Return the epoch's records in the order in which a keyed operator receives them."""
-        self._epoch += 1
+        self.epoch += 1
         added = list(dict.fromkeys(self._discovered)) if admits_partitions else []
         self.names += added
         self._discovered = [] if admits_partitions else self._discovered
         parts = []
         for index, reader in enumerate(self.readers):
             if added:
-                reader.add_partitions(added, self._owners == index, self._epoch)
-            cut = reader.cut_epoch(record_limit, self._epoch)
+                reader.add_partitions(added, self._owners == index, self.epoch)
+            reader.start_epoch(self.epoch, record_limit, self.idle_rule)
             self._discovered += reader.discover_partitions(self._owners[0] == index)
+        proposals = [reader.propose_cut(admits_partitions) for reader in self.readers if self._merges]
+        for reader in self.readers:
+            cut = reader.cut_epoch(combine_proposals(proposals) if proposals else None)
             self.offsets |= cut.offsets
             self.states |= reader.take_states()
             self.dead_letters += cut.dead_letters
             parts.append(cut.records)
         if not (records := concatenate_ordered(parts)):
             return []
-        self.batches.append(records.sort_records().batch)
+        records = records.sort_records()
+        self.batches.append(records.batch)
+        self.reached_times_ms = records.get_reached_times_ms().tolist()
         return self.batches[-1].to_records()
 
     def read_records(self, record_limit=1000):
@@ -69,5 +79,7 @@ class SourceJob:
         wait_until(run_next_epoch, interval_s=0)
         return records
 
-    def get_watermarks_ms(self, *, idle=False):
-        return [time_ms for reader in self.readers for time_ms in reader.get_watermarks_ms(idle=idle)]
+    def get_watermark_ms(self):
+        """Return the lowest watermark of the partitions that are not idle."""
+        times_ms = [reader.report_time().active_ms for reader in self.readers]
+        return min([time_ms for time_ms in times_ms if time_ms is not None], default=None)

@@ -4,7 +4,9 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping
 from typing import Generic, TypeVar
 
-from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport
+import msgspec
+
+from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport, SourceTime
 
 _LOAD_DECAY = 0.9  # per epoch
 
@@ -56,6 +58,16 @@ def _merge_equal_ranges(ranges: list[DueRange]) -> list[DueRange]:
     return [DueRange(*times_ms, count) for times_ms, count in counts.items()]
 
 
+def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
+    lowest = (
+        second
+        if first.active_ms is None or (second.active_ms is not None and second.active_ms < first.active_ms)
+        else first
+    )
+    latest_ms, has_input = max(first.latest_ms, second.latest_ms), first.has_input or second.has_input
+    return msgspec.structs.replace(lowest, latest_ms=latest_ms, has_input=has_input)
+
+
 def _add_report(total: EpochDone, report: EpochDone) -> None:
     assert not (report.pending_segments or report.pending_outputs)
     total.total_records_read += report.total_records_read
@@ -74,10 +86,11 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
         total.unread_since_s = since_s if total.unread_since_s is None else min(since_s, total.unread_since_s)
     for source, names in report.discovered_partitions.items():
         total.discovered_partitions.setdefault(source, []).extend(names)
-    for source, time_ms in report.active_watermarks_ms.items():
-        total.active_watermarks_ms[source] = min(time_ms, total.active_watermarks_ms.get(source, time_ms))
-    for source, time_ms in report.idle_watermarks_ms.items():
-        total.idle_watermarks_ms[source] = max(time_ms, total.idle_watermarks_ms.get(source, time_ms))
+    for source, part_time in report.source_times.items():
+        total.source_times[source] = _merge_source_times(total.source_times.get(source, part_time), part_time)
+    for operator, (record_count, late_count) in report.window_inputs.items():
+        previous = total.window_inputs.get(operator, (0, 0))
+        total.window_inputs[operator] = previous[0] + record_count, previous[1] + late_count
     for operator, ranges in report.due_ranges.items():
         total.due_ranges.setdefault(operator, []).extend(ranges)
     for group, part in report.loads.items():

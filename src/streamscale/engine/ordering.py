@@ -1,7 +1,8 @@
 """The total order of an epoch's records, which is independent of parallelism.
 
-Records sort by position and then by derivation path. A position is (source, partition, offset), or
-the firing time for a record that a window or timer produced. A path has one column per level; a
+Records sort by position and then by derivation path. A position is (source, partition, offset),
+(merge key, source) for a source that merges by event time, or the firing time for a record that a
+window or timer produced when the watermark reached it. A path has one column per level; a
 missing level is 0 for all records. Levels are numbered from operator indexes so that, in ascending
 order, they hold the input index of each merge (most downstream first) and then each operator's
 emission rank (most upstream first).
@@ -27,10 +28,15 @@ MAX_OFFSET = 2**_OFFSET_BITS - 1
 MAX_PARTITION_COUNT = 2 ** (_SOURCE_SHIFT - _OFFSET_BITS)
 _FIRED_POSITION_BASE = np.uint64((MAX_SOURCE_COUNT << _SOURCE_SHIFT) + 2 ** (_SOURCE_SHIFT - 1))
 _LEVELS_PER_OPERATOR = 3
-# The most significant level. It has the low bits of the partition index, and the offset, of a merged record.
+# A merge key has this many bits for the rank among the records of one series that have equal merge times.
+MERGE_RANK_BITS = 17
+_SOURCE_BITS = 64 - _SOURCE_SHIFT
+# The most significant levels. They have the partition index and the offset of a merged record.
 _LOCATION_LEVEL = -(2**15)
+_HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
-_MERGE_TIME_SHIFT = 16
+# The least significant level, which never decides the order: by how much a record's reached time trails its position.
+_LAG_LEVEL = 2**15
 
 
 @dataclass(slots=True)
@@ -59,11 +65,10 @@ class OrderedBatch:
     def sort_records(self) -> "OrderedBatch":
         if _is_increasing(self.positions):
             return self
-        if self.paths:
+        # The stable algorithm merges the sorted runs that senders deliver.
+        order = np.argsort(self.positions, kind="stable")
+        if self.paths and not _is_increasing(self.positions.take(order)):
             order = np.lexsort([*(self.paths[level] for level in sorted(self.paths, reverse=True)), self.positions])
-        else:
-            # The stable algorithm merges the sorted runs that senders deliver.
-            order = np.argsort(self.positions, kind="stable")
         batch = self.batch
         columns = {
             name: column.take_rows(order)
@@ -103,12 +108,26 @@ class OrderedBatch:
             return None
         if _LOCATION_LEVEL in self.paths and (location := int(self.paths[_LOCATION_LEVEL][index])):
             low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
-            return (
-                source_index,
-                position % 2**_MERGE_TIME_SHIFT << _LOCATION_INDEX_BITS | low_bits,
-                location & MAX_OFFSET,
-            )
+            high_bits = int(self.paths[_HIGH_INDEX_LEVEL][index]) if _HIGH_INDEX_LEVEL in self.paths else 0
+            return position % 2**_SOURCE_BITS, high_bits << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
         return source_index, (position >> _OFFSET_BITS) % MAX_PARTITION_COUNT, position & MAX_OFFSET
+
+    def get_reached_times_ms(self) -> Array:
+        """Return the event time that the input had reached at each record. No record of an unmerged source has one."""
+        is_fired = self.positions >> np.uint64(_SOURCE_SHIFT) == MAX_SOURCE_COUNT
+        merge_times_ms = self.positions >> np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)
+        times_ms: Array = np.where(is_fired, self.positions - _FIRED_POSITION_BASE, merge_times_ms)
+        return (times_ms - self.paths[_LAG_LEVEL] if _LAG_LEVEL in self.paths else times_ms).view(np.int64)
+
+    def get_watermarks_ms(self, max_delay_ms: int) -> Array:
+        """Return the watermark at each record. A window's or timer's result is not delayed."""
+        is_read = self.positions >> np.uint64(_SOURCE_SHIFT) != MAX_SOURCE_COUNT
+        return np.asarray(self.get_reached_times_ms() - is_read * max_delay_ms)
+
+    def set_reached_times(self, times_ms: Array) -> None:
+        """Set the results of get_reached_times_ms, without changing the order."""
+        if np.count_nonzero(lags_ms := (self.get_reached_times_ms() - times_ms).view(np.uint64)):
+            self.paths = self.paths | {_LAG_LEVEL: self.paths.get(_LAG_LEVEL, 0) + lags_ms}
 
     def _attach_order(self, batch: Batch, indexes: Array) -> "OrderedBatch":
         paths = {level: column.take(indexes) for level, column in self.paths.items()}
@@ -131,15 +150,16 @@ def order_merged_records(
     partition_indexes: list[int],
     record_counts: ArrayLike,
     offsets: ArrayLike,
-    merge_times_ms: Array,
+    merge_keys: Array,
 ) -> OrderedBatch:
-    """Like order_source_records, but by (source, merge time, partition, offset), for any number of partitions."""
+    """Like order_source_records, but by (merge key, source, partition, offset), for any number of partitions."""
     indexes = np.array(partition_indexes, np.uint64).repeat(np.asarray(record_counts, np.intp))
-    positions = merge_times_ms.view(np.uint64) << _MERGE_TIME_SHIFT | indexes >> _LOCATION_INDEX_BITS
-    positions |= source_index << _SOURCE_SHIFT
+    positions = merge_keys.view(np.uint64) << _SOURCE_BITS | source_index
     # The top bit tells it from the 0 of a record without this level.
-    locations = indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | 1 << 63
-    return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, {_LOCATION_LEVEL: locations})
+    paths = {_LOCATION_LEVEL: indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | 1 << 63}
+    if max(partition_indexes) >> _LOCATION_INDEX_BITS:
+        paths[_HIGH_INDEX_LEVEL] = indexes >> _LOCATION_INDEX_BITS
+    return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, paths)
 
 
 def order_fired_records(batch: Batch, operator_index: int) -> OrderedBatch:
@@ -152,7 +172,11 @@ def order_fired_records(batch: Batch, operator_index: int) -> OrderedBatch:
 
 def count_source_records(records: OrderedBatch, source_index: int) -> int:
     """Return how many of records derive from the source."""
-    return int(np.count_nonzero(records.positions >> np.uint64(_SOURCE_SHIFT) == source_index))
+    source_indexes = records.positions >> np.uint64(_SOURCE_SHIFT)
+    if _LOCATION_LEVEL in records.paths:
+        merged_indexes = records.positions & np.uint64(2**_SOURCE_BITS - 1)
+        source_indexes = np.where(records.paths[_LOCATION_LEVEL], merged_indexes, source_indexes)
+    return int(np.count_nonzero(source_indexes == source_index))
 
 
 def count_fired_records(records: OrderedBatch, operator_index: int) -> int:

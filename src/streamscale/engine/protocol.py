@@ -77,6 +77,15 @@ class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
     input_ms: int = NO_WATERMARK_MS  # the watermark of the inputs; what is due by it and not covered is backlog
 
 
+class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Which partitions of a source do not hold its watermark back."""
+
+    first_active_epoch: int = 0  # those whose last input was in an earlier epoch
+    # And those without input after outage_epoch whose watermark is below trailing_ms.
+    outage_epoch: int = 0
+    trailing_ms: int = NO_WATERMARK_MS
+
+
 class StartEpoch(Message):
     """Cut and process the next epoch. Sent to every worker of the generation.
 
@@ -102,6 +111,7 @@ class StartEpoch(Message):
     max_unread_count: int = 0
     # A worker with more work in flight sends EpochAbandoned. 0 if epochs cannot shrink, so that none is abandoned.
     max_work_s: float = 0.0
+    idle_rules: dict[str, IdleRule] = {}  # by source
 
 
 class Commit(Message):
@@ -178,6 +188,18 @@ class DueRange(msgspec.Struct, array_like=True, gc=False):
     count: int
 
 
+class SourceTime(msgspec.Struct, array_like=True, gc=False):
+    """The watermarks of a source's partitions after an epoch."""
+
+    idle_timeout_s: float
+    latest_ms: int  # the highest of all
+    has_input: bool = False  # whether any had records with plausible times, or still has unread ones
+    # Of the partition with the lowest watermark that is not idle.
+    active_ms: int | None = None
+    partition: str = ""
+    has_steady_lag: bool = False
+
+
 class EpochDone(Message):
     """Every operator of the worker has processed epoch. An upload can delay it past that of later epochs.
 
@@ -195,9 +217,8 @@ class EpochDone(Message):
     partition_states: PartitionStates = {}  # those that changed, in a checkpoint epoch
     unread_since_s: float | None = None  # the Unix time at which the oldest unread record arrived
     discovered_partitions: PartitionNames = {}  # repeated until a StartEpoch adds them
-    # By source: the minimum over this worker's active partitions, and the maximum over its idle ones.
-    active_watermarks_ms: dict[str, int] = {}
-    idle_watermarks_ms: dict[str, int] = {}
+    source_times: dict[str, SourceTime] = {}
+    window_inputs: dict[str, tuple[int, int]] = {}  # by window operator: its records, and how many were late
     # For every operator with windows or timers: its open windows, or its timers up to TIMER_LOOKAHEAD_MS.
     due_ranges: dict[str, list[DueRange]] = {}
     segments: list[SegmentRef] = []

@@ -2,7 +2,7 @@ import pytest
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.epochs import EpochTracker
-from streamscale.engine.protocol import EpochDone, StartEpoch
+from streamscale.engine.protocol import EpochDone, SourceTime, StartEpoch
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.graph.watermark import Watermark
 
@@ -51,8 +51,7 @@ def test_partition_gets_one_index_however_often_it_is_reported():
 
 
 def build_times(active_ms=None, idle_ms=None, source="events"):
-    times_ms = {"active_watermarks_ms": active_ms, "idle_watermarks_ms": idle_ms}
-    return {field: {source: time_ms} for field, time_ms in times_ms.items() if time_ms is not None}
+    return {"source_times": {source: SourceTime(30.0, idle_ms or active_ms, active_ms is not None, active_ms)}}
 
 
 def get_planned_time_ms(tracker, operator="count"):

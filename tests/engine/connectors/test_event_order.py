@@ -4,13 +4,14 @@ import json
 import os
 import random
 import time
-from itertools import accumulate
 from unittest import mock
 
 import pytest
 
 from streamscale.connectors import JsonLinesSource
 from streamscale.engine.connectors import event_clock
+from streamscale.engine.operators import series_times
+from streamscale.engine.protocol import IdleRule
 from tests.support.source_job import SourceJob
 
 START_S = 1_700_000_000
@@ -29,21 +30,19 @@ def start_job(directory, worker_count=1, **options):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_backlog_is_merged_by_running_maximum_time_within_the_record_limit(tmp_path, seed):
+def test_backlog_is_merged_by_time_across_workers_within_the_record_limit(tmp_path, seed):
     generator, expected, malformed_count = random.Random(seed), [], 0
     for index in range(5):
         start_s, step_s = START_S + generator.randrange(300), generator.choice([0.1, 1, 3])
-        times_s = [
-            round(start_s + step_s * count) - generator.randrange(5) for count in range(generator.randrange(200))
-        ]
+        times_s = [round(start_s + step_s * count) for count in range(generator.randrange(200))]
         times_s = [time_s if generator.random() > seed / 12 else None for time_s in times_s]
         records = [record for record in append_times(tmp_path / f"{index}.jsonl", times_s) if record["at"]]
-        expected += zip(accumulate((record["at"] for record in records), max), records, strict=True)
+        expected += [((each["at"], records[:position].count(each)), each) for position, each in enumerate(records)]
         malformed_count += times_s.count(None)
-    job, received = start_job(tmp_path), []
+    job, received = start_job(tmp_path, worker_count := 1 + seed % 3), []
     for _ in range(30):
         received += (records := job.run_epoch(record_limit := generator.randint(1, 40)))
-        assert len(records) <= 1.3 * record_limit + 5
+        assert len(records) <= worker_count * record_limit
         generator.choice([job.restart, job.rescale, *[lambda: None] * 8])()
     assert received + job.read_records(30) == [record for _, record in sorted(expected, key=lambda pair: pair[0])]
     assert len({(each.partition, each.offset) for each in job.dead_letters}) == len(job.dead_letters) == malformed_count
@@ -57,7 +56,7 @@ def test_daily_files_give_the_order_of_one_file_at_any_parallelism(tmp_path):
         )
     job = start_job(tmp_path, worker_count=3)
     received = [record for _ in range(4) for record in job.run_epoch(10)]
-    assert min(job.get_watermarks_ms()) == received[-1]["at"] * 1000
+    assert job.get_watermark_ms() == expected[len(received)]["at"] * 1000
     job.rescale()
     assert received + job.read_records(10) == expected
 
@@ -67,8 +66,8 @@ def test_file_that_waits_in_the_merge_does_not_hold_the_watermark(tmp_path):
         append_times(tmp_path / f"{index}.jsonl", range(START_S + index * 100, START_S + index * 100 + 100))
     job = start_job(tmp_path)
     received = job.run_epoch(10) + job.run_epoch(10)
-    first_ms, second_ms = job.get_watermarks_ms()
-    assert (received[-1]["at"] <= first_ms / 1000 <= received[-1]["at"] + 1) and second_ms == (START_S + 100) * 1000
+    report = job.readers[0].report_time()
+    assert (report.active_ms, report.latest_ms) == ((received[-1]["at"] + 1) * 1000, (START_S + 100) * 1000)
 
 
 def test_watermark_is_restored_without_new_records(tmp_path):
@@ -76,7 +75,7 @@ def test_watermark_is_restored_without_new_records(tmp_path):
     job = start_job(tmp_path)
     job.read_records()
     job.restart()
-    assert job.get_watermarks_ms() == [(START_S + 9) * 1000]
+    assert job.get_watermark_ms() == (START_S + 9) * 1000
 
 
 @pytest.mark.parametrize("modified_s", [START_S, round(time.time()) - 60], ids=["old file", "recent file"])
@@ -84,7 +83,7 @@ def test_time_far_beyond_the_file_time_is_delivered_but_moves_no_watermark(tmp_p
     expected = append_times(tmp_path / "a.jsonl", [modified_s - 1, modified_s + 8 * 3600, modified_s])
     os.utime(tmp_path / "a.jsonl", (modified_s, modified_s))
     job = start_job(tmp_path)
-    assert (job.read_records(), job.get_watermarks_ms()) == (expected, [modified_s * 1000])
+    assert (job.read_records(), job.get_watermark_ms()) == (expected, modified_s * 1000)
 
 
 def test_file_time_before_all_records_is_not_their_clock(tmp_path):
@@ -92,14 +91,14 @@ def test_file_time_before_all_records_is_not_their_clock(tmp_path):
     os.utime(tmp_path / "a.jsonl", (1, 1))
     job = start_job(tmp_path)
     job.read_records()
-    assert job.get_watermarks_ms() == [(START_S + 3600) * 1000]
+    assert job.get_watermark_ms() == (START_S + 3600) * 1000
 
 
 def test_watermark_does_not_pass_the_clock(tmp_path):
     append_times(tmp_path / "a.jsonl", [(start_s := time.time()) + 300])
     job = start_job(tmp_path)
     job.read_records()
-    assert start_s - 1 < job.get_watermarks_ms()[0] / 1000 < time.time() + 1
+    assert start_s - 1 < job.get_watermark_ms() / 1000 < time.time() + 1
 
 
 def test_clock_follows_only_a_lasting_forward_step(monkeypatch):
@@ -112,10 +111,12 @@ def test_clock_follows_only_a_lasting_forward_step(monkeypatch):
 
 
 def test_partition_of_malformed_records_is_idle_and_reported_until_it_recovers(tmp_path):
-    append_times(tmp_path / "a.jsonl", [None] * 30)
+    append_times(tmp_path / "a.jsonl", [None] * 29)
     job = start_job(tmp_path, idle_timeout_s=1e-9)
     assert job.run_epoch() + job.run_epoch(10_000) == []
-    assert (len(job.dead_letters), job.get_watermarks_ms()) == (30, [])
+    append_times(tmp_path / "a.jsonl", [None])
+    job.run_epoch()
+    assert (len(job.dead_letters), job.readers[0].report_time().has_input) == (30, False)
     assert "a.jsonl" in job.readers[0].describe_warning()
     append_times(tmp_path / "a.jsonl", [START_S] * 30)
     job.read_records()
@@ -151,7 +152,7 @@ def test_time_ahead_of_a_backlog_but_behind_the_clock_makes_no_record_late(tmp_p
         records = job.run_epoch(10)
         record_count += len(records)
         assert all(record["at"] * 1000 >= max(watermarks_ms) for record in records)
-        watermarks_ms.append(min(job.get_watermarks_ms(), default=0))
+        watermarks_ms.append(job.get_watermark_ms() or 0)
         if len(watermarks_ms) % 7 == 0:
             job.restart()
     assert len(set(watermarks_ms)) > 10
@@ -166,7 +167,7 @@ def test_watermark_without_a_time_field_follows_the_clock_after_all_files_are_de
     time.sleep(0.05)
     start_ms = time.time() * 1000
     job.run_epoch()
-    assert job.get_watermarks_ms(idle=True)[0] >= start_ms - 10
+    assert job.readers[0].report_time().latest_ms >= start_ms - 10
 
 
 def test_stop_iteration_in_a_key_function_rejects_only_its_record(tmp_path):
@@ -174,3 +175,89 @@ def test_stop_iteration_in_a_key_function_rejects_only_its_record(tmp_path):
     job = start_job(tmp_path, key=lambda record: next(key for key in (1, 3) if key == record["at"]))
     assert (job.read_records(), job.batches[0].keys.tolist()) == ([first, last], [1, 3])
     assert [letter.reason for letter in job.dead_letters] == ["the key function raised StopIteration()"]
+
+
+@pytest.fixture
+def confirmation_clock(monkeypatch):
+    """The monotonic clock by which jumps in event time are confirmed. Set its return_value."""
+    monkeypatch.setattr(series_times, "time", mock.Mock(**{"monotonic.return_value": 0.0}))
+    return series_times.time.monotonic
+
+
+@pytest.mark.parametrize("is_live", [True, False])
+@pytest.mark.parametrize(
+    ("rate", "fast_share", "run_length", "lead_s"),
+    [(100, 0.01, 1, 30), (100, 0.2, 1, 3), (100, 0.002, 40, 300), (1, 0.03, 1, 15)],
+)
+def test_minority_of_fast_clocks_makes_no_record_late(
+    tmp_path, confirmation_clock, is_live, rate, fast_share, run_length, lead_s
+):
+    generator, times_s = random.Random(rate + lead_s), [START_S] * 5
+    for index in range(3000):
+        time_s = START_S + index / rate
+        times_s += [time_s] + [time_s + lead_s] * run_length * (index > 100 and generator.random() < fast_share)
+    job, watermark_ms, received_count, written_count = start_job(tmp_path, 2), 0, 0, 5 if is_live else len(times_s)
+    append_times(tmp_path / "a.jsonl", times_s[:written_count])
+    while received_count < len(times_s):
+        added_s = times_s[written_count : written_count + generator.randint(1, max(3, rate // 5))]
+        written_count += len(append_times(tmp_path / "a.jsonl", added_s))
+        confirmation_clock.return_value += len(added_s) / rate
+        records = job.run_epoch(50)
+        assert all(round(record["at"] * 1000) >= watermark_ms for record in records)
+        received_count, watermark_ms = received_count + len(records), max(watermark_ms, job.get_watermark_ms() or 0)
+        generator.choice([job.restart, job.rescale, *[lambda: None] * 8])()
+    assert watermark_ms / 1000 > time_s - 3
+
+
+def test_jump_at_the_end_moves_the_watermark_once_no_earlier_record_is_recent(tmp_path, confirmation_clock):
+    append_times(tmp_path / "a.jsonl", [START_S] * 20 + [START_S + 5000])
+    job = start_job(tmp_path)
+    assert (len(job.read_records()), job.get_watermark_ms()) == (21, START_S * 1000)
+    confirmation_clock.return_value += series_times.CONFIRMATION_TIMEOUT_S
+    assert job.get_watermark_ms() == (START_S + 5000) * 1000
+    append_times(tmp_path / "a.jsonl", [START_S + 9000])
+    assert (len(job.read_records()), job.get_watermark_ms()) == (1, (START_S + 9000) * 1000)
+
+
+def test_irregular_records_that_follow_the_clock_move_the_watermark_at_once(tmp_path, confirmation_clock):
+    generator, job = random.Random(0), start_job(tmp_path)
+    for _ in range(100):
+        confirmation_clock.return_value += generator.choice([0, 0, 0, 1, 7])
+        (record,) = append_times(tmp_path / "a.jsonl", [START_S + confirmation_clock.return_value])
+        assert (job.read_records(), job.get_watermark_ms()) == ([record], record["at"] * 1000)
+
+
+def test_records_fire_no_timer_ahead_of_a_partition_that_lags(tmp_path):
+    job = start_job(tmp_path, worker_count=2)
+
+    def read_reached_time_s(name, offset_s):
+        append_times(tmp_path / name, [START_S + offset_s])
+        job.read_records()
+        return job.reached_times_ms[0] / 1000 - START_S
+
+    arrivals = [("a.jsonl", 0), ("b.jsonl", 1), ("a.jsonl", 20), ("b.jsonl", 2), ("a.jsonl", 21), ("b.jsonl", 3)]
+    assert [read_reached_time_s(*arrival) for arrival in arrivals] == [0, 1, 20, 2, 2, 3]
+    job.idle_rule = IdleRule(first_active_epoch=job.epoch + 1)
+    assert read_reached_time_s("a.jsonl", 22) == 22
+
+
+def test_buffered_records_fire_no_timer_until_the_other_partitions_resume(tmp_path):
+    start_s, job = round(time.time()) - 200, start_job(tmp_path, worker_count=2)
+    for name in ("a.jsonl", "b.jsonl"):
+        append_times(tmp_path / name, [start_s])
+    job.read_records()
+    for reader in job.readers:
+        reader.partitions[0].arrival_delay_ms = 0  # as if they had been read 200 s ago
+    append_times(tmp_path / "a.jsonl", [start_s + 1, start_s + 100])
+    job.read_records()
+    assert job.reached_times_ms == [start_s * 1000] * 2
+
+
+def test_backlog_does_not_overtake_a_file_that_was_created_while_the_job_was_stopped(tmp_path):
+    append_times(tmp_path / "a.jsonl", [START_S])
+    job = start_job(tmp_path, worker_count=2)
+    job.read_records()
+    append_times(tmp_path / "a.jsonl", [START_S + 1, START_S + 3])
+    append_times(tmp_path / "b.jsonl", [START_S + 2])
+    job.restart()
+    assert [record["at"] - START_S for record in job.read_records()] == [1, 2, 3]

@@ -42,10 +42,11 @@ def test_aborted_records_are_skipped_and_an_open_transaction_is_not_idle(broker)
     append_indexes(log, [4], producer_id=7)
     job = start_job(broker, time="index", time_format="s", max_delay_s=0, idle_timeout_s=1e-9)
     assert read_indexes(job) == [0, 1]
-    assert (job.read_records(), job.get_watermarks_ms(), job.readers[0].get_unread_since_s()) == ([], [1000], 0)
+    assert (job.read_records(), job.get_watermark_ms(), job.readers[0].get_unread_since_s()) == ([], 1000, 0)
+    assert job.readers[0].report_time().has_input
     log.end_transaction(7, True)
     assert read_indexes(job) == [4]
-    assert (job.read_records(), job.get_watermarks_ms(idle=True)) == ([], [4000])
+    assert (job.read_records(), job.get_watermark_ms(), job.readers[0].report_time().has_input) == ([], 4000, False)
 
 
 @pytest.mark.parametrize("added_count", [3, 10])

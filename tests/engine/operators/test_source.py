@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.protocol import NO_WATERMARK_MS
+from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule
 from tests.support.workers import ListSource
 
 ALL_KEY_GROUPS = np.ones(4, bool)
@@ -15,9 +15,15 @@ def build_reader(**record_counts):
     return source, SourceReader(source, 0, list(record_counts), {}, ALL_KEY_GROUPS)
 
 
+def cut_epoch(reader, record_limit, epoch):
+    """Every partition without input in this epoch is idle."""
+    reader.start_epoch(epoch, record_limit, IdleRule(first_active_epoch=epoch))
+    return reader.cut_epoch()
+
+
 def test_record_limit_is_shared_in_proportion_to_backlog():
     _, reader = build_reader(large=900, small=100, empty=0)
-    cut = reader.cut_epoch(record_limit=100, epoch=1)
+    cut = cut_epoch(reader, record_limit=100, epoch=1)
     assert (cut.offsets, cut.is_limited) == ({0: 90, 1: 10, 2: 0}, True)
     assert [round(reader.get_backlog(partition)) for partition in reader.partitions] == [810, 90, 0]
 
@@ -25,7 +31,7 @@ def test_record_limit_is_shared_in_proportion_to_backlog():
 def test_partitions_take_turns_when_they_outnumber_the_record_limit():
     source, reader = build_reader(**{f"partition_{index}": 2 for index in range(100)})
     for epoch in range(1, 11):
-        assert len(reader.cut_epoch(record_limit=10, epoch=epoch).records) <= 11
+        assert len(cut_epoch(reader, record_limit=10, epoch=epoch).records) <= 11
         for records in source.partitions.values():
             records.append((0, len(records), None))
     assert min(partition.offset for partition in reader.partitions) == 1
@@ -34,19 +40,17 @@ def test_partitions_take_turns_when_they_outnumber_the_record_limit():
 def test_rounding_of_many_small_shares_does_not_exceed_the_record_limit():
     _, reader = build_reader(**{f"partition_{index}": 50 for index in range(100)})
     for epoch in range(1, 11):
-        assert len(reader.cut_epoch(record_limit=130, epoch=epoch).records) in (130, 131)
+        assert len(cut_epoch(reader, record_limit=130, epoch=epoch).records) in (130, 131)
     assert {partition.offset for partition in reader.partitions} <= {12, 13, 14}
 
 
 def test_partition_with_backlog_is_never_idle():
-    source, reader = build_reader(unread=10, empty=0)
-    source.idle_timeout_s = 0.0
-    reader.cut_epoch(record_limit=0, epoch=1)
-    assert reader.get_watermarks_ms(idle=False) == [NO_WATERMARK_MS]
-    reader.cut_epoch(record_limit=100, epoch=2)
-    assert reader.get_watermarks_ms(idle=False) == [9]
-    reader.cut_epoch(record_limit=100, epoch=3)
-    assert reader.get_watermarks_ms(idle=False) == []
+    _, reader = build_reader(unread=10, empty=0)
+    watermarks_ms = []
+    for epoch, record_limit in enumerate([0, 0, 100, 100], 1):
+        cut_epoch(reader, record_limit, epoch)
+        watermarks_ms.append(reader.report_time().active_ms)
+    assert watermarks_ms == [NO_WATERMARK_MS, NO_WATERMARK_MS, 9, None]
 
 
 def test_new_partition_is_read_from_the_epoch_that_adds_it():
@@ -54,14 +58,15 @@ def test_new_partition_is_read_from_the_epoch_that_adds_it():
     source.partitions["new"] = [(0, 0, None)]
     assert reader.discover_partitions() == ["new"]
     reader.add_partitions(["new"], ALL_KEY_GROUPS, first_epoch=5)
-    assert reader.discover_partitions() == []
-    assert reader.cut_epoch(100, epoch=4).offsets == {0: 0}
-    assert reader.cut_epoch(100, epoch=5).offsets == {1: 1}
+    assert cut_epoch(reader, 100, epoch=4).offsets == {0: 0}
+    assert (reader.discover_partitions(), reader.get_unread_since_s()) == (["new"], 0)
+    assert cut_epoch(reader, 100, epoch=5).offsets == {1: 1}
+    assert (reader.discover_partitions(), reader.get_unread_since_s()) == ([], None)
 
 
 def test_arrivals_exclude_the_backlog_at_the_start():
     source, reader = build_reader(events=50)
-    reader.cut_epoch(10, epoch=1)
+    cut_epoch(reader, 10, epoch=1)
     source.partitions["events"] += [(0, 0, None)] * 7
     reader.poll_end_offsets()
     assert round(reader.take_arrivals(reader.partitions[0])) == 7
@@ -69,21 +74,21 @@ def test_arrivals_exclude_the_backlog_at_the_start():
 
 def test_truncated_partition_is_an_error():
     source, reader = build_reader(events=5)
-    reader.cut_epoch(100, epoch=1)
+    cut_epoch(reader, 100, epoch=1)
     source.partitions["events"].pop()
     with pytest.raises(ValueError, match="partition 'events' now ends before offset 5"):
-        reader.cut_epoch(100, epoch=2)
+        cut_epoch(reader, 100, epoch=2)
 
 
 def test_new_owner_waits_briefly_for_an_end_offset_that_the_old_owner_saw(monkeypatch):
     (_, old_owner), (source, new_owner) = build_reader(events=10), build_reader(events=8)
-    old_owner.cut_epoch(100, epoch=1)
+    cut_epoch(old_owner, 100, epoch=1)
     new_owner.export_handover(ALL_KEY_GROUPS)
     new_owner.accept_handover(old_owner.export_handover(ALL_KEY_GROUPS))
     monkeypatch.setattr("streamscale.engine.operators.source.time", mock.Mock(monotonic=lambda: 0.0))
-    assert new_owner.cut_epoch(100, epoch=2).offsets == {}
+    assert cut_epoch(new_owner, 100, epoch=2).offsets == {}
     monkeypatch.setattr("streamscale.engine.operators.source.time", mock.Mock(monotonic=lambda: 1e12))
     with pytest.raises(ValueError, match="now ends before offset 10"):
-        new_owner.cut_epoch(100, epoch=3)
+        cut_epoch(new_owner, 100, epoch=3)
     source.partitions["events"] += [(0, 0, None)] * 4
-    assert new_owner.cut_epoch(100, epoch=3).offsets == {0: 12}
+    assert cut_epoch(new_owner, 100, epoch=3).offsets == {0: 12}

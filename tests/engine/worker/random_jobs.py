@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from streamscale import Job, KeyContext
+from streamscale.engine.event_time import find_timer_delays_ms
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.watermark import Watermark
 from tests.support.workers import ListSource
@@ -118,7 +119,7 @@ class SequentialRun:
     def __init__(self, job):
         self.output = defaultdict(lambda: defaultdict(list))
         self.late_values = defaultdict(list)
-        self._job = job
+        self._job, self._ordered_steps = job, find_timer_delays_ms(job.build_job())
         self._offsets = defaultdict(int)
         self._watermarks = {}
         self._states = defaultdict(dict)
@@ -159,15 +160,27 @@ class SequentialRun:
         contexts = self._states[step.name]
         for record in records:
             context = contexts.setdefault(record.key, KeyContext(record.key, None))
+            outputs = self._fire_key_timers(step, context, record.time_ms)
             context.time_ms = record.time_ms
-            yield from derive_records(
-                record, index, fold_record(step.size_ms * (step.kind == "timer"), record.value, context)
+            values = fold_record(step.size_ms * (step.kind == "timer"), record.value, context)
+            outputs += [(record.time_ms, value) for value in values] + self._fire_key_timers(
+                step, context, record.time_ms
             )
+            for derived in derive_records(record, index, outputs):
+                yield derived._replace(time_ms=derived.value[0], value=derived.value[1])
         for key, context in contexts.items():
             while context.timer_ms is not None and (context.timer_ms, get_firing_order(key)[0]) < watermark:
                 context.time_ms, context.timer_ms = context.timer_ms, None
                 timer = self._create_record((1, context.time_ms), key, context.time_ms, 0)
                 yield from derive_records(timer, index, expire_state(context), get_firing_order(key))
+
+    def _fire_key_timers(self, step, context, limit_ms):
+        """Return (time_ms, value) pairs. The sources do not merge, so only the results of windows fire timers."""
+        outputs = []
+        while step.name in self._ordered_steps and context.timer_ms is not None and context.timer_ms <= limit_ms:
+            context.time_ms, context.timer_ms = context.timer_ms, None
+            outputs += [(context.time_ms, value) for value in expire_state(context)]
+        return outputs
 
     def _run_window(self, step, index, records, watermark):
         windows = self._states[step.name]

@@ -264,6 +264,7 @@ class Attempt:
             generation=self.assignment.generation,
             is_checkpoint=is_checkpoint,
             watermarks=watermarks,
+            idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
             new_partitions={} if self._is_rescaling else self.epochs.admit_partitions(),
             allow_new_bases=not self._is_rescaling,

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from streamscale.checkpoint.manifest import EpochCut
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.cluster.coordinator.late_records import LateRecordTracker
 from streamscale.cluster.coordinator.watermarks import WatermarkTracker
 from streamscale.cluster.report_merging import ReportMerger
 from streamscale.engine.protocol import EpochDone, PartitionNames, PartitionStates, StartEpoch
@@ -53,6 +54,7 @@ class EpochTracker:
         self.processed_epoch = committed.epoch
         self.progress_at_s = now_s
         self.watermarks = WatermarkTracker(graph, committed)
+        self.late_records = LateRecordTracker()
         self.partitions = {source: list(names) for source, names in committed.partitions.items()}
         self._open: dict[int, OpenEpoch] = {}
         self._generation, self._merger = 0, ReportMerger[str]()
@@ -96,7 +98,8 @@ class EpochTracker:
         epoch.total = epoch.merger.merge_reports(epoch.reports)
         if report.epoch > self.processed_epoch:
             self.processed_epoch = report.epoch
-            self.watermarks.add_report(epoch.start, epoch.total)
+            self.watermarks.add_report(epoch.start, epoch.total, epoch.started_at_s)
+        self.late_records.add_report(epoch.total, epoch.span_s)
         self.progress_at_s = now_s
         return epoch
 

@@ -5,9 +5,12 @@ from typing import NamedTuple
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.firing import FiringSchedule
-from streamscale.engine.protocol import EpochDone, EpochWatermark, OriginReport, StartEpoch
+from streamscale.cluster.coordinator.idleness import SourceActivity
+from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, OriginReport, StartEpoch
 from streamscale.graph.spec import JobGraph
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
+
+_MIN_REPORTED_DELAY_S = 5.0
 
 
 class _OutputTime(NamedTuple):
@@ -29,6 +32,8 @@ class WatermarkTracker:
         # As of the latest epoch passed to close_epoch, and as of the latest passed to add_report, which can be later.
         self._closed_times_ms = {name: restored.get(name, Watermark()).time_ms for name in graph.sources}
         self._source_times = {name: _OutputTime(time_ms, False) for name, time_ms in self._closed_times_ms.items()}
+        self._activities = {name: SourceActivity() for name in graph.sources}
+        self._backlogged_origins: set[str] = set()
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
             each.name: FiringSchedule(restored.get(each.name, Watermark()), has_timers=each.kind == "keyed")
@@ -58,12 +63,44 @@ class WatermarkTracker:
         overloaded = [name for name, schedule in self._schedules.items() if schedule.is_overloaded]
         return {source for name in overloaded for source in self._upstream_sources[name]}
 
-    def add_report(self, start: StartEpoch, total: EpochDone) -> None:
+    def get_idle_rules(self) -> dict[str, IdleRule]:
+        """Return StartEpoch.idle_rules."""
+        return {name: activity.rule for name, activity in self._activities.items() if self._schedules}
+
+    def describe_delays(self) -> list[str]:
+        """Return a sentence for each source that has nothing to read, and holds a watermark behind other input."""
+        sentences: dict[str, str] = {}
+        for operator, schedule in self._schedules.items():
+            activities = {name: self._activities[name] for name in self._upstream_sources[operator]}
+            active = [(self._source_times[name].time_ms, name) for name, each in activities.items() if not each.is_idle]
+            time_ms, name = min(active, default=(0, ""))
+            time_ms = max(time_ms, schedule.input_ms)
+            delay_s = (max(each.report.latest_ms for each in activities.values()) - time_ms) / 1000
+            if name and name not in self._backlogged_origins and delay_s > _MIN_REPORTED_DELAY_S:
+                amount = "" if time_ms == NO_WATERMARK_MS else f" by {delay_s:,.0f} s"
+                cause = f"its partition {activities[name].report.partition!r} has no later records"
+                sentences.setdefault(
+                    name, f"Source {name!r} holds back the watermark of {operator!r}{amount}: {cause}."
+                )
+        return list(sentences.values())
+
+    def add_report(self, start: StartEpoch, total: EpochDone, started_at_s: float) -> None:
         """Learn from the latest epoch that every worker has processed. It need not be durable."""
-        for source, previous in self._source_times.items():
-            time_ms, is_idle = _get_source_time(total, source)
-            self._source_times[source] = _OutputTime(max(previous.time_ms, time_ms), is_idle)
         self._schedules = {name: each for name, each in self._schedules.items() if name in total.due_ranges}
+        if not self._schedules:
+            return
+        self._backlogged_origins = {name for name, origin in total.origins.items() if origin.backlog_count}
+        for source, report in total.source_times.items():
+            self._activities[source].add_report(start.epoch, started_at_s, report)
+        for source in total.source_times:
+            groups = (self._upstream_sources[name] for name in self._schedules)
+            related = {source}.union(*(group for group in groups if source in group))
+            (activity := self._activities[source]).compare_with(
+                [self._activities[each] for each in related], started_at_s
+            )
+            time_ms = max(self._source_times[source].time_ms, _get_source_time_ms(total, source))
+            is_idle = activity.is_idle and not total.discovered_partitions.get(source)
+            self._source_times[source] = _OutputTime(time_ms, is_idle)
         for name, schedule in self._schedules.items():
             origin = total.origins.get(name, OriginReport())
             schedule.add_report(
@@ -73,7 +110,7 @@ class WatermarkTracker:
     def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
         """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
         for source, time_ms in self._closed_times_ms.items():
-            self._closed_times_ms[source] = max(time_ms, _get_source_time(total, source).time_ms)
+            self._closed_times_ms[source] = max(time_ms, _get_source_time_ms(total, source))
         watermarks, due_times_s = {}, []
         for name, ranges in total.due_ranges.items():
             watermarks[name] = start.watermarks[name].current
@@ -88,9 +125,7 @@ class WatermarkTracker:
         return now_s - min(times_ms) / 1000 if times_ms else None
 
 
-def _get_source_time(total: EpochDone, source: str) -> _OutputTime:
-    if total.discovered_partitions.get(source):
-        return _OutputTime(NO_WATERMARK_MS, False)  # A partition that has not been read yet may hold earlier events.
-    if source in total.active_watermarks_ms:
-        return _OutputTime(total.active_watermarks_ms[source], False)
-    return _OutputTime(total.idle_watermarks_ms.get(source, NO_WATERMARK_MS), True)
+def _get_source_time_ms(total: EpochDone, source: str) -> int:
+    if total.discovered_partitions.get(source) or not (report := total.source_times.get(source)):
+        return NO_WATERMARK_MS  # A partition that has not been read yet may hold earlier events.
+    return report.latest_ms if report.active_ms is None else report.active_ms

@@ -96,6 +96,16 @@ class Shuffle:
                     yield self._addresses[receiver], LargeChunk(*header, chunk)
                 else:
                     chunks[receiver].append(chunk)
+        yield from self._address_chunks(header, chunks)
+
+    def build_broadcast(self, attempt: int, epoch: int, content: bytes) -> Iterator[tuple[str, PeerMessage]]:
+        """Yield the messages that deliver content to every receiver, as the layout of an empty chunk."""
+        chunks: list[Chunk | None] = [Chunk(content, ())]
+        return self._address_chunks((attempt, epoch, self._operator_index), [chunks] * len(self._addresses))
+
+    def _address_chunks(
+        self, header: tuple[int, int, int], chunks: list[list[Chunk | None]]
+    ) -> Iterator[tuple[str, PeerMessage]]:
         for hop, receiver_addresses in self._relays:
             relayed_chunks = [
                 [msgspec.Raw(encode_message(each)) for each in chunks[index]] if chunks[index] else []

@@ -1,8 +1,10 @@
 """Operators with state per key."""
 
 import copy
+import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import repeat
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -79,22 +81,41 @@ class RecordKeyedOperator(StatefulOperator):
             function = _restore_context_on_error(function, step)
         emitted: list[Any] = []
         indexes: list[int] = []
+        timer_times_ms: dict[int, int] = {}  # by index in emitted, for the output of timers
+        delay_ms = step.timer_delay_ms
+        pending_from_ms = [] if delay_ms is None else (records.get_watermarks_ms(delay_ms) + 1).tolist()
+
+        def fire_timers(context: KeyContext[Any], index: int) -> None:
+            for timer_ms, output in self._fire_key_timers(context, pending_from_ms[index] - 1, step):
+                timer_times_ms[len(emitted)] = timer_ms
+                emitted.append(output)
+                indexes.append(index)
+
         with open_state(self, batch.keys) as state:
             contexts = self._read_contexts(state)
             inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
             for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
+                if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
+                    fire_timers(context, index)
                 context.time_ms = time_ms
                 try:
-                    if (outputs := function(record, context)) is None:
-                        continue
-                    for output in step.copy_emitted(outputs):
-                        emitted.append(output)
-                        indexes.append(index)
+                    if (outputs := function(record, context)) is not None:
+                        for output in step.copy_emitted(outputs):
+                            emitted.append(output)
+                            indexes.append(index)
                 except Exception as error:
                     step.reject_record(error, self.on_error, records, index, record)
+                if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
+                    fire_timers(context, index)
             self._write_contexts(state, contexts)
-        return order_emitted(records, indexes, emitted, step)
+        return _set_timer_times(order_emitted(records, indexes, emitted, step), timer_times_ms, delay_ms or 0)
+
+    def _fire_key_timers(
+        self, context: KeyContext[Any], limit_ms: int, step: OperatorStep
+    ) -> Iterator[tuple[int, Any]]:
+        """Fire one key's timers up to limit_ms, and yield each emitted record after the time of its timer."""
+        return iter(())
 
     def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
         return list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
@@ -118,13 +139,12 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         self, function: RecordFunction[Any], on_timer: TimerFunction[Any], codec: ValueCodec, on_error: ErrorPolicy
     ) -> None:
         super().__init__(function, codec, on_error)
-        self._on_timer = on_timer
+        self.on_timer = on_timer
 
     def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
         watermark = step.watermark.current
         if (state := self._open_due_state(step)) is None:
             return None
-        on_timer = self._on_timer if self.on_error == "fail" else _restore_context_on_error(self._on_timer, step)
         keys: list[Key] = []
         times_ms: list[int] = []
         emitted: list[Any] = []
@@ -136,13 +156,9 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
             for index, context in step.track_progress(due_contexts):
                 keys.append(context.key)
                 times_ms.append(context.time_ms)
-                try:
-                    for output in step.copy_emitted(on_timer(context)):
-                        emitted.append(output)
-                        indexes.append(index)
-                except Exception as error:
-                    timer = order_fired_records(Batch.from_columns(keys[-1:], times_ms[-1:]), step.operator_index)
-                    step.reject_record(error, self.on_error, timer, 0, {"key": keys[-1], "timer_ms": times_ms[-1]})
+                for output in self._call_on_timer(context, step):
+                    emitted.append(output)
+                    indexes.append(index)
             self._write_contexts(state, contexts)
         step.fired_count = len(keys)
         timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
@@ -151,6 +167,24 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
     def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
         times_ms = self.store.find_due_rows(DUE_COLUMN, input_watermark_ms + TIMER_LOOKAHEAD_MS).times_ms
         return np.unique(times_ms, return_counts=True) if len(times_ms) else (times_ms, times_ms)
+
+    def _fire_key_timers(
+        self, context: KeyContext[Any], limit_ms: int, step: OperatorStep
+    ) -> Iterator[tuple[int, Any]]:
+        for _ in _iterate_due_timers([context], [limit_ms]):
+            yield from zip(repeat(context.time_ms), self._call_on_timer(context, step), strict=False)
+            if time.monotonic() >= step.progress_due_s:
+                step.report_calls(step.call_count - step.loop_start_count)
+
+    def _call_on_timer(self, context: KeyContext[Any], step: OperatorStep) -> list[Any]:
+        on_timer = self.on_timer if self.on_error == "fail" else _restore_context_on_error(self.on_timer, step)
+        key, timer_ms = context.key, context.time_ms
+        try:
+            return step.copy_emitted(on_timer(context))
+        except Exception as error:
+            timer = order_fired_records(Batch.from_columns([key], [timer_ms]), step.operator_index)
+            step.reject_record(error, self.on_error, timer, 0, {"key": key, "timer_ms": timer_ms})
+            return []
 
     def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
         contexts = super()._read_contexts(state)
@@ -167,13 +201,23 @@ def _iterate_due_timers(contexts: list[KeyContext[Any]], limits_ms: list[int]) -
     """Yield each context, prepared for on_timer, for as long as its timer is at most its element of limits_ms."""
     for context, limit_ms in zip(contexts, limits_ms, strict=True):
         previous_ms = None
-        while (due_ms := context.timer_ms) is not None and due_ms <= limit_ms:
+        while context.timer_ms is not None and (due_ms := int(context.timer_ms)) <= limit_ms:
             if previous_ms is not None and due_ms <= previous_ms:
                 raise ValueError(
                     f"on_timer set timer_ms of key {context.key!r} to {due_ms}; expected a time after {previous_ms}"
                 )
             context.time_ms, context.timer_ms, previous_ms = due_ms, None, due_ms
             yield context
+
+
+def _set_timer_times(output: OrderedBatch, timer_times_ms: dict[int, int], delay_ms: int) -> OrderedBatch:
+    """Date the records that timers emitted before an input record, whose position they keep."""
+    if timer_times_ms:
+        indexes, times_ms = np.array([list(timer_times_ms), list(timer_times_ms.values())])
+        reached_times_ms = output.get_reached_times_ms()
+        output.batch.times_ms[indexes], reached_times_ms[indexes] = times_ms, times_ms + delay_ms
+        output.set_reached_times(reached_times_ms)
+    return output
 
 
 def _restore_context_on_error(

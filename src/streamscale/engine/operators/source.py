@@ -1,6 +1,7 @@
 """Cuts the partitions that a worker owns into epochs, and tracks their backlog."""
 
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from streamscale.engine.connectors.base import (
     Source,
     SourceBatch,
 )
+from streamscale.engine.operators.source_cut import START_POSITION, CombinedCut, CutProposal, MergePosition
 from streamscale.engine.operators.source_merge import EventTimeMerger
 from streamscale.engine.operators.source_partition import (
     Partition,
@@ -26,6 +28,7 @@ from streamscale.engine.ordering import (
     MAX_PARTITION_COUNT,
     OrderedBatch,
 )
+from streamscale.engine.protocol import IdleRule, SourceTime
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
@@ -43,8 +46,18 @@ class Cut(NamedTuple):
     dead_letters: list[DeadLetter]
 
 
+class _Discovery(NamedTuple):
+    """What was known at a discovery. It precedes the records of the partitions that only a later one finds."""
+
+    time_s: float = 0.0  # Unix time
+    latest: MergePosition = START_POSITION
+
+
 class SourceReader:
-    """One attempt's reader. offsets and states are those of the restored checkpoint, by partition index."""
+    """One attempt's reader. offsets and states are those of the restored checkpoint, by partition index.
+
+    An epoch calls start_epoch and cut_epoch. If the source merges by event time, propose_cut comes between them.
+    """
 
     def __init__(
         self,
@@ -57,17 +70,24 @@ class SourceReader:
     ) -> None:
         self.partitions: list[Partition] = []  # in index order, without the tombstones
         self._tombstones: list[Partition] = []  # at DELETED_OFFSET, and polled only after a discovery
-        self._tombstone_watermark_ms: int | None = None
         self._source = source
         self._times = EventTimeTracker(source, source_index)
-        self._merger = EventTimeMerger(self._read_ranges, self._estimate_records)
+        self._merger = EventTimeMerger(
+            source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
+        )
         self._names: set[str] = set()
         self._series: dict[str, int] = {}
         self._changed: dict[int, Partition] = {}
         self._blocked: Mapping[str, str] = {}
-        self._discovered: dict[str, float] = {}  # each with the Unix time of the last discovery without it, or 0
-        self._discovered_at_s = self._discovery_due_s = self._may_lag_until_s = 0.0
-        self._cut_at_s = time.monotonic()
+        self._discovered: dict[str, _Discovery] = {}  # each with the last discovery without it
+        self._discovery = _Discovery()
+        self._admitted: dict[str, tuple[int, _Discovery]] = {}  # former entries of it, until their first epochs
+        self._latest = START_POSITION  # of the related sources, as of the last epoch in which they had records
+        self._discovery_due_s = self._may_lag_until_s = 0.0
+        # Of the current epoch.
+        self._epoch = self._record_limit = 0
+        self._offsets: dict[int, int] = {}
+        self._unread: list[Partition] = []
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
         source.release_partitions(names)
@@ -77,24 +97,24 @@ class SourceReader:
             partition.offset = offsets.get(partition.index)
             if state := states.get(partition.index):
                 partition.restore_state(state)
-                self._times.raise_watermark(partition, partition.max_time_ms)
         self._acquire_partitions(restored)
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
-        """Return the names of the partitions that have no index yet. is_primary is true in one worker."""
+        """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""
         if time.monotonic() >= self._discovery_due_s:
-            previous_s, self._discovered_at_s = self._discovered_at_s, time.time()
+            previous, self._discovery = self._discovery, _Discovery(time.time(), self._latest)
             names = self._source.discover_partitions(self._names, is_primary)
-            self._discovered = {name: self._discovered.get(name, previous_s) for name in names}
+            self._discovered = {name: self._discovered.get(name, previous) for name in names}
             self._poll_partitions(self._tombstones)
             if not all(partition.is_deleted for partition in self._tombstones):
                 self._set_partitions(self.partitions + self._tombstones)
             self._discovery_due_s = time.monotonic() + DISCOVERY_INTERVAL_S
-        return list(self._discovered)
+        return [*self._admitted, *self._discovered]
 
     def add_partitions(self, names: list[str], owned: KeyGroupMask, first_epoch: int) -> None:
         self._acquire_partitions(self._register_partitions(names, owned, first_epoch))
         remaining = self._source.select_new_partitions(list(self._discovered), self._names)
+        self._admitted |= {name: (first_epoch, self._discovered[name]) for name in self._discovered.keys() & names}
         self._discovered = {name: self._discovered[name] for name in remaining}
 
     def export_handover(self, moved: KeyGroupMask) -> list[bytes]:
@@ -106,6 +126,7 @@ class SourceReader:
             partition.is_end_stale |= not partition.is_deleted
         changed_indexes = [each.index for each in moved_partitions if self._changed.pop(each.index, None)]
         self._merger.release_partitions(moved_partitions)
+        self._times.release_partitions(moved_partitions)
         self._source.release_partitions([partition.name for partition in moved_partitions])
         return [msgspec.msgpack.encode((moved_partitions, changed_indexes))]
 
@@ -114,54 +135,69 @@ class SourceReader:
             added, changed_indexes = msgspec.msgpack.decode(chunk, type=tuple[list[Partition], set[int]])
             self._changed |= {partition.index: partition for partition in added if partition.index in changed_indexes}
             self._acquire_partitions(added)
+        # The previous owner may have known of new partitions for long.
+        self._discovery, self._discovery_due_s = _Discovery(), 0.0
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
 
-    def cut_epoch(self, record_limit: int, epoch: int) -> Cut:
-        """Read about record_limit records at most: the earliest, or else the same fraction of each series' backlog."""
-        append_watermark_ms = self._source.get_append_watermark_ms()
-        offsets, unread = self._refresh_partitions(epoch)
+    def start_epoch(self, epoch: int, record_limit: int, idle_rule: IdleRule) -> None:
+        """Poll the partitions. The epoch will have about record_limit records at most."""
+        self._epoch, self._record_limit, self._offsets = epoch, record_limit, {}
+        self._admitted = {name: entry for name, entry in self._admitted.items() if entry[0] > epoch}
+        self._times.start_epoch(epoch, idle_rule)
+        self._refresh_partitions()
+
+    def propose_cut(self, waits_for_discovered: bool) -> CutProposal:
+        """Read ahead. With waits_for_discovered, no record overtakes those of a partition that has no index yet."""
+        horizons = [self._merger.read_ahead(self._unread, self._blocked, self._record_limit)]
+        if waits_for_discovered:
+            horizons += [discovery.latest for discovery in self._discovered.values()]
+        horizons += [discovery.latest for _, discovery in self._admitted.values()]
+        return CutProposal(
+            min(filter(None, horizons), default=None),
+            self._merger.get_latest_position(),
+            len({partition.series for partition in self.partitions}),
+            self._times.find_lowest_time_ms([each for each in self.partitions if each.lagging_since_ms]),
+            self._times.find_lowest_time_ms(self.partitions),
+            self._times.ends_outage,
+        )
+
+    def cut_epoch(self, combined: CombinedCut | None = None) -> Cut:
+        """Return the records up to the end of the combined proposals, or the same fraction of each series' backlog."""
+        read, is_limited = self._take_merged_records(combined) if combined else self._read_fraction()
         records, dead_letters, advanced = None, [], {}
-        unread_count = self._estimate_records(sum(max(0, partition.get_unread_offsets()) for partition in unread))
-        fraction = min(1.0, record_limit / max(unread_count, 1e-9)) if unread else 1.0
-        if read := self._read_records(unread, record_limit, fraction):
+        if read:
             partitions, result = read
             for partition, next_offset in zip(partitions, map(int, result.next_offsets), strict=True):
                 if next_offset != partition.offset:
                     partition.advance_offset(next_offset)
-                    offsets[partition.index] = advanced[partition.name] = next_offset
-                    if append_watermark_ms is None:
+                    self._offsets[partition.index] = advanced[partition.name] = next_offset
+                    if combined or not self._times.has_append_times:
                         self._changed[partition.index] = partition
-            records, dead_letters = self._times.order_records(partitions, result, epoch), list(result.dead_letters)
+            records = self._times.order_records(partitions, result, combined.lagging_time_ms if combined else None)
+            dead_letters = list(result.dead_letters)
         self._update_proofs(advanced)
-        unread = [partition for partition in unread if partition.get_unread_offsets() > 0]
-        for partition in unread:
-            partition.idle_s = 0.0
-        if append_watermark_ms is not None:
-            for partition in self.partitions:
-                if partition.offset == partition.end_offset:
-                    partition.watermark_ms, partition.idle_s = append_watermark_ms, 0.0
-            if self._tombstones:
-                self._tombstone_watermark_ms = append_watermark_ms
-        elif self._source.merges_by_event_time:
-            self._times.limit_backlog_watermarks(unread, self._merger)
-        for partition, time_ms in self._merger.list_next_times():
-            self._times.raise_watermark(partition, time_ms)
-        self._times.probe_successors(unread, has_read_times=append_watermark_ms is not None)
-        return Cut(records, offsets, fraction < 1 and bool(unread), dead_letters)
+        unread = [partition for partition in self._unread if partition.get_unread_offsets() > 0]
+        self._times.finish_epoch(self.partitions, unread)
+        return Cut(records, self._offsets, is_limited and bool(unread), dead_letters)
 
     def take_states(self) -> dict[int, bytes]:
         """Return the states that changed since the previous call. Call it after the cut of a checkpoint epoch."""
         changed, self._changed = self._changed, {}
+        self._times.save_series_states(list(changed.values()))
         return {index: partition.encode_state() for index, partition in changed.items()}
 
-    def get_watermarks_ms(self, *, idle: bool) -> list[int]:
-        """Return the watermarks of the idle partitions, or of the active ones."""
-        return self._times.get_watermarks_ms(self.partitions, self._tombstone_watermark_ms, idle)
+    def report_time(self) -> SourceTime:
+        return self._times.build_report(self.partitions)
 
     def get_unread_since_s(self) -> float | None:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
-        unread = (each for each in self.partitions if each.get_unread_offsets() > 0 or each.name in self._blocked)
-        return min([*(partition.covered_at_s for partition in unread), *self._discovered.values()], default=None)
+        discoveries = [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
+        unread_times_s = [
+            each.covered_at_s
+            for each in self.partitions
+            if each.offset is None or each.get_unread_offsets() > 0 or each.name in self._blocked
+        ]
+        return min([*unread_times_s, *(discovery.time_s for discovery in discoveries)], default=None)
 
     def describe_warning(self) -> str:
         """Return why a partition is unhealthy, or an empty string."""
@@ -200,10 +236,10 @@ class SourceReader:
         for name, series_name in zip(names, self._source.register_partitions(names), strict=True):
             series = self._series.setdefault(series_name, len(self._series))
             added.append(Partition(len(self._names), name, series, first_epoch))
-            added[-1].covered_at_s = self._discovered.get(name, 0.0)
+            added[-1].covered_at_s = self._discovered.get(name, _Discovery()).time_s
             self._names.add(name)
-        if len(self._names) > MAX_PARTITION_COUNT or (self._source.merges_by_event_time and len(self._series) > 1):
-            self._times.enable_merged_order(first_epoch)
+        if len(self._names) > MAX_PARTITION_COUNT:
+            self._times.allow_any_partition_count(first_epoch)
         return _select_partitions(added, owned)
 
     def _acquire_partitions(self, added: list[Partition]) -> None:
@@ -215,7 +251,7 @@ class SourceReader:
         self.partitions, self._tombstones = [], []
         for each in sorted(partitions, key=lambda partition: partition.index):
             (self._tombstones if each.is_deleted and each.offset == DELETED_OFFSET else self.partitions).append(each)
-        self._tombstone_watermark_ms = max((each.watermark_ms for each in self._tombstones), default=None)
+        self._times.set_tombstones(self._tombstones)
 
     def _poll_partitions(self, partitions: list[Partition]) -> None:
         if not partitions:
@@ -230,27 +266,24 @@ class SourceReader:
             if not partition.is_deleted:
                 partition.record_poll(end_offset, None if partition.name in self._blocked else time_s)
 
-    def _refresh_partitions(self, epoch: int) -> tuple[dict[int, int], list[Partition]]:
-        """Return the offsets of the partitions that are new, deleted or re-created, and those with unread input."""
-        offsets = {}
+    def _refresh_partitions(self) -> None:
+        """Find the offsets of the partitions that are new, deleted or re-created, and those with unread input."""
         for partition in self.partitions:
-            if partition.offset is None and partition.first_epoch <= epoch:
-                partition.offset = offsets[partition.index] = self._source.get_start_offset(partition.name)
+            if partition.offset is None and partition.first_epoch <= self._epoch:
+                partition.offset = self._offsets[partition.index] = self._source.get_start_offset(partition.name)
         self.poll_end_offsets()
-        now_s = time.monotonic()
-        elapsed_s, self._cut_at_s = now_s - self._cut_at_s, now_s
-        unread, has_tombstones = [], False
+        now_s, self._unread, has_tombstones = time.monotonic(), [], False
         for partition in self.partitions:
-            partition.idle_s = 0.0 if partition.name in self._blocked else partition.idle_s + elapsed_s
+            if not partition.active_epoch or partition.name in self._blocked:
+                partition.active_epoch = self._epoch
             if partition.offset is not None and partition.is_deleted != (partition.offset == DELETED_OFFSET):
-                offsets[partition.index] = self._reset_offset(partition)
+                self._offsets[partition.index] = self._reset_offset(partition)
             if partition.is_deleted:
                 has_tombstones = True
             elif (count := partition.get_unread_offsets()) > 0 or (count and now_s >= self._may_lag_until_s):
-                unread.append(partition)
+                self._unread.append(partition)
         if has_tombstones:
             self._set_partitions(self.partitions + self._tombstones)
-        return offsets, unread
 
     def _reset_offset(self, partition: Partition) -> int:
         """Follow the deletion or re-creation of a partition. Checkpoints keep the result for later attempts."""
@@ -270,20 +303,26 @@ class SourceReader:
         self._merger.release_partitions([partition])
         return partition.offset
 
-    def _read_records(
-        self, unread: list[Partition], record_limit: int, fraction: float
-    ) -> tuple[list[Partition], SourceBatch] | None:
-        """Return the epoch's records, and the partition of each of their ranges."""
-        needs_merge = self._source.merges_by_event_time and fraction < 1 and len({each.series for each in unread}) > 1
-        if needs_merge or self._merger.has_records():
-            return self._merger.take_records(
-                unread, self._times.series_times_ms, record_limit, self._times.clock.get_time_ms()
-            )
-        ranges = plan_ranges(unread, fraction)
-        return ([partition for partition, _ in ranges], self._read_ranges(ranges)) if ranges else None
+    def _take_merged_records(self, combined: CombinedCut) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
+        """Return the epoch's records with the partition of each of their ranges, and whether a limit applied."""
+        if combined.end != START_POSITION:
+            if combined.series_count > 1:
+                # Another partition may have been polled later. What arrived here before its records is visible now.
+                self._refresh_partitions()
+                self._merger.read_arrivals(self._unread, self._record_limit)
+            self._times.record_cut(combined, self.partitions)
+        if combined.latest != START_POSITION:
+            self._latest = combined.latest
+        return self._merger.take_records(combined.end), combined.horizon is not None
+
+    def _read_fraction(self) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
+        unread_count = self._estimate_records(sum(max(0, each.get_unread_offsets()) for each in self._unread))
+        fraction = min(1.0, self._record_limit / max(unread_count, 1e-9))
+        ranges = plan_ranges(self._unread, fraction)
+        return ([partition for partition, _ in ranges], self._read_ranges(ranges)) if ranges else None, fraction < 1
 
     def _read_ranges(self, ranges: Sequence[tuple[Partition, OffsetRange]]) -> SourceBatch:
-        """Read and validate records, and learn how many offsets each one takes."""
+        """Read and validate records, and learn their event times and how many offsets each one takes."""
         result = self._source.read([offset_range for _, offset_range in ranges])
         if not sum(map(int, result.record_counts)) == len(result.offsets) == len(result.batch):
             raise ValueError(
@@ -303,6 +342,11 @@ class SourceReader:
         if record_count := len(result.batch) + len(result.dead_letters):
             self._recent_offsets = _RECORD_SIZE_DECAY * self._recent_offsets + offset_count
             self._recent_records = _RECORD_SIZE_DECAY * self._recent_records + record_count
+        partitions = [partition for partition, _ in ranges]
+        if not len(result.dead_letter_counts):
+            letter_counts = Counter(letter.partition for letter in result.dead_letters)
+            result.dead_letter_counts = [letter_counts[partition.name] for partition in partitions]
+        self._times.add_records(partitions, result)
         return result
 
     def _update_proofs(self, offsets: Mapping[str, int]) -> None:

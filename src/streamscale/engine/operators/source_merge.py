@@ -1,17 +1,25 @@
-"""Cuts a backlog in several series at one event time. See journal/source-identity.md."""
+"""Reads ahead in the series of an event-time source, and releases their records in the order of the merge."""
 
 import heapq
 import math
+import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Container, Iterator, Sequence
+from dataclasses import dataclass, field
 from itertools import accumulate, islice, pairwise
 
 import numpy as np
 
 from streamscale.engine.batch import Array, Batch, concatenate_batches
 from streamscale.engine.connectors.base import DeadLetter, OffsetRange, SourceBatch
-from streamscale.engine.operators.source_partition import TIME_SAMPLE_COUNT, Partition, mask_implausible_times
+from streamscale.engine.operators.series_times import LOOKAHEAD_COUNT, SeriesTimes
+from streamscale.engine.operators.source_cut import START_POSITION, MergePosition
+from streamscale.engine.operators.source_partition import Partition
+
+# With a small record limit, which large records have, each series reads less than LOOKAHEAD_COUNT records ahead.
+_MIN_LOOKAHEAD_COUNT = 14
+_MAX_LOOKAHEAD_EPOCH_COUNT = 4
+_LAST_PARTITION_INDEX = 2**62
 
 
 @dataclass(slots=True)
@@ -21,123 +29,163 @@ class _Chunk:
     partition: Partition
     batch: Batch
     offsets: Array
-    append_times_ms: Array
-    merge_times_ms: Array  # the running maximum of its series
     next_offset: int
     dead_letters: list[DeadLetter]
 
-    def count_records_until(self, horizon: tuple[float, int]) -> int:
-        """Return the number of records whose (merge time, partition index) is at most horizon."""
-        time_ms, index = horizon
-        return int(self.merge_times_ms.searchsorted(time_ms, "right" if self.partition.index <= index else "left"))
-
     def split_records(self, count: int) -> tuple["_Chunk", "_Chunk"]:
-        head, tail = self.select_records(0, count), self.select_records(count, len(self.batch))
-        head.next_offset = int(self.offsets[count])
+        head = _Chunk(self.partition, _slice_batch(self.batch, 0, count), self.offsets[:count], self.offsets[count], [])
+        # A slice would keep the records of head alive.
+        tail_batch = self.batch.take(np.arange(count, len(self.batch)))
+        tail = _Chunk(self.partition, tail_batch, self.offsets[count:], self.next_offset, [])
         for letter in self.dead_letters:
             (head if (letter.offset or 0) < head.next_offset else tail).dead_letters.append(letter)
         return head, tail
 
-    def select_records(self, start: int, end: int) -> "_Chunk":
-        arrays = [array[start:end] for array in (self.offsets, self.append_times_ms, self.merge_times_ms)]
-        batch = self.batch.take(np.arange(start, end))
-        return _Chunk(self.partition, batch, arrays[0], arrays[1], arrays[2], self.next_offset, [])
-
 
 @dataclass(slots=True)
 class _Series:
-    time_ms: int  # the merge time of the last record that was read
+    times: SeriesTimes  # its pending records are those of chunks
     chunks: deque[_Chunk] = field(default_factory=deque)
-    # What follows the chunks in this epoch: each partition with its next offset.
+    # What follows the chunks as of the last poll: each partition with its next offset.
     unread: deque[tuple[Partition, int]] = field(default_factory=deque)
+    stalled_at_s: float | None = None  # since when its reads have returned nothing
 
-    def get_horizon(self) -> tuple[float, int]:
-        """Return a lower bound of (merge time, partition index) for the unread records."""
-        return (self.time_ms, self.unread[0][0].index) if self.unread else (math.inf, 0)
+    def count_records_until(self, end: MergePosition, source_index: int) -> Iterator[tuple[_Chunk, int]]:
+        """Yield the chunks up to the first that has a record after end, each with its number of records up to end."""
+        keys = self.times.pending_keys
+        for chunk in self.chunks:
+            is_after_end = (source_index, chunk.partition.index) > end[1:]
+            count = min(len(chunk.batch), int(keys.searchsorted(end.merge_key, "left" if is_after_end else "right")))
+            yield chunk, count
+            if count < len(chunk.batch):
+                return
+            keys = keys[count:]
 
 
 class EventTimeMerger:
-    """Reads ahead in the series that is furthest behind, and releases the records that no unread record precedes."""
-
     def __init__(
         self,
+        source_index: int,
+        stall_timeout_s: float,
+        series_times: dict[int, SeriesTimes],
         read_ranges: Callable[[Sequence[tuple[Partition, OffsetRange]]], SourceBatch],
         estimate_records: Callable[[float], float],
     ) -> None:
+        """read_ranges appends the times of the records to series_times."""
+        self._source_index = source_index
+        self._stall_timeout_s = stall_timeout_s
+        self._series_times = series_times
         self._read_ranges = read_ranges
         self._estimate_records = estimate_records
         self._series: dict[int, _Series] = {}
-        self._now_ms = 0
-
-    def has_records(self) -> bool:
-        return bool(self._series)
-
-    def get_next_times_ms(self, series: int) -> list[int]:
-        """Return the event times of up to TIME_SAMPLE_COUNT records that were read ahead."""
-        chunks = self._series[series].chunks if series in self._series else ()
-        times_ms = (time_ms for chunk in chunks for time_ms in chunk.batch.times_ms[:TIME_SAMPLE_COUNT].tolist())
-        return list(islice(times_ms, TIME_SAMPLE_COUNT))
-
-    def list_next_times(self) -> list[tuple[Partition, int]]:
-        """Return the partition and a plausible time of each series' next record, if it was read ahead."""
-        heads = (series.chunks[0] for series in self._series.values())
-        return [(head.partition, int(min(head.merge_times_ms[0], head.batch.times_ms[0]))) for head in heads]
+        self._lookahead_count = 0
 
     def release_partitions(self, partitions: Sequence[Partition]) -> None:
         for partition in partitions:
-            self._series.pop(partition.series, None)
+            if series := self._series.pop(partition.series, None):
+                series.times.discard_pending()
 
-    def take_records(
-        self,
-        unread: Sequence[Partition],
-        series_times_ms: Mapping[int, int],
-        record_limit: int,
-        now_ms: int,
-    ) -> tuple[list[Partition], SourceBatch] | None:
-        """Return the first record_limit records of the merge, and the partition of each of their ranges."""
-        self._now_ms = now_ms
-        read_offsets = {chunk.partition.index: chunk.next_offset for chunk in self._list_chunks()}
-        for partition in unread:
-            series = self._series.setdefault(partition.series, _Series(series_times_ms[partition.series]))
-            if (offset := read_offsets.get(partition.index, partition.offset or 0)) != partition.end_offset:
-                series.unread.append((partition, offset))
-        chunk_count = math.ceil(record_limit / max(1, len(self._series)))
-        self._read_chunks([each for each in self._series.values() if each.unread and not each.chunks], chunk_count)
-        while True:
-            horizon = min(map(_Series.get_horizon, self._series.values()), default=(math.inf, 0))
-            chunks = self._list_chunks()
-            counts = [chunk.count_records_until(horizon) for chunk in chunks]
-            letter_counts = (len(chunk.dead_letters) for chunk in chunks if not len(chunk.batch))
-            missing_count = record_limit - sum(counts)
-            # Dead letters bound the epoch too, but those that wait behind a later record must not prevent progress.
-            if horizon[0] == math.inf or missing_count <= (sum(letter_counts) if self._has_ready_chunk(horizon) else 0):
+    def read_ahead(
+        self, unread: Sequence[Partition], blocked_names: Container[str], record_limit: int
+    ) -> MergePosition | None:
+        """Return the last position up to which all records are read and fit record_limit, or None if all of them do."""
+        behind = self._list_unread_series(unread)
+        chunk_count = max(1, math.ceil(record_limit / max(1, len(self._series))))
+        self._lookahead_count = min(LOOKAHEAD_COUNT, _MIN_LOOKAHEAD_COUNT + _MAX_LOOKAHEAD_EPOCH_COUNT * chunk_count)
+        if self._estimate_records(sum([each.get_unread_offsets() for each in unread])) <= record_limit:
+            self._read_chunks(behind, record_limit)
+        else:
+            self._read_chunks([each for each in behind if not each.chunks], chunk_count + self._lookahead_count)
+        while horizon := min([self._get_horizon(each) for each in behind if each.unread], default=None):
+            if (missing_count := record_limit - self._count_records_until(horizon)) <= 0:
                 break
             self._advance_horizon(missing_count, chunk_count)
-        taken = list(self._remove_chunks(_limit_counts(chunks, counts, record_limit)))
-        undersampled = [
-            each for key, each in self._series.items() if 0 < len(self.get_next_times_ms(key)) < TIME_SAMPLE_COUNT
+        # The merge waits for a slow fetch, but not for a partition that is unavailable.
+        waits_since_s = time.monotonic() - self._stall_timeout_s
+        blocked = {partition.series for partition in unread if partition.name in blocked_names}
+        stalled_horizons = [
+            self._get_horizon(series)
+            for index, series in self._series.items()
+            if series.stalled_at_s and series.stalled_at_s > waits_since_s and index not in blocked
         ]
-        self._read_chunks([each for each in undersampled if each.unread], TIME_SAMPLE_COUNT)
-        self._series = {key: _Series(each.time_ms, each.chunks) for key, each in self._series.items() if each.chunks}
+        return min(filter(None, [horizon, self._find_limit_position(record_limit), *stalled_horizons]), default=None)
+
+    def read_arrivals(self, unread: Sequence[Partition], record_limit: int) -> None:
+        """Read about record_limit records at most, of those that followed the series that read_ahead exhausted."""
+        unfinished = {index for index, each in self._series.items() if each.unread or each.stalled_at_s}
+        selected = self._list_unread_series([each for each in unread if each.series not in unfinished])
+        self._read_chunks(selected, math.ceil(record_limit / max(1, len(selected))))
+
+    def get_latest_position(self) -> MergePosition:
+        last_keys = [each.times.get_last_key(0) for each in self._series.values() if each.chunks]
+        return MergePosition(max(last_keys), self._source_index, _LAST_PARTITION_INDEX) if last_keys else START_POSITION
+
+    def take_records(self, end: MergePosition) -> tuple[list[Partition], SourceBatch] | None:
+        """Remove the records up to end. Return them, and the partition of each of their ranges."""
+        taken = []
+        for series in self._series.values():
+            for chunk, count in list(series.count_records_until(end, self._source_index)):
+                if count == len(chunk.batch):
+                    taken.append(series.chunks.popleft())
+                elif count:
+                    head, series.chunks[0] = chunk.split_records(count)
+                    taken.append(head)
         return ([chunk.partition for chunk in taken], _concatenate_chunks(taken)) if taken else None
 
-    def _list_chunks(self) -> list[_Chunk]:
-        return [chunk for series in self._series.values() for chunk in series.chunks]
+    def _list_unread_series(self, unread: Sequence[Partition]) -> list[_Series]:
+        indexes = {partition.series for partition in unread}
+        self._series = {
+            index: each for index, each in self._series.items() if each.chunks or each.stalled_at_s or index in indexes
+        }
+        read_offsets: dict[int, int] = {}
+        for series in self._series.values():
+            series.unread.clear()
+            read_offsets |= {chunk.partition.index: chunk.next_offset for chunk in series.chunks}
+        for partition in unread:
+            if partition.series not in self._series:
+                self._series[partition.series] = _Series(self._series_times[partition.series])
+            if (offset := read_offsets.get(partition.index, partition.offset or 0)) != partition.end_offset:
+                self._series[partition.series].unread.append((partition, offset))
+        return [series for series in self._series.values() if series.unread]
 
-    def _has_ready_chunk(self, horizon: tuple[float, int]) -> bool:
-        heads = (series.chunks[0] for series in self._series.values() if series.chunks)
-        return any(not len(head.batch) or head.count_records_until(horizon) for head in heads)
+    def _get_horizon(self, series: _Series) -> MergePosition:
+        """Return a position that precedes the unread records of series, and the records that they could move."""
+        last = series.chunks[-1] if series.chunks else None
+        lacks_successors = series.stalled_at_s or (last and len(last.dead_letters) > len(last.batch))
+        key = series.times.get_last_key(0 if lacks_successors else self._lookahead_count)
+        return MergePosition(key, self._source_index, _LAST_PARTITION_INDEX)
+
+    def _count_records_until(self, end: MergePosition) -> int:
+        """Dead letters count too."""
+        return sum(
+            count + len(chunk.dead_letters) * (count == len(chunk.batch))
+            for series in self._series.values()
+            for chunk, count in series.count_records_until(end, self._source_index)
+        )
+
+    def _find_limit_position(self, record_limit: int) -> MergePosition | None:
+        """Return the position of the last record that fits record_limit, or None if all that were read do."""
+        parts = [series.times.pending_keys for series in self._series.values()]
+        if sum(map(len, parts)) <= record_limit:
+            return None
+        if not record_limit:
+            return START_POSITION
+        chunks, keys = [chunk for series in self._series.values() for chunk in series.chunks], np.concatenate(parts)
+        key = np.partition(keys, record_limit - 1)[record_limit - 1]
+        indexes = np.repeat([chunk.partition.index for chunk in chunks], [len(chunk.batch) for chunk in chunks])
+        partition_index = np.sort(indexes[keys == key])[record_limit - 1 - np.count_nonzero(keys < key)]
+        return MergePosition(int(key), self._source_index, int(partition_index))
 
     def _advance_horizon(self, record_count: int, chunk_count: int) -> None:
         """Read about record_count records. The chunks of a series that stays behind double in size."""
-        heap = [(series.get_horizon(), chunk_count, series) for series in self._series.values() if series.unread]
+        heap = [(self._get_horizon(each), index, chunk_count) for index, each in self._series.items() if each.unread]
         heapq.heapify(heap)
         while heap and record_count > 0:
-            _, count, series = heapq.heappop(heap)
-            self._read_chunks([series], min(count, max(chunk_count, record_count)))
+            _, index, count = heapq.heappop(heap)
+            self._read_chunks([series := self._series[index]], min(count, max(chunk_count, record_count)))
             record_count -= count
             if series.unread:
-                heapq.heappush(heap, (series.get_horizon(), 2 * count, series))
+                heapq.heappush(heap, (self._get_horizon(series), index, 2 * count))
 
     def _read_chunks(self, selected: list[_Series], record_count: int) -> None:
         if not selected:
@@ -147,47 +195,26 @@ class EventTimeMerger:
         result = self._read_ranges(
             [(each, OffsetRange(each.name, start, min(start + length, each.end_offset or 0))) for each, start in heads]
         )
-        times_ms, letters = result.batch.times_ms, iter(result.dead_letters)
-        append_times_ms = times_ms if result.append_times_ms is None else result.append_times_ms
-        whole = _Chunk(heads[0][0], result.batch, np.asarray(result.offsets), append_times_ms, times_ms, 0, [])
+        offsets, letters = np.asarray(result.offsets), iter(result.dead_letters)
         for index, (start, end) in enumerate(pairwise(accumulate(map(int, result.record_counts), initial=0))):
-            series, (partition, offset), next_offset = selected[index], heads[index], result.next_offsets[index]
-            chunk = replace(whole.select_records(start, end), partition=partition, next_offset=next_offset)
-            chunk.dead_letters += islice(letters, result.dead_letter_counts[index])
-            if end > start:
-                plausible_ms = mask_implausible_times(
-                    chunk.batch.times_ms, chunk.append_times_ms, series.time_ms, self._now_ms
-                )
-                chunk.merge_times_ms = np.maximum.accumulate(np.maximum(plausible_ms, series.time_ms))
-                series.time_ms = int(chunk.merge_times_ms[-1])
+            series, (partition, offset), next_offset = selected[index], heads[index], int(result.next_offsets[index])
             if next_offset == offset:
-                series.unread.clear()  # The merge does not wait for a partition that returns nothing.
+                series.unread.clear()
+                series.stalled_at_s = series.stalled_at_s or time.monotonic()
                 continue
-            series.chunks.append(chunk)
+            batch, dead_letters = (
+                _slice_batch(result.batch, start, end),
+                islice(letters, result.dead_letter_counts[index]),
+            )
+            series.chunks.append(_Chunk(partition, batch, offsets[start:end], next_offset, list(dead_letters)))
+            series.stalled_at_s = None
             if next_offset < (partition.end_offset or 0):
                 series.unread.appendleft((partition, next_offset))
 
-    def _remove_chunks(self, counts: list[int]) -> Iterator[_Chunk]:
-        """Yield the first counts[i] records of each chunk i of _list_chunks."""
-        remaining_counts = iter(counts)
-        for series in self._series.values():
-            for count in list(islice(remaining_counts, len(series.chunks))):
-                if count == len(series.chunks[0].batch):
-                    yield series.chunks.popleft()
-                    continue
-                if count:
-                    head, series.chunks[0] = series.chunks[0].split_records(count)
-                    yield head
-                break
 
-
-def _limit_counts(chunks: list[_Chunk], counts: list[int], record_limit: int) -> list[int]:
-    if sum(counts) <= record_limit:
-        return counts
-    times_ms = np.concatenate([chunk.merge_times_ms[:count] for chunk, count in zip(chunks, counts, strict=True)])
-    order = np.lexsort([np.repeat([chunk.partition.index for chunk in chunks], counts), times_ms])
-    chunk_indexes = np.repeat(np.arange(len(chunks)), counts)[order[:record_limit]]
-    return list(map(int, np.bincount(chunk_indexes, minlength=len(chunks))))
+def _slice_batch(batch: Batch, start: int, end: int) -> Batch:
+    columns = {name: column[start:end] for name, column in batch.columns.items()}
+    return Batch(batch.keys[start:end], batch.times_ms[start:end], columns)
 
 
 def _concatenate_chunks(chunks: list[_Chunk]) -> SourceBatch:
@@ -197,6 +224,4 @@ def _concatenate_chunks(chunks: list[_Chunk]) -> SourceBatch:
         [len(chunk.batch) for chunk in chunks],
         [chunk.next_offset for chunk in chunks],
         [letter for chunk in chunks for letter in chunk.dead_letters],
-        [len(chunk.dead_letters) for chunk in chunks],
-        np.concatenate([chunk.append_times_ms for chunk in chunks]),
     )

@@ -1,24 +1,28 @@
 """The state of one source partition in the worker that owns it."""
 
 import math
-from collections.abc import Collection, Sequence
-from statistics import median_low
+from collections.abc import Sequence
 
 import msgspec
-import numpy as np
 
-from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import OffsetRange
-from streamscale.engine.connectors.event_clock import TOLERANCE_S
+from streamscale.engine.operators.series_times import SeriesState
 from streamscale.engine.protocol import NO_WATERMARK_MS
 
-TOLERANCE_MS = round(TOLERANCE_S * 1000)
-# The position of a backlog in event time is estimated from this many records.
-TIME_SAMPLE_COUNT = 15
 _MAX_POLL_COUNT = 512
 # The share of rejected records is that of about this many records.
 _RECENT_RECORD_COUNT = 100
 _MIN_REJECTED_COUNT = 10
+
+
+class _StoredState(msgspec.Struct, array_like=True):
+    """The fields of Partition that checkpoints store. Format version 2 has only the first two."""
+
+    max_time_ms: int
+    proof: bytes
+    series_state: SeriesState | None = None
+    lagging_since_ms: int = 0
+    has_steady_lag: bool = False
 
 
 class Partition(msgspec.Struct, array_like=True):
@@ -30,10 +34,15 @@ class Partition(msgspec.Struct, array_like=True):
     first_epoch: int  # earlier epochs do not read it: their checkpoints do not have its name
     offset: int | None = None
     proof: bytes = b""
-    max_time_ms: int = NO_WATERMARK_MS  # the latest plausible event time before offset
+    max_time_ms: int = NO_WATERMARK_MS  # the latest plausible event time that was read
+    series_state: SeriesState | None = None  # as of the last checkpoint or handover that included this partition
+    # Since which Unix time its records have arrived after later ones of other partitions; 0 if the last did not.
+    lagging_since_ms: int = 0
+    has_steady_lag: bool = False  # they did so for longer than the idle timeout
+    arrival_delay_ms: int | None = None  # the age of its latest record when that was read
     end_offset: int | None = None
     watermark_ms: int = NO_WATERMARK_MS
-    idle_s: float = 0.0
+    active_epoch: int = 0  # the last in which it had input; 0 before the first epoch that polls it
     arrived_offsets: int = 0  # growth of end_offset since take_arrivals
     is_deleted: bool = False  # end_offset is then the last one seen
     is_end_stale: bool = False  # end_offset is the previous owner's, and records may have followed it
@@ -48,10 +57,11 @@ class Partition(msgspec.Struct, array_like=True):
     recent_rejected_count: float = 0.0
 
     def encode_state(self) -> bytes:
-        return msgspec.msgpack.encode((self.max_time_ms, self.proof))
+        return msgspec.msgpack.encode([getattr(self, name) for name in _StoredState.__struct_fields__])
 
     def restore_state(self, state: bytes) -> None:
-        self.max_time_ms, self.proof = msgspec.msgpack.decode(state, type=tuple[int, bytes])
+        for name, value in msgspec.structs.asdict(msgspec.msgpack.decode(state, type=_StoredState)).items():
+            setattr(self, name, value)
 
     def get_unread_offsets(self) -> int:
         """The result is negative if the partition shrank."""
@@ -87,25 +97,6 @@ class Partition(msgspec.Struct, array_like=True):
 
     def is_mostly_rejected(self) -> bool:
         return self.recent_rejected_count >= _MIN_REJECTED_COUNT and self.recent_rejected_count > self.recent_count / 2
-
-
-def mask_implausible_times(times_ms: Array, append_times_ms: Array | None, max_time_ms: int, now_ms: int) -> Array:
-    """Return one partition's times_ms, with NO_WATERMARK_MS for those that are too far ahead of their clock.
-
-    The clock is the append time, unless the partition is already past it: then the append time is the wrong one.
-    """
-    limits_ms: Array | int = now_ms + TOLERANCE_MS
-    if append_times_ms is not None and np.any(times_ms > (append_limits_ms := append_times_ms + TOLERANCE_MS)):
-        if max_time_ms == NO_WATERMARK_MS:
-            max_time_ms = int(np.quantile(times_ms, 0.5, method="lower"))
-        limits_ms = np.where(append_limits_ms < max_time_ms, limits_ms, np.minimum(append_limits_ms, limits_ms))
-    return np.where(times_ms > limits_ms, NO_WATERMARK_MS, times_ms)
-
-
-def find_latest_inlier(times_ms: Collection[int]) -> int:
-    """Return the latest time that is not far ahead of the majority; NO_WATERMARK_MS for fewer than two times."""
-    limit_ms = median_low([NO_WATERMARK_MS, *times_ms]) + TOLERANCE_MS
-    return max((time_ms for time_ms in times_ms if time_ms <= limit_ms), default=NO_WATERMARK_MS)
 
 
 def plan_ranges(partitions: Sequence[Partition], fraction: float) -> list[tuple[Partition, OffsetRange]]:

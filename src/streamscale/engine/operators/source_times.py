@@ -1,159 +1,234 @@
 """The event times of the partitions that a worker reads: their watermarks, and the order of their records."""
 
 import math
-from collections import Counter, defaultdict, deque
-from collections.abc import Sequence
 from itertools import accumulate
 
 import numpy as np
 
 from streamscale.engine.batch import Array
-from streamscale.engine.connectors.base import (
-    DeadLetter,
-    OffsetRange,
-    Source,
-    SourceBatch,
-)
-from streamscale.engine.connectors.event_clock import EventClock
-from streamscale.engine.operators.source_merge import EventTimeMerger
-from streamscale.engine.operators.source_partition import (
-    TIME_SAMPLE_COUNT,
-    TOLERANCE_MS,
-    Partition,
-    find_latest_inlier,
-    mask_implausible_times,
-)
-from streamscale.engine.ordering import (
-    OrderedBatch,
-    order_merged_records,
-    order_source_records,
-)
-from streamscale.engine.protocol import NO_WATERMARK_MS
+from streamscale.engine.connectors.base import OffsetRange, Source, SourceBatch
+from streamscale.engine.connectors.event_clock import TOLERANCE_S, EventClock
+from streamscale.engine.operators.series_times import IMPLAUSIBLE_TIME_MS, LOOKAHEAD_COUNT, SeriesState, SeriesTimes
+from streamscale.engine.operators.source_cut import CombinedCut
+from streamscale.engine.operators.source_partition import Partition
+from streamscale.engine.ordering import MERGE_RANK_BITS, OrderedBatch, order_merged_records, order_source_records
+from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
+
+_TOLERANCE_MS = round(TOLERANCE_S * 1000)
+_MIN_OUTAGE_MS = 1000
 
 
 class EventTimeTracker:
     def __init__(self, source: Source, source_index: int) -> None:
+        self.series_times: dict[int, SeriesTimes] = {}
+        self.ends_outage = False  # see CutProposal
+        self._merged_until_ms: int | None = None  # the merge time at which the related sources were last cut
         self._source = source
         self._source_index = source_index
         self._delay_ms = round(source.max_delay_s * 1000)
-        self.clock = EventClock()
-        self.series_times_ms: dict[int, int] = {}
-        self._sampled_times_ms = defaultdict[int, deque[int]](lambda: deque(maxlen=TIME_SAMPLE_COUNT))  # by series
-        self._backlog_limits_ms: dict[int, int] = {}  # by partition index
-        self._first_merged_epoch = math.inf  # from which records are ordered by order_merged_records
+        self._clock = EventClock()
+        self._epoch = 0
+        self._idle_rule = IdleRule()
+        self._append_watermark_ms: int | None = None
+        self._tombstone_watermark_ms: int | None = None
+        self._first_unpacked_epoch = math.inf  # from which the partition indexes do not fit order_source_records
+
+    @property
+    def has_append_times(self) -> bool:
+        """Whether the source itself dates its records, so that none is ahead of the others."""
+        return self._append_watermark_ms is not None
+
+    def start_epoch(self, epoch: int, idle_rule: IdleRule) -> None:
+        """Call it before the epoch's first poll."""
+        self._epoch, self._idle_rule, self.ends_outage = epoch, idle_rule, False
+        self._append_watermark_ms = self._source.get_append_watermark_ms()
 
     def acquire_partitions(self, added: list[Partition]) -> None:
+        states: dict[int, list[SeriesState]] = {}
         for each in added:
-            time_ms = self.series_times_ms.get(each.series, NO_WATERMARK_MS)
-            self.series_times_ms[each.series] = max(time_ms, each.max_time_ms)
+            self._raise_watermark(each, each.max_time_ms)
+            time_ms = max(0, each.max_time_ms)
+            # A state of format version 2 has only max_time_ms.
+            state = each.series_state or SeriesState(time_ms << MERGE_RANK_BITS, time_ms)
+            states.setdefault(each.series, []).append(state)
+        for series in states.keys() - self.series_times.keys():
+            latest = max(states[series], key=lambda state: (state.merge_key, len(state.unconfirmed_times_ms)))
+            self.series_times[series] = SeriesTimes(latest, self._source.max_delay_s, self._source.idle_timeout_s)
 
-    def enable_merged_order(self, first_epoch: int) -> None:
-        self._first_merged_epoch = min(self._first_merged_epoch, first_epoch)
+    def save_series_states(self, partitions: list[Partition]) -> None:
+        if self._source.merges_by_event_time or not self.has_append_times:
+            for each in partitions:
+                each.series_state = self.series_times[each.series].export_state()
 
-    def get_watermarks_ms(
-        self, partitions: list[Partition], tombstone_watermark_ms: int | None, idle: bool
-    ) -> list[int]:
-        """Return the watermarks of the idle partitions, or of the active ones.
+    def release_partitions(self, moved: list[Partition]) -> None:
+        self.save_series_states(moved)
+        for each in moved:
+            self.series_times.pop(each.series, None)
 
-        A watermark does not pass the arrival time of the next unread record, less max_delay_s. A producer whose clock
-        is slightly ahead therefore makes no record late.
-        """
-        timeout_s, now_ms = self._source.idle_timeout_s, self.clock.get_time_ms()
-        watermarks_ms = []
-        for each in partitions:
-            if (each.idle_s > timeout_s) == idle:
-                arrival_ms = math.ceil(each.covered_at_s * 1000) or now_ms
-                limit_ms = min(now_ms, arrival_ms, self._backlog_limits_ms.get(each.index, now_ms))
-                watermarks_ms.append(min(each.watermark_ms, limit_ms - self._delay_ms))
-        if idle and tombstone_watermark_ms is not None:
-            watermarks_ms.append(min(tombstone_watermark_ms, now_ms - self._delay_ms))
-        return watermarks_ms
+    def set_tombstones(self, tombstones: list[Partition]) -> None:
+        watermarks_ms = [
+            each.watermark_ms
+            if self.has_append_times
+            else min(each.watermark_ms, self.series_times[each.series].latest_time_ms - self._delay_ms)
+            for each in tombstones
+        ]
+        self._tombstone_watermark_ms = max(watermarks_ms, default=None)
 
-    def order_records(self, partitions: list[Partition], result: SourceBatch, epoch: int) -> OrderedBatch | None:
-        """Advance the partitions' event times, and return the records with their order."""
-        counts, indexes = list(map(int, result.record_counts)), [partition.index for partition in partitions]
-        times_ms, latest_times_ms, implausible_counts = self._measure_times(partitions, result)
-        letter_counts = result.dead_letter_counts or _count_dead_letters(partitions, result.dead_letters)
-        is_merged = epoch >= self._first_merged_epoch
-        merge_times_ms = np.zeros(len(times_ms) if is_merged else 0, np.int64)
-        for partition, count, end, latest_ms, implausible_count, letter_count in zip(
-            partitions, counts, accumulate(counts), latest_times_ms, implausible_counts, letter_counts, strict=True
-        ):
-            partition.count_records(count + letter_count, implausible_count + letter_count)
-            series_time_ms = self.series_times_ms[partition.series]
-            if is_merged and self._source.merges_by_event_time:
-                rows = slice(end - count, end)
-                np.maximum.accumulate(np.maximum(times_ms[rows], max(0, series_time_ms)), out=merge_times_ms[rows])
+    def allow_any_partition_count(self, first_epoch: int) -> None:
+        self._first_unpacked_epoch = min(self._first_unpacked_epoch, first_epoch)
+
+    def add_records(self, partitions: list[Partition], result: SourceBatch) -> None:
+        """Advance the event times of partitions, which are those of the ranges of result."""
+        counts, now_ms = list(map(int, result.record_counts)), self._clock.get_time_ms()
+        times_ms, latest_times_ms, implausible_counts = _measure_times(partitions, result, now_ms)
+        for index, (partition, count, end) in enumerate(zip(partitions, counts, accumulate(counts), strict=True)):
+            letter_count, latest_ms = result.dead_letter_counts[index], latest_times_ms[index]
+            partition.count_records(count + letter_count, implausible_counts[index] + letter_count)
+            series = self.series_times[partition.series]
+            if count and self._source.merges_by_event_time:
+                self._measure_lag(partition, times_ms[end - count : end], now_ms)
+                series.append_times(times_ms[end - count : end])
+                partition.arrival_delay_ms = now_ms - series.latest_time_ms
+            elif count and not self.has_append_times:
+                series.append_times(times_ms[end - min(count, 2 * LOOKAHEAD_COUNT) : end])
+                series.take_records(len(series.pending_keys))
             if latest_ms != NO_WATERMARK_MS:
-                partition.max_time_ms, partition.idle_s = max(partition.max_time_ms, latest_ms), 0.0
-                self.series_times_ms[partition.series] = max(series_time_ms, latest_ms)
-                self.raise_watermark(partition, latest_ms)
-                if partition.get_unread_offsets() > 0 and self._source.merges_by_event_time:
-                    step = math.ceil(count / TIME_SAMPLE_COUNT)
-                    sample_ms = times_ms[end - count + (count - 1) % step : end : step]
-                    self._sampled_times_ms[partition.series].extend(sample_ms.tolist())
-        if not len(times_ms):
+                partition.max_time_ms, partition.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
+                self._raise_watermark(partition, latest_ms)
+
+    def order_records(
+        self, partitions: list[Partition], result: SourceBatch, lagging_time_ms: int | None
+    ) -> OrderedBatch | None:
+        """Return the epoch's records, which add_records has seen, with their order."""
+        if not len(result.batch):
             return None
-        if is_merged:
-            return order_merged_records(
-                result.batch, self._source_index, indexes, counts, result.offsets, merge_times_ms
-            )
-        return order_source_records(result.batch, self._source_index, indexes, counts, result.offsets)
+        counts, indexes = list(map(int, result.record_counts)), [partition.index for partition in partitions]
+        location = result.batch, self._source_index, indexes, counts, result.offsets
+        if not self._source.merges_by_event_time:
+            if self._epoch < self._first_unpacked_epoch:
+                return order_source_records(*location)
+            return order_merged_records(*location, np.zeros(len(result.batch), np.int64))
+        parts = [
+            self.series_times[each.series].take_records(count) for each, count in zip(partitions, counts, strict=True)
+        ]
+        keys, reached_ms = map(np.concatenate, zip(*parts, strict=True))
+        records = order_merged_records(*location, keys)
+        records.set_reached_times(reached_ms if lagging_time_ms is None else np.minimum(reached_ms, lagging_time_ms))
+        return records
 
-    def _measure_times(self, partitions: list[Partition], result: SourceBatch) -> tuple[Array, list[int], list[int]]:
-        """Return the masked times of the records, and each range's latest time and number of implausible times."""
-        times_ms, append_times_ms, now_ms = result.batch.times_ms, result.append_times_ms, self.clock.get_time_ms()
-        counts = list(map(int, result.record_counts))
-        latest_times_ms, implausible_counts = _find_latest_times(times_ms, counts), [0] * len(counts)
-        if max(latest_times_ms) > now_ms + TOLERANCE_MS or (
-            append_times_ms is not None and np.any(times_ms > append_times_ms + TOLERANCE_MS)
-        ):
-            times_ms = times_ms.copy()
-            for index, end in enumerate(accumulate(counts)):
-                rows = slice(end - counts[index], end)
-                clock_ms = None if append_times_ms is None else append_times_ms[rows]
-                times_ms[rows] = mask_implausible_times(times_ms[rows], clock_ms, partitions[index].max_time_ms, now_ms)
-                implausible_counts[index] = int(np.count_nonzero(times_ms[rows] == NO_WATERMARK_MS))
-            latest_times_ms = _find_latest_times(times_ms, counts)
-        return times_ms, latest_times_ms, implausible_counts
+    def find_lowest_time_ms(self, partitions: list[Partition]) -> int | None:
+        """Return the lowest time up to which those of partitions that are not idle were read."""
+        active = [each for each in partitions if not self._is_idle(each, each.watermark_ms)]
+        return min([self.series_times[each.series].latest_time_ms for each in active], default=None)
 
-    def limit_backlog_watermarks(self, unread: list[Partition], merger: EventTimeMerger) -> None:
-        """Bound the event time of each series that has unread input by the records around its read position.
+    def record_cut(self, cut: CombinedCut, partitions: list[Partition]) -> None:
+        self._merged_until_ms = cut.end.merge_key >> MERGE_RANK_BITS
+        for each in partitions if cut.ends_outage else ():
+            if each.active_epoch < self._epoch:
+                each.lagging_since_ms = each.lagging_since_ms or self._clock.get_time_ms()
 
-        In a backlog, a time can be hours ahead of the records that follow it and still be behind every clock.
-        """
-        self._backlog_limits_ms = {}
-        for series, head in {partition.series: partition for partition in reversed(unread)}.items():
-            next_times_ms = merger.get_next_times_ms(series)
-            limit_ms = min(next_times_ms) if next_times_ms else find_latest_inlier(self._sampled_times_ms[series])
-            self._backlog_limits_ms[head.index] = max(limit_ms, NO_WATERMARK_MS + self._delay_ms)
-
-    def probe_successors(self, unread: list[Partition], has_read_times: bool) -> None:
-        """Give the partitions that wait for an earlier one of their series the watermark of their next record.
-
-        With has_read_times, that record's time will follow the series' latest one, so it need not be read.
-        """
+    def finish_epoch(self, partitions: list[Partition], unread: list[Partition]) -> None:
+        """unread are those of partitions that still have a backlog."""
         heads = {partition.series: partition for partition in reversed(unread)}
         for partition in unread:
-            if partition is heads[partition.series] or partition.offset is None:
-                continue
-            if has_read_times:
-                self.raise_watermark(partition, self.series_times_ms[partition.series])
-            elif partition.watermark_ms == NO_WATERMARK_MS:
-                result = self._source.read([OffsetRange(partition.name, partition.offset, partition.offset + 1)])
-                self.raise_watermark(partition, self._measure_times([partition], result)[1][0])
+            partition.active_epoch = self._epoch
+            if partition is not heads[partition.series]:
+                self._probe_successor(partition, heads[partition.series])
+        if (watermark_ms := self._append_watermark_ms) is not None:
+            for partition in partitions:
+                if partition.offset == partition.end_offset:
+                    partition.watermark_ms, partition.active_epoch = watermark_ms, self._epoch
+            if self._tombstone_watermark_ms is not None:
+                self._tombstone_watermark_ms = watermark_ms
 
-    def raise_watermark(self, partition: Partition, time_ms: int) -> None:
+    def measure_watermarks_ms(self, partitions: list[Partition]) -> list[int]:
+        """A watermark does not pass the arrival time of the next unread record, less max_delay_s.
+
+        A producer whose clock is slightly ahead therefore makes no record late.
+        """
+        now_ms, watermarks_ms = self._clock.get_time_ms(), []
+        for each in partitions:
+            limit_ms = min(now_ms, math.ceil(each.covered_at_s * 1000) or now_ms)
+            if not self.has_append_times:
+                limit_ms = min(limit_ms, self.series_times[each.series].get_confirmed_time_ms())
+            watermarks_ms.append(min(each.watermark_ms, limit_ms - self._delay_ms) if limit_ms else NO_WATERMARK_MS)
+        return watermarks_ms
+
+    def build_report(self, partitions: list[Partition]) -> SourceTime:
+        watermarks_ms = self.measure_watermarks_ms(partitions)
+        report = SourceTime(self._source.idle_timeout_s, max(watermarks_ms, default=NO_WATERMARK_MS))
+        if self._tombstone_watermark_ms is not None:
+            tombstone_ms = min(self._tombstone_watermark_ms, self._clock.get_time_ms() - self._delay_ms)
+            report.latest_ms = max(report.latest_ms, tombstone_ms)
+        for each, watermark_ms in zip(partitions, watermarks_ms, strict=True):
+            report.has_input |= each.active_epoch == self._epoch
+            if (report.active_ms is None or watermark_ms < report.active_ms) and not self._is_idle(each, watermark_ms):
+                report.active_ms, report.partition, report.has_steady_lag = watermark_ms, each.name, each.has_steady_lag
+        report.partition = report.partition and self._source.describe_partition(report.partition)
+        return report
+
+    def _is_idle(self, partition: Partition, watermark_ms: int) -> bool:
+        rule, epoch = self._idle_rule, partition.active_epoch
+        is_trailing = epoch <= rule.outage_epoch and watermark_ms < rule.trailing_ms and not partition.has_steady_lag
+        return bool(epoch) and (epoch < rule.first_active_epoch or is_trailing)
+
+    def _measure_lag(self, partition: Partition, times_ms: Array, now_ms: int) -> None:
+        """Note whether the records with times_ms arrived later than usual, or after later ones of other partitions."""
+        series, previous_delay_ms = self.series_times[partition.series], partition.arrival_delay_ms
+        if self._merged_until_ms is None or not series.latest_time_ms or len(series.pending_keys):
+            return
+        # Beyond this time, a watermark would have made one of the records late.
+        deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
+        if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
+            self.ends_outage |= partition.covered_at_s * 1000 - previous_delay_ms > deadline_ms + _MIN_OUTAGE_MS
+        if deadline_ms < self._merged_until_ms:
+            partition.lagging_since_ms = partition.lagging_since_ms or now_ms
+            partition.has_steady_lag = now_ms - partition.lagging_since_ms > self._source.idle_timeout_s * 1000
+        else:
+            partition.lagging_since_ms, partition.has_steady_lag = 0, False
+
+    def _probe_successor(self, partition: Partition, head: Partition) -> None:
+        """Give a partition that waits for head, an earlier one of its series, the watermark of its next record."""
+        if self.has_append_times:
+            self._raise_watermark(partition, head.max_time_ms)
+        elif partition.watermark_ms == NO_WATERMARK_MS and partition.offset is not None:
+            result = self._source.read([OffsetRange(partition.name, partition.offset, partition.offset + 1)])
+            self._raise_watermark(partition, _measure_times([partition], result, self._clock.get_time_ms())[1][0])
+
+    def _raise_watermark(self, partition: Partition, time_ms: int) -> None:
         partition.watermark_ms = max(partition.watermark_ms, time_ms - self._delay_ms)
 
 
-def _find_latest_times(times_ms: Array, counts: list[int]) -> list[int]:
-    """Return the maximum of each range, which has counts[i] consecutive elements of times_ms."""
+def _measure_times(partitions: list[Partition], result: SourceBatch, now_ms: int) -> tuple[Array, list[int], list[int]]:
+    """Return the masked times of the records, and each range's latest time and number of implausible times."""
+    times_ms, append_times_ms = result.batch.times_ms, result.append_times_ms
+    counts = list(map(int, result.record_counts))
     starts = [end - count for end, count in zip(accumulate(counts), counts, strict=True) if count]
-    latest_times_ms = iter(np.maximum.reduceat(times_ms, starts).tolist() if starts else ())
-    return [next(latest_times_ms) if count else NO_WATERMARK_MS for count in counts]
+    maxima_ms = iter(np.maximum.reduceat(times_ms, starts).tolist() if starts else ())
+    latest_times_ms = [next(maxima_ms) if count else NO_WATERMARK_MS for count in counts]
+    implausible_counts = [0] * len(counts)
+    if max(latest_times_ms) > now_ms + _TOLERANCE_MS or (
+        append_times_ms is not None and np.any(times_ms > append_times_ms + _TOLERANCE_MS)
+    ):
+        times_ms = times_ms.copy()
+        for index, end in enumerate(accumulate(counts)):
+            rows = slice(end - counts[index], end)
+            clock_ms = None if append_times_ms is None else append_times_ms[rows]
+            is_implausible = _select_implausible_times(times_ms[rows], clock_ms, partitions[index].max_time_ms, now_ms)
+            latest_times_ms[index] = int(times_ms[rows].max(initial=NO_WATERMARK_MS, where=~is_implausible))
+            implausible_counts[index] = int(np.count_nonzero(is_implausible))
+            times_ms[rows][is_implausible] = IMPLAUSIBLE_TIME_MS
+    return times_ms, latest_times_ms, implausible_counts
 
 
-def _count_dead_letters(partitions: list[Partition], letters: Sequence[DeadLetter]) -> list[int]:
-    counts = Counter(letter.partition for letter in letters)
-    return [counts[partition.name] for partition in partitions]
+def _select_implausible_times(times_ms: Array, append_times_ms: Array | None, max_time_ms: int, now_ms: int) -> Array:
+    """Return a mask of those of one partition's times_ms that are too far ahead of their clock.
+
+    The clock is the append time, unless the partition is already past it: then the append time is the wrong one.
+    """
+    limits_ms: Array | int = now_ms + _TOLERANCE_MS
+    if append_times_ms is not None and np.any(times_ms > (append_limits_ms := append_times_ms + _TOLERANCE_MS)):
+        if max_time_ms == NO_WATERMARK_MS:
+            max_time_ms = int(np.quantile(times_ms, 0.5, method="lower"))
+        limits_ms = np.where(append_limits_ms < max_time_ms, limits_ms, np.minimum(append_limits_ms, limits_ms))
+    return times_ms > limits_ms

@@ -8,6 +8,7 @@ import numpy as np
 from streamscale.engine.connectors.base import InputDeletedError, Source
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.operators.source_partition import plan_ranges
+from streamscale.engine.protocol import IdleRule
 
 _VERIFICATION_TIMEOUT_S = 10.0
 
@@ -24,7 +25,7 @@ def verify_positions(
     reader = SourceReader(source, 0, names, offsets, np.ones(1, bool), states)
     deadline_s = time.monotonic() + _VERIFICATION_TIMEOUT_S
     try:
-        reader.cut_epoch(0, 0)
+        reader.start_epoch(0, 0, IdleRule())
         for name in later_names if has_started else ():
             if offset := source.get_start_offset(name):
                 raise InputDeletedError(f"partition {source.describe_partition(name)!r} starts at offset {offset}")

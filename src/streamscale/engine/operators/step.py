@@ -43,6 +43,10 @@ class OperatorStep:
     call_count: int = 0
     expected_call_count: int = 0
     loop_start_count: int = 0
+    # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
+    timer_delay_ms: int | None = None
+    window_record_count: int = 0
+    late_count: int = 0  # of those
     fired_count: int = 0
     # Wall-clock times: of firing windows or timers, and apart from that of finding them.
     firing_s: float = 0.0

@@ -44,7 +44,9 @@ class WindowOperator(TimedOperator):
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
         ends_ms = self.compute_window_ends_ms(records.batch)
         is_late = ends_ms <= step.watermark.previous_ms
-        if np.count_nonzero(is_late):
+        step.window_record_count += len(records)
+        if late_count := int(np.count_nonzero(is_late)):
+            step.late_count += late_count
             for record, end_ms in zip(records.batch.take(is_late).to_records(), ends_ms[is_late].tolist(), strict=True):
                 step.dead_letters.append(DeadLetter(f"late record: its window closed at {end_ms} ms", record))
             records = records.order_output(records.batch.take(~is_late), step.operator_index)

@@ -25,6 +25,7 @@ from streamscale.engine.worker.tasks import (
     Epoch,
     FinishCallsTask,
     ProcessTask,
+    ProposeCutTask,
     SendHandoverTask,
     TaskQueue,
 )
@@ -138,6 +139,8 @@ class Attempt:
             if handover.old_owner_count:
                 self.tasks.add_task(AcceptHandoverTask(index, epoch, handover.added, handover.old_owner_count))
         for index in self.plan.operators:
+            if self.plan.operators[index].proposal_edges:
+                self.tasks.add_task(ProposeCutTask(index, epoch))
             self.tasks.add_task(ProcessTask(index, epoch))
 
     def apply_commit(self, command: Commit) -> None:
@@ -243,7 +246,7 @@ class Attempt:
         due_s = self._next_generation.advance_round(self.received_copies) if self._next_generation else math.inf
         return 0.0 if has_more else due_s
 
-    def _process_task(self, task: ProcessTask | FinishCallsTask, start_s: float) -> None:
+    def _process_task(self, task: ProcessTask | ProposeCutTask | FinishCallsTask, start_s: float) -> None:
         epoch = task.epoch
         plan = epoch.plan.operators[task.operator_index]
         # Loading the initial state is not a cost of processing records.
@@ -259,6 +262,9 @@ class Attempt:
             self._executor.finish_calls(task)
             calls_s = task.counted.get_busy_s(task.calls.concurrency) if task.calls else 0.0
             epoch.add_work(self._timer.finish_task(task.counted.cpu_s) + calls_s, plan.origin_shares)
+        elif isinstance(task, ProposeCutTask):
+            self._executor.propose_cut(task)
+            epoch.add_work(self._timer.finish_task() if is_measured else 0.0, plan.origin_shares)
         else:
             step = self._executor.process_task(task)
             work_s = self._timer.finish_task() if is_measured else 0.0
@@ -274,7 +280,7 @@ class Attempt:
                 counters.firing_busy_s += (firing_fraction + search_fraction) * (counters.busy_s - previous_busy_s)
         self._environment.marker.set_operator("")
         # Records that were passed on without a copy stay alive until the next operator has run.
-        if all(edge.shuffle for edge in plan.outputs):
+        if all(edge.shuffle for edge in plan.outputs) and not isinstance(task, ProposeCutTask):
             resume_cycle_collection()
         if epoch.unprocessed_count == 0:
             for each in epoch.plan.operators.values() if self._publishing_s else ():

@@ -1,7 +1,7 @@
 """Runs one operator for one epoch: input, user code, output and checkpoint."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -17,6 +17,7 @@ from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_proposal, encode_proposal
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.stateless import call_per_record
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
@@ -32,7 +33,7 @@ from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
 from streamscale.engine.tagged_values import encode_tagged
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
-from streamscale.engine.worker.origins import fire_due, read_source
+from streamscale.engine.worker.origins import fire_due, read_source, start_reading
 from streamscale.engine.worker.plan import OutputEdge
 from streamscale.engine.worker.publisher import Publisher
 from streamscale.engine.worker.tasks import (
@@ -40,6 +41,7 @@ from streamscale.engine.worker.tasks import (
     Epoch,
     FinishCallsTask,
     ProcessTask,
+    ProposeCutTask,
     SendHandoverTask,
     TaskQueue,
 )
@@ -92,11 +94,20 @@ class Executor:
             done.handover_bytes += sum(map(len, chunks))
         done.handover_wait_s = max(done.handover_wait_s, time.monotonic() - wait_start_s)
 
+    def propose_cut(self, task: ProposeCutTask) -> None:
+        command, index = task.epoch.command, task.operator_index
+        start_reading(self._readers, task.epoch, index)
+        # Like new bases, new partitions wait for the end of a rescale.
+        content = encode_proposal(self._readers[index].propose_cut(waits_for_discovered=command.allow_new_bases))
+        for edge in task.epoch.plan.operators[index].proposal_edges:
+            self._send_messages(edge.build_broadcast(command.attempt, command.epoch, content), task.epoch)
+
     def process_task(self, task: ProcessTask) -> OperatorStep:
         epoch, index = task.epoch, task.operator_index
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
-        step, records = self._create_step(index, epoch), self._take_input(task)
+        step, records = self._create_step(index, epoch), None if index in self._readers else self._take_input(task)
+        step.timer_delay_ms = plan.timer_delay_ms
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
         if epoch.command.max_work_s:
@@ -112,7 +123,7 @@ class Executor:
         if isinstance(operator, Operator):
             output = self._run_operator(operator, records, epoch, step)
         else:
-            output = read_source(self._readers, epoch, step)
+            output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
             counters.records_in += len(output or ())
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
@@ -161,6 +172,13 @@ class Executor:
         source = self._environment.graph.sources[source_index]
         reader = list(self._readers.values())[source_index]
         return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
+
+    def _prepare_cut(self, task: ProcessTask) -> CombinedCut | None:
+        """Combine the proposals that a source has received. One without them starts to read only now."""
+        if chunks := self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index)).chunks:
+            return combine_proposals([decode_proposal(chunk.layout) for chunk in chunks])
+        start_reading(self._readers, task.epoch, task.operator_index)
+        return None
 
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
         epoch, index, graph = task.epoch, task.operator_index, self._environment.graph
@@ -242,8 +260,7 @@ class Executor:
         if step.dead_letters:
             epoch.dead_letters += [_complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
             epoch.done.output_load += estimate_bytes(step.dead_letters) / self._environment.memory_budget.epoch_bytes
-        own_address = epoch.plan.addresses[self._environment.slot]
-        remote_messages: list[tuple[str, PeerMessage]] = []
+        messages: list[tuple[str, PeerMessage]] = []
         for edge in plan.outputs:
             records = _replace_keys(output, edge, step) if output else None
             if edge.shuffle is None:
@@ -252,11 +269,17 @@ class Executor:
                 if records:
                     inbox.local_batches.append(records.mark_input(edge.operator_index, edge.input_index))
                 continue
-            for address, message in edge.shuffle.build_messages(epoch.command.attempt, epoch.command.epoch, records):
-                if address == own_address and isinstance(message, Records):
-                    self._tasks.receive_message(message)
-                else:
-                    remote_messages.append((address, message))
+            messages += edge.shuffle.build_messages(epoch.command.attempt, epoch.command.epoch, records)
+        self._send_messages(messages, epoch)
+
+    def _send_messages(self, messages: Iterable[tuple[str, PeerMessage]], epoch: Epoch) -> None:
+        own_address = epoch.plan.addresses[self._environment.slot]
+        remote_messages: list[tuple[str, PeerMessage]] = []
+        for address, message in messages:
+            if address == own_address and isinstance(message, Records):
+                self._tasks.receive_message(message)
+            else:
+                remote_messages.append((address, message))
         if remote_messages:
             self._environment.send(remote_messages)
 

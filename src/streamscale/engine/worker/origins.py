@@ -5,12 +5,14 @@ import time
 from collections.abc import Mapping
 
 from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
 from streamscale.engine.operators.window import WindowOperator
 from streamscale.engine.ordering import (
     OrderedBatch,
 )
+from streamscale.engine.protocol import IdleRule
 from streamscale.engine.worker.tasks import (
     Epoch,
 )
@@ -42,6 +44,7 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> Order
     origin.record_count = origin.total_count = step.fired_count
     origin.backlog_count = counters.due_count = int(counts[:next_index].sum())
     if isinstance(operator, WindowOperator):
+        epoch.done.window_inputs[name] = step.window_record_count, step.late_count
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
         counters.window_s = operator.size_ms / 1000
         counters.next_firing_in_s = (int(due_times_ms[next_index]) - input_ms) / 1000 if has_next else None
@@ -49,15 +52,22 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> Order
     return output
 
 
-def read_source(readers: Mapping[int, SourceReader], epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
-    done, reader = epoch.done, readers[step.operator_index]
-    plan = epoch.plan.operators[step.operator_index]
+def start_reading(readers: Mapping[int, SourceReader], epoch: Epoch, operator_index: int) -> None:
+    reader, plan = readers[operator_index], epoch.plan.operators[operator_index]
     record_limit = max(1, round(epoch.command.record_limits[plan.name] * plan.load_weight))
     if max_unread_count := epoch.command.max_unread_count:
         # With equal limits, the source with the most traffic would catch up last (journal/wide-catch-up.md).
         fraction = sum(map(_count_unread_records, readers.values())) / max_unread_count
         record_limit = math.ceil(record_limit * min(1.0, max(_MIN_RECORD_LIMIT_FRACTION, fraction)))
-    cut = reader.cut_epoch(record_limit, epoch.command.epoch)
+    reader.start_epoch(epoch.command.epoch, record_limit, epoch.command.idle_rules.get(plan.name, IdleRule()))
+    if names := reader.discover_partitions(bool(plan.owned[0])):
+        epoch.done.discovered_partitions[plan.name] = names
+
+
+def read_source(
+    reader: SourceReader, epoch: Epoch, step: OperatorStep, combined: CombinedCut | None
+) -> OrderedBatch | None:
+    done, plan, cut = epoch.done, epoch.plan.operators[step.operator_index], reader.cut_epoch(combined)
     step.dead_letters += cut.dead_letters
     if cut.offsets:
         done.offsets[plan.name] = cut.offsets
@@ -69,12 +79,7 @@ def read_source(readers: Mapping[int, SourceReader], epoch: Epoch, step: Operato
         origin.backlog_count = max(1, _count_unread_records(reader))
         done.unread_count += origin.backlog_count
         epoch.meter.counters[step.operator_index].backpressured_s += epoch.duration_s * len(plan.subtask_indexes)
-    if active_ms := reader.get_watermarks_ms(idle=False):
-        done.active_watermarks_ms[plan.name] = min(active_ms)
-    if idle_ms := reader.get_watermarks_ms(idle=True):
-        done.idle_watermarks_ms[plan.name] = max(idle_ms)
-    if names := reader.discover_partitions(bool(plan.owned[0])):
-        done.discovered_partitions[plan.name] = names
+    done.source_times[plan.name] = reader.report_time()
     if epoch.command.is_checkpoint and (states := reader.take_states()):
         done.partition_states[plan.name] = states
     if (since_s := reader.get_unread_since_s()) is not None:

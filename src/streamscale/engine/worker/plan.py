@@ -5,8 +5,9 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
+from streamscale.engine.event_time import find_related_sources, find_timer_delays_ms
 from streamscale.engine.exchange.relay import build_relay_grid
-from streamscale.engine.exchange.routing import Shuffle, plan_routing
+from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
 from streamscale.graph.spec import JobGraph
@@ -32,6 +33,9 @@ class OperatorPlan:
     load_weight: float  # the worker's share of the forward group, relative to an equal share
     expected_message_count: int = 0
     outputs: list[OutputEdge] = field(default_factory=list)
+    # Of a source that merges by event time: where its CutProposal goes, one for each related source.
+    proposal_edges: list[Shuffle] = field(default_factory=list)
+    timer_delay_ms: int | None = None  # see OperatorStep
 
 
 class WorkerPlan:
@@ -54,6 +58,7 @@ class WorkerPlan:
         slot_shares = {
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
         }
+        related_sources, timer_delays_ms = find_related_sources(job), find_timer_delays_ms(job)
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
             name = vertex.spec.name
@@ -65,25 +70,15 @@ class WorkerPlan:
                 shares = dict.fromkeys(input_origins[name], 1 / len(input_origins[name]))
                 weight = len(receivers) * slot_shares[group][slot] or 1.0
                 plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
+                plans[name].timer_delay_ms = timer_delays_ms.get(name)
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
-                senders = self._workers[graph.group_names[input_.upstream]]
-                if slot not in senders and slot not in receivers:
-                    continue
-                own_address = addresses[slot]
-                origins = [own_address] if mode == "local" else [addresses[worker] for worker in senders]
-                targets = [own_address] if mode == "local" else [addresses[worker] for worker in receivers]
-                grid = build_relay_grid(origins, targets)
-                if slot in receivers:
-                    plans[name].expected_message_count += grid.count_relays(own_address) if grid else len(origins)
-                    self._relay_receivers.update(grid.list_relayed_receivers(own_address) if grid else ())
-                if slot in senders:
-                    owners = self._get_owning_workers(group)
-                    hops = grid.list_hops(own_address) if grid else []
-                    shuffle = Shuffle(
-                        index, input_index, origins.index(own_address), targets, hops, owners, mode == "key"
-                    )
+                if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
                     plans[input_.upstream].outputs.append(OutputEdge(index, input_index, input_.get_keys, shuffle))
+        for index, name in enumerate(graph.operators_by_name):
+            for input_index, sender in enumerate(related_sources.get(name, ())):
+                if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
+                    plans[sender].proposal_edges.append(shuffle)
         for plan in plans.values():
             # A function may modify its input, so only a sole consumer can get the batch without a copy.
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
@@ -104,7 +99,31 @@ class WorkerPlan:
     def get_peer_addresses(self) -> set[str]:
         """Return the workers to which this one sends or relays a message in every epoch."""
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
+        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges]
         return {address for shuffle in shuffles for address in shuffle.get_first_hops()} | self._relay_receivers
+
+    def _add_edge(
+        self, sender_group: str, group: str, operator_index: int, input_index: int, mode: Routing = "even"
+    ) -> Shuffle | None:
+        """Count the messages that this worker receives over an edge, and return its sending side if it has one."""
+        senders, receivers, own_address = (
+            self._workers[sender_group],
+            self._workers[group],
+            self.addresses.get(self._slot, ""),
+        )
+        if self._slot not in senders and self._slot not in receivers:
+            return None
+        origins = [own_address] if mode == "local" else [self.addresses[worker] for worker in senders]
+        targets = [own_address] if mode == "local" else [self.addresses[worker] for worker in receivers]
+        grid = build_relay_grid(origins, targets)
+        if self._slot in receivers:
+            message_count = grid.count_relays(own_address) if grid else len(origins)
+            self.operators[operator_index].expected_message_count += message_count
+            self._relay_receivers.update(grid.list_relayed_receivers(own_address) if grid else ())
+        if self._slot not in senders:
+            return None
+        hops, owners = grid.list_hops(own_address) if grid else [], self._get_owning_workers(group)
+        return Shuffle(operator_index, input_index, origins.index(own_address), targets, hops, owners, mode == "key")
 
     def _get_owning_workers(self, group: str) -> np.typing.NDArray[np.uint16]:
         worker_indexes = np.array([self._workers[group][slot] for slot in self.assignment.placement[group]], np.uint16)

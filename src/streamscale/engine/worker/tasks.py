@@ -61,6 +61,14 @@ class ProcessTask:
 
 
 @dataclass(slots=True)
+class ProposeCutTask:
+    """Precedes the ProcessTask of a source that merges by event time, whose input is the proposals."""
+
+    operator_index: int
+    epoch: Epoch
+
+
+@dataclass(slots=True)
 class FinishCallsTask:
     """Follows the ProcessTask of an async operator, and sends its output."""
 
@@ -101,11 +109,11 @@ class AcceptHandoverTask:
     input_complete_at_s: float | None = None
 
 
-Task = ProcessTask | FinishCallsTask | SendHandoverTask | AcceptHandoverTask
+Task = ProcessTask | ProposeCutTask | FinishCallsTask | SendHandoverTask | AcceptHandoverTask
 
 
 class TaskQueue:
-    """Each operator runs its tasks in order. Among operators, handovers go first and then the oldest epoch."""
+    """Each operator runs its tasks in order. Among operators, handovers and proposals precede the oldest epoch."""
 
     def __init__(self) -> None:
         # By (epoch, operator index).
@@ -163,7 +171,7 @@ class TaskQueue:
     def _is_ready(self, task: Task, now_s: float) -> bool:
         if isinstance(task, SendHandoverTask):
             return not self._call_queues.get(task.operator_index)
-        if isinstance(task, FinishCallsTask):
+        if isinstance(task, FinishCallsTask | ProposeCutTask):
             return True
         inbox = self.inboxes[task.epoch.command.epoch, task.operator_index]
         expected_count = task.epoch.plan.operators[task.operator_index].expected_message_count

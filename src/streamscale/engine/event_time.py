@@ -1,0 +1,73 @@
+"""What the graph of a job implies about the order of its records in event time. See journal/event-time.md."""
+
+import dis
+from collections.abc import Callable
+from itertools import pairwise
+from types import FunctionType
+from typing import NamedTuple
+
+from streamscale.engine.api import Job
+from streamscale.engine.connectors.base import Source
+from streamscale.engine.operators.keyed import TimerOperator
+
+
+class _Order(NamedTuple):
+    """At each record of such a stream, no earlier record than OrderedBatch.get_watermarks_ms is still to come."""
+
+    window: str  # the operator whose results the records derive from, or "" for the merge of event-time sources
+    max_delay_ms: int
+    # The timer operator whose results the stream includes, if any. It is then in order only within each of its keys.
+    timer: str = ""
+
+
+def find_related_sources(job: Job) -> dict[str, list[str]]:
+    """Return, for each source that merges by event time, all whose records meet its own, also by way of others."""
+    upstream: dict[str, set[str]] = {}
+    related: dict[str, set[str]] = {}
+    for vertex in job.vertices:
+        name, operator = vertex.spec.name, vertex.implementation
+        upstream[name] = {source for each in vertex.inputs for source in upstream[each.upstream]}
+        if isinstance(operator, Source) and operator.merges_by_event_time:
+            upstream[name] = related[name] = {name}
+        group = {source for each in upstream[name] for source in related[each]}
+        related |= dict.fromkeys(group, group)
+    return {source: sorted(group) for source, group in related.items()}
+
+
+def find_timer_delays_ms(job: Job) -> dict[str, int]:
+    """Return the largest max_delay of the inputs of each timer operator for which every record has a watermark."""
+    orders: dict[str, _Order | None] = {}
+    delays_ms = {}
+    for vertex in job.vertices:
+        name, operator = vertex.spec.name, vertex.implementation
+        order = _merge_orders([(orders[each.upstream], each.get_keys is not None) for each in vertex.inputs])
+        if isinstance(operator, Source) and operator.merges_by_event_time:
+            order = _Order("", round(operator.max_delay_s * 1000))
+        elif vertex.spec.kind == "window":
+            order = _Order(name, 0)
+        elif isinstance(operator, TimerOperator) and order:
+            delays_ms[name] = order.max_delay_ms
+            order = order._replace(timer=name) if _may_emit(operator.on_timer) else order
+        orders[name] = order
+    return delays_ms
+
+
+def _merge_orders(inputs: list[tuple[_Order | None, bool]]) -> _Order | None:
+    """Each input has its order, and whether it replaces the keys."""
+    orders = [order for order, replaces_keys in inputs if order and not (order.timer and replaces_keys)]
+    if len(orders) < len(inputs) or len({(order.window, order.timer) for order in orders}) != 1:
+        return None
+    return max(orders)
+
+
+def _may_emit(function: Callable[..., object]) -> bool:
+    """Return False only for a function that has no yield, and returns nothing but the constant None."""
+    if not isinstance(function, FunctionType):
+        return True
+    for previous, each in pairwise(dis.get_instructions(function)):
+        loads_none = previous.opname == "LOAD_CONST" and previous.argval is None and not each.is_jump_target
+        if each.opname.startswith("RETURN_") and not (
+            each.argval is None if each.opname == "RETURN_CONST" else loads_none
+        ):
+            return True
+    return False

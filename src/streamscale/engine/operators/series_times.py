@@ -1,0 +1,155 @@
+"""How far the event time of one series has advanced, and where its records sort. See journal/event-time.md."""
+
+import math
+import time
+
+import msgspec
+import numpy as np
+
+from streamscale.engine.batch import Array
+from streamscale.engine.ordering import MERGE_RANK_BITS
+
+# A record is compared with the medians of the 3, 9, 27, 81 and 243 records that start with it.
+LOOKAHEAD_COUNT = 3**5 - 1
+# It replaces a time that is far ahead of the clock.
+IMPLAUSIBLE_TIME_MS = 2**62
+# A jump in event time counts once most of the records that were read within this time have followed it.
+CONFIRMATION_TIMEOUT_S = 10.0
+# The time of reading trails the time of arrival by up to an epoch.
+_ARRIVAL_TOLERANCE_S = 1.0
+# In a backlog the watermark does not pass any of this many next records.
+_NEXT_RECORD_COUNT = 15
+
+
+class SeriesState(msgspec.Struct, array_like=True):
+    """What a checkpoint stores of a series: its last confirmed record, and the times of those that followed it."""
+
+    merge_key: int = 0
+    merge_time_ms: int = 0
+    unconfirmed_times_ms: list[int] = []
+
+
+class SeriesTimes:
+    """The times of the records that were read ahead, after those of the last records that were taken.
+
+    A record's merge time is the running maximum of the times that are not ahead of their successors. Its merge key
+    appends its rank among the records of that merge time, so keys increase strictly. Both are provisional until
+    LOOKAHEAD_COUNT records follow, but never change for times that are in order.
+    """
+
+    def __init__(self, state: SeriesState, max_delay_s: float, idle_timeout_s: float) -> None:
+        self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
+        self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
+        self._times_ms, self._read_at_s = np.zeros(0, np.int64), np.zeros(0)
+        # Element i + 1 belongs to record i, and element 0 to the record before the first.
+        self._merge_times_ms, self._merge_keys = np.array([state.merge_time_ms]), np.array([state.merge_key])
+        self._taken_count = self._confirmed_count = 0
+        self._has_outliers = False
+        # Which records were recent before this monotonic time is unknown.
+        self._restored_at_s = time.monotonic() if state.merge_key else -math.inf
+        if state.unconfirmed_times_ms:
+            self.append_times(np.array(state.unconfirmed_times_ms, np.int64))
+            self._taken_count = len(self._times_ms)
+
+    @property
+    def pending_keys(self) -> Array:
+        """The merge keys of the records that are not taken yet."""
+        return self._merge_keys[self._taken_count + 1 :]
+
+    @property
+    def latest_time_ms(self) -> int:
+        return int(self._merge_times_ms[-1])
+
+    def get_last_key(self, successor_count: int) -> int:
+        """Return the key of the last pending record with successor_count successors, or else of the last taken one."""
+        return int(self._merge_keys[max(self._taken_count, len(self._times_ms) - successor_count)])
+
+    def append_times(self, times_ms: Array) -> None:
+        start = max(0, len(self._times_ms) - LOOKAHEAD_COUNT)
+        self._times_ms = np.concatenate([self._times_ms, times_ms])
+        self._read_at_s = np.concatenate([self._read_at_s, np.full(len(times_ms), time.monotonic())])
+        inliers_ms = self._times_ms[start:]
+        if inliers_ms[-1] == IMPLAUSIBLE_TIME_MS or np.count_nonzero(inliers_ms[1:] < inliers_ms[:-1]):
+            is_outlier = _select_outliers(inliers_ms)
+            self._has_outliers |= bool(is_outlier.any())
+            inliers_ms = np.maximum.accumulate(inliers_ms * ~is_outlier)
+        merge_times_ms = np.maximum(inliers_ms, self._merge_times_ms[start])
+        ranks = np.arange(1, len(merge_times_ms) + 1)
+        keys = np.maximum.accumulate(np.maximum((merge_times_ms << MERGE_RANK_BITS) - ranks, self._merge_keys[start]))
+        self._merge_times_ms = np.concatenate([self._merge_times_ms[: start + 1], merge_times_ms])
+        self._merge_keys = np.concatenate([self._merge_keys[: start + 1], keys + ranks])
+
+    def take_records(self, count: int) -> tuple[Array, Array]:
+        """Return the merge keys of the next count records, and the event time that the series has reached at each."""
+        rows = slice(self._taken_count + 1, self._taken_count + 1 + count)
+        keys, reached_ms = self._merge_keys[rows], self._merge_times_ms[rows]
+        if self._has_outliers:
+            reached_ms = np.minimum(reached_ms, self._merge_times_ms[self._confirm_records()])
+        self._taken_count += count
+        if (start := min(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)) > 0:
+            self._retain_records(start, len(self._times_ms))
+        return keys, reached_ms
+
+    def discard_pending(self) -> None:
+        self._retain_records(0, self._taken_count)
+
+    def get_confirmed_time_ms(self) -> int:
+        """Return the time that the watermark follows, or 0 if there is none."""
+        time_ms = int(self._merge_times_ms[min(self._confirm_records(), self._taken_count + 1)])
+        return min([time_ms, *self._times_ms[self._taken_count : self._taken_count + _NEXT_RECORD_COUNT].tolist()])
+
+    def export_state(self) -> SeriesState:
+        index = min(self._confirm_records(), self._taken_count)
+        unconfirmed_ms = self._times_ms[index : self._taken_count].tolist()
+        return SeriesState(int(self._merge_keys[index]), int(self._merge_times_ms[index]), unconfirmed_ms)
+
+    def _retain_records(self, start: int, end: int) -> None:
+        self._times_ms, self._read_at_s = self._times_ms[start:end].copy(), self._read_at_s[start:end].copy()
+        self._merge_times_ms = self._merge_times_ms[start : end + 1].copy()
+        self._merge_keys = self._merge_keys[start : end + 1].copy()
+        self._taken_count -= start
+        self._confirmed_count = max(0, min(self._confirmed_count, end) - start)
+
+    def _confirm_records(self) -> int:
+        """Return the number of records before the first jump that later records may still show to be an outlier."""
+        count = len(self._times_ms)
+        start = max(self._confirmed_count, count - LOOKAHEAD_COUNT)
+        if start < count and self._merge_times_ms[-1] - self._merge_times_ms[start] > self._max_step_s * 1000:
+            first = max(0, count - LOOKAHEAD_COUNT)
+            merge_times_ms, read_at_s = self._merge_times_ms[first:], self._read_at_s[first:]
+            steps_ms = np.diff(merge_times_ms)
+            # A jump outruns both the clock and the usual step.
+            is_jump = steps_ms > (np.diff(read_at_s, prepend=read_at_s[0]) + self._max_step_s) * 1000
+            is_jump &= (steps_ms > 2 * _find_low_median(np.append(steps_ms, 0))) & (merge_times_ms[:-1] > 0)
+            is_jump &= merge_times_ms[1:] > self._find_majority_time_ms(first)
+            count = next(iter((start + np.flatnonzero(is_jump[start - first :])).tolist()), count)
+        self._confirmed_count = count
+        return count
+
+    def _find_majority_time_ms(self, first: int) -> int:
+        """Return the time that most of the recent records from index first have reached."""
+        times_ms, recent_since_s = self._times_ms[first:], time.monotonic() - self._timeout_s
+        if self._restored_at_s > recent_since_s:
+            return 0
+        recent_ms = times_ms[(self._read_at_s[first:] > recent_since_s) & (times_ms != IMPLAUSIBLE_TIME_MS)]
+        return _find_low_median(recent_ms) if len(recent_ms) else IMPLAUSIBLE_TIME_MS
+
+
+def _select_outliers(times_ms: Array) -> Array:
+    """Return a mask of the times that are implausible or ahead of their successors. A missing successor is later.
+
+    The median of 3n records is approximated by the median of the medians of its thirds.
+    """
+    count = len(times_ms)
+    medians_ms = np.concatenate([times_ms, np.full(LOOKAHEAD_COUNT, IMPLAUSIBLE_TIME_MS)])
+    limits_ms, width = np.full(count, IMPLAUSIBLE_TIME_MS - 1), 1
+    while len(medians_ms) > count:
+        first, second, third = medians_ms[: -2 * width], medians_ms[width:-width], medians_ms[2 * width :]
+        medians_ms = np.maximum(np.minimum(first, second), np.minimum(np.maximum(first, second), third))
+        np.minimum(limits_ms, medians_ms[:count], out=limits_ms)
+        width *= 3
+    return times_ms > limits_ms
+
+
+def _find_low_median(values: Array) -> int:
+    return int(np.sort(values)[(len(values) - 1) // 2])

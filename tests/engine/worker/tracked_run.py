@@ -1,0 +1,80 @@
+"""Runs real workers under the coordinator's own watermark logic, with random rescales and rollbacks."""
+
+import itertools
+
+import msgspec
+
+from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.cluster.coordinator.epochs import EpochTracker
+from streamscale.engine.protocol import EpochDone
+
+
+class TrackedRun:
+    """Connects a WorkerHarness to an EpochTracker. cuts are those that it has committed."""
+
+    def __init__(self, harness, record_limits):
+        self._record_limits = record_limits
+        self.harness, self.random, self.cuts = harness, harness.random, []
+        self._start_attempt()
+
+    def run_until_watermark(self, watermark):
+        self.commit_checkpoint()
+        while min(self.cuts[-1].watermarks.values()) < watermark:
+            assert self.harness.epoch < 2000, "the watermarks stopped advancing"
+            self.inject_event()
+            for _ in range(self.random.randint(1, 5)):
+                self.start_epoch()
+            self.commit_checkpoint()
+
+    def has_partial_firing(self):
+        return any(each.complete_time_ms < each.time_ms for cut in self.cuts for each in cut.watermarks.values())
+
+    def start_epoch(self, **fields):
+        # Background threads vary the draws of a seed, so random limits alone would not always split a firing.
+        firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
+        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), 0.0)
+        start = self.harness.start_epoch(
+            watermarks=watermarks, record_limit=self.random.choice(self._record_limits), **fields
+        )
+        self._tracker.open_epoch(start, map(str, range(len(self.harness.assignment.get_slots()))), 0.0)
+        self.harness.run_steps(self.random.choice([0, 20, 150]))
+        self._collect_reports()
+
+    def commit_checkpoint(self):
+        self.start_epoch(is_checkpoint=True)
+        self.harness.run_until(lambda: self._collect_reports() == self.harness.epoch)
+        self.harness.commit_epochs(self.harness.epoch)
+        self.cuts += [cut for draft in self._drafts for cut in draft.cuts]
+        self.harness.events.clear()
+        self._drafts.clear()
+
+    def inject_event(self):
+        harness, action = self.harness, self.random.choice(["rescale", "rescale", "abort", "crash", "restart"])
+        old, new = harness.assignment, harness.build_assignment(range(1, 4), slot_count=4)
+        if action in ("rescale", "abort"):
+            harness.prefetch(new, is_peer_copy=self.random.random() < 0.5)
+        for _ in range(self.random.randrange(3)):
+            self.start_epoch()
+        self.start_epoch(is_checkpoint=True)
+        if action in ("rescale", "abort"):
+            harness.assignment = new
+            self.start_epoch(handover_since_epoch=harness.committed_epoch)
+        if action != "rescale":
+            harness.kill_worker(self.random.choice(list(harness.workers)))
+            harness.deploy(new if action == "restart" else old)
+            self._start_attempt()
+
+    def _start_attempt(self):
+        watermarks = self.cuts[-1].watermarks if self.cuts else {}
+        committed = CommittedJob(epoch=self.harness.committed_epoch, watermarks=watermarks)
+        self._tracker, self._drafts = EpochTracker(self.harness.graph, committed, 0.0), []
+
+    def _collect_reports(self):
+        """Return the epoch of the latest complete checkpoint."""
+        reports = sorted(self.harness.get_events(EpochDone), key=lambda report: report.epoch)
+        for _, epoch_reports in itertools.groupby(reports, lambda report: report.epoch):
+            for index, report in enumerate(epoch_reports):
+                stored = msgspec.structs.replace(report, pending_segments=[], pending_outputs=[])
+                self._tracker.add_report(str(index), stored, 0.0)
+        self._drafts += iter(self._tracker.take_checkpoint, None)
+        return self._drafts[-1].epoch if self._drafts else None
