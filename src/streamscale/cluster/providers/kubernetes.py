@@ -2,9 +2,9 @@
 
 import asyncio
 import os
+import random
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from http import HTTPStatus
 from typing import NamedTuple
 
 import httpx2
@@ -14,6 +14,7 @@ from lightkube.models.core_v1 import PodStatus
 from lightkube.models.meta_v1 import ObjectMeta, OwnerReference
 from lightkube.resources.core_v1 import Pod, PodTemplate
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
 from streamscale.errors import InvalidInputError
 
@@ -23,12 +24,15 @@ MAX_CONCURRENT_REQUESTS = 16
 # A watch on a connection that died silently never ends, so pods are listed again at this interval.
 RELIST_INTERVAL_S = 300.0
 RETRY_DELAY_S = 2.0
+MAX_CONFLICT_COUNT = 6
+_INITIAL_CONFLICT_DELAY_S = 0.05
 
 logger = structlog.get_logger()
 
 
 class _PodObservation(NamedTuple):
     has_exited: bool
+    is_terminating: bool  # it stays so for as long as its machine is unreachable
     start_problem: str
 
 
@@ -50,22 +54,35 @@ class KubernetesProvider(NodeProvider):
 
     async def start_node(self, node_id: str) -> None:
         async with self._semaphore:
-            with _translate_errors(f"create the pod of {node_id}", HTTPStatus.CONFLICT):
+            with _translate_errors(f"create the pod of {node_id}", "AlreadyExists"):
                 template = await self._client.get(PodTemplate, self._template_name)
-                await self._client.create(self._build_pod(template, node_id))
+                await self._create_pod(self._build_pod(template, node_id))
+
+    async def _create_pod(self, pod: Pod) -> None:
+        """Concurrent updates of a ResourceQuota's usage fail with the same status 409 as an existing name does."""
+        for conflict_count in range(MAX_CONFLICT_COUNT + 1):
+            delay_s = compute_backoff_s(conflict_count, _INITIAL_CONFLICT_DELAY_S, RETRY_DELAY_S)
+            await asyncio.sleep(random.uniform(0, delay_s))
+            try:
+                await self._client.create(pod)
+                return
+            except ApiError as error:
+                if error.status.reason != "Conflict" or conflict_count == MAX_CONFLICT_COUNT:
+                    raise
 
     async def stop_node(self, node_id: str) -> None:
         async with self._semaphore:
-            with _translate_errors(f"delete the pod of {node_id}", HTTPStatus.NOT_FOUND):
+            with _translate_errors(f"delete the pod of {node_id}", "NotFound"):
                 await self._client.delete(Pod, self._get_pod_name(node_id))
         self._held_node_ids.discard(node_id)
         self._stopping_node_ids |= self._pods.keys() & {node_id}
 
     def list_node_ids(self) -> Collection[str]:
-        return self._pods.keys() - self._stopping_node_ids
+        return {node_id for node_id, pod in self._pods.items() if not pod.is_terminating} - self._stopping_node_ids
 
     def is_node_stopped(self, node_id: str) -> bool:
-        return self._pods[node_id].has_exited if node_id in self._pods else node_id in self._held_node_ids
+        pod = self._pods.get(node_id)
+        return pod.has_exited or pod.is_terminating if pod else node_id in self._held_node_ids
 
     def get_start_problem(self, node_id: str) -> str:
         problem = self._pods[node_id].start_problem if node_id in self._pods else ""
@@ -88,7 +105,7 @@ class KubernetesProvider(NodeProvider):
         listing = self._client.list(Pod, labels={TEMPLATE_LABEL: self._template_name})
         self._pods = {_get_node_id(pod): _observe_pod(pod) async for pod in listing}
         self._stopping_node_ids &= self._pods.keys()
-        self._held_node_ids.update(self.list_node_ids())
+        self._held_node_ids |= self._pods.keys() - self._stopping_node_ids
         async for event_type, pod in self._client.watch(
             Pod, labels={TEMPLATE_LABEL: self._template_name}, resource_version=listing.resourceVersion
         ):
@@ -122,11 +139,11 @@ class KubernetesProvider(NodeProvider):
 
 
 @contextmanager
-def _translate_errors(action: str, accepted_status: HTTPStatus) -> Iterator[None]:
+def _translate_errors(action: str, accepted_reason: str) -> Iterator[None]:
     try:
         yield
     except httpx2.HTTPError as error:
-        if not (isinstance(error, ApiError) and error.status.code == accepted_status):
+        if not (isinstance(error, ApiError) and error.status.reason == accepted_reason):
             raise ProviderError(f"cannot {action}: {type(error).__name__}: {error}") from error
 
 
@@ -147,4 +164,5 @@ def _observe_pod(pod: Pod) -> _PodObservation:
         ),
     ]
     text = "; ".join(f"{reason}: {message}" for reason, message in problems if message)
-    return _PodObservation(status.phase in ("Succeeded", "Failed"), text)
+    is_terminating = bool(pod.metadata and pod.metadata.deletionTimestamp)
+    return _PodObservation(status.phase in ("Succeeded", "Failed"), is_terminating, text)
