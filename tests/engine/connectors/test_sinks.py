@@ -1,7 +1,7 @@
 import math
 import random
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import duckdb
@@ -122,9 +122,9 @@ def test_postgres_names_and_values_stay_data(postgres_dsn):
     columns = 'id int, "a""; %s $1" text, data bytea, at timestamptz, tags text[], extra jsonb, ratio float8'
     run_sql(postgres_dsn, f'CREATE TABLE "My Events" ({columns})')
     values = {"data": b"\0\xff", "at": datetime(2026, 1, 2, tzinfo=UTC), "tags": ["a,b"], "extra": {"a": [1]}}
-    record = {"id": 1, 'a"; %s $1': "O'Brien\\\0", "ratio": math.inf, **values}
+    record = {"id": 1, 'a"; %s $1': "O'Brien\\u0000", "ratio": math.inf, **values}
     PostgresSink(postgres_dsn, "My Events").publish(build_part(1, [record]))
-    assert run_sql(postgres_dsn, 'TABLE "My Events"') == [(1, "O'Brien\\\ufffd", *values.values(), math.inf)]
+    assert run_sql(postgres_dsn, 'TABLE "My Events"') == [(1, "O'Brien\\u0000", *values.values(), math.inf)]
 
 
 @pytest.mark.parametrize(("nulls", "expected"), [("DISTINCT", [(1,), (2,), (3,)]), ("NOT DISTINCT", [(3,)])])
@@ -134,6 +134,48 @@ def test_postgres_upsert_compares_nulls_as_the_index_does(postgres_dsn, nulls, e
     sink.publish(build_part(1, [{"id": 1, "email": None}, {"id": 2, "email": None}]))
     sink.publish(build_part(2, [{"id": 3, "email": None}]))
     assert run_sql(postgres_dsn, "SELECT id FROM users ORDER BY id") == expected
+
+
+@pytest.mark.parametrize(
+    ("column_type", "values"),
+    [
+        ("bytea", [b"abc", bytearray(b"abc"), memoryview(b"abc")]),
+        ("bytea[]", [[bytearray(b"\0")]]),
+        ("interval", [timedelta(1, 1.5), -timedelta(1, 1.5), -timedelta(microseconds=1), timedelta(0)]),
+    ],
+)
+def test_postgres_returns_the_values_that_were_published(postgres_dsn, column_type, values):
+    run_sql(postgres_dsn, f"CREATE TABLE events (id int, value {column_type})")
+    PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1, "value": value} for value in values]))
+    assert run_sql(postgres_dsn, "TABLE events") == [(1, value) for value in values]
+
+
+def test_postgres_rejects_a_nul_character(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int, value text)")
+    with pytest.raises(RejectedRecordsError, match="NUL character") as caught:
+        PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1, "value": text} for text in "a\0"]))
+    assert list(caught.value.reasons) == [1]
+
+
+@pytest.mark.parametrize("constraint", ["NOT NULL", "DEFAULT 0 CHECK (used <= quota)"])
+def test_postgres_upsert_can_omit_a_constrained_column(postgres_dsn, constraint):
+    run_sql(postgres_dsn, f"CREATE TABLE part (id int PRIMARY KEY, used int, quota int {constraint})")
+    sink = PostgresSink(postgres_dsn, "part", upsert_on="id")
+    sink.publish(build_part(1, [{"id": 1, "used": 1, "quota": 9}, {"id": 1, "used": 3}, {"id": 1, "used": 2}]))
+    with pytest.raises(RejectedRecordsError) as caught:
+        sink.publish(build_part(2, [{"id": 1, "used": 4}, {"id": 2, "used": 4}]))
+    assert (list(caught.value.reasons), run_sql(postgres_dsn, "TABLE part")) == ([1], [(1, 2, 9)])
+
+
+def test_postgres_upserts_may_pass_a_unique_value_between_rows(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE seats (id int PRIMARY KEY, seat int UNIQUE)")
+    generator, seats, records = random.Random(0), {}, []
+    for _ in range(200):
+        passenger_id = generator.randrange(5)
+        seats[passenger_id] = generator.choice(sorted(set(range(6)) - set(seats.values())))
+        records.append({"id": passenger_id, "seat": seats[passenger_id]})
+    PostgresSink(postgres_dsn, "seats", upsert_on="id").publish(build_part(1, records))
+    assert dict(run_sql(postgres_dsn, "TABLE seats")) == seats
 
 
 def test_postgres_field_longer_than_an_identifier_is_refused(postgres_dsn):

@@ -114,6 +114,10 @@ class Source(ABC):
         """Return the partitions that may have records after their end offsets, with the reasons. They are not idle."""
         return {}
 
+    def get_warning(self) -> str:
+        """Return a problem with the input that makes the job unhealthy without stopping it, or an empty string."""
+        return ""
+
     def get_start_offset(self, partition: str) -> int:
         """Return where a job first reads the partition."""
         return 0
@@ -172,6 +176,16 @@ class RejectedRecordsError(ValueError):
         """reasons has at least one entry, by the record's index in the part."""
         super().__init__(next(iter(reasons.values())))
         self.reasons = reasons
+
+
+class SinkBehindError(Exception):
+    """The destination may have lost published output. The sink's parts from first_epoch on are published again."""
+
+    def __init__(self, first_epoch: int, incident_id: str) -> None:
+        """Errors with the same incident_id cause one repetition."""
+        super().__init__(f"the destination may have lost the output from epoch {first_epoch} on")
+        self.first_epoch = first_epoch
+        self.incident_id = incident_id
 
 
 class Sink(ABC):

@@ -77,6 +77,10 @@ class KafkaSource(JsonSource):
         self._uses_message_time = use_message_time
         self._initial_partitions: set[str] = set()
         self._owned: dict[int, str] = {}  # by number, without those of a deleted topic
+        # A search by time ends at the first open transaction, so older messages can follow the start offset. Until a
+        # partition has had a message of its start time, checkpoints store that time as its proof.
+        self._start_times_ms: dict[str, int] = {}
+        self._started_partitions: set[str] = set()  # since the last take_proofs call
 
     @cached_property
     def _monitor(self) -> "TopicMonitor":
@@ -123,9 +127,17 @@ class KafkaSource(JsonSource):
                 self._owned[number] = partition
                 self._monitor.release_partitions([number])
                 self._monitor.end_offsets[number] = offset  # until its leader replies
-                self._fetcher.seek_partition(number, offset, tuple(msgspec.msgpack.decode(proof)) if proof else None)
+                stored = msgspec.msgpack.decode(proof) if proof else None
+                if isinstance(stored, int):
+                    self._start_times_ms[partition] = stored
+                    self._fetcher.seek_partition(number, offset, None, stored)
+                else:
+                    self._fetcher.seek_partition(number, offset, stored and tuple(stored))
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
+        for partition in partitions:
+            self._start_times_ms.pop(partition, None)
+            self._started_partitions.discard(partition)
         # A worker without partitions must not connect.
         if numbers := [number for number, partition in self._owned.items() if partition in partitions]:
             self._fetcher.release_partitions(numbers)
@@ -139,7 +151,9 @@ class KafkaSource(JsonSource):
             start if isinstance(start, str) else round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000)
         )
         offset = self._monitor.query_offset(self._parse_partition(partition), position)
-        self.acquire_partitions({partition: Position(offset, b"")})
+        proof = b"" if isinstance(position, str) else msgspec.msgpack.encode(position)
+        self.acquire_partitions({partition: Position(offset, proof)})
+        self._started_partitions |= self._start_times_ms.keys() & {partition}
         return offset
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
@@ -172,8 +186,13 @@ class KafkaSource(JsonSource):
         return builder.build_batch()
 
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
-        proofs = {name: self._fetcher.take_proof(self._parse_partition(name), offsets[name]) for name in offsets}
-        return {name: msgspec.msgpack.encode(proof) if proof else b"" for name, proof in proofs.items()}
+        proofs: dict[str, object] = {name: self._start_times_ms[name] for name in self._started_partitions}
+        self._started_partitions.clear()
+        for name, offset in offsets.items():
+            if proof := self._fetcher.take_proof(self._parse_partition(name), offset):
+                self._start_times_ms.pop(name, None)
+            proofs[name] = self._start_times_ms.get(name, proof)
+        return {name: b"" if proof is None else msgspec.msgpack.encode(proof) for name, proof in proofs.items()}
 
     def _build_block(self, name: str, messages: list[Any]) -> RecordBlock:
         now_ms = self._clock.get_time_ms()

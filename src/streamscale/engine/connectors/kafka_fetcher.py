@@ -5,6 +5,7 @@ import zlib
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Mapping
+from contextlib import closing
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -42,7 +43,8 @@ class _PartitionBuffer:
     read_offset: int
     fetched_offset: int
     proof: MessageProof | None  # of the last message that the job consumed
-    returned: list[Any] = field(default_factory=list)  # the messages between that one and read_offset
+    start_time_ms: int | None = None  # messages are skipped until one has at least this timestamp
+    returned: list[Any] = field(default_factory=list)  # the messages between that of proof and read_offset
     messages: deque[Any] = field(default_factory=deque)
     size_bytes: int = 0
     is_assigned: bool = False
@@ -62,9 +64,11 @@ class TopicFetcher:
         self._config = {**_DEFAULT_CONFIG, **config}
         self._consumer: Any = Consumer(self._config)
 
-    def seek_partition(self, number: int, offset: int, proof: MessageProof | None) -> None:
+    def seek_partition(
+        self, number: int, offset: int, proof: MessageProof | None, start_time_ms: int | None = None
+    ) -> None:
         self.release_partitions([number])
-        self._buffers[number] = _PartitionBuffer(offset, offset, proof)
+        self._buffers[number] = _PartitionBuffer(offset, offset, proof, start_time_ms)
 
     def release_partitions(self, numbers: Iterable[int]) -> None:
         """Stop fetching the partitions, and drop their buffers."""
@@ -140,16 +144,37 @@ class TopicFetcher:
                     lost_numbers.add(number)
                 else:  # Transaction markers, aborted records and compaction leave offsets without a message.
                     buffer.fetched_offset = max(buffer.fetched_offset, offset)
+            elif buffer.start_time_ms is not None and 0 <= message.timestamp()[1] < buffer.start_time_ms:
+                buffer.fetched_offset = offset + 1
             elif offset >= buffer.fetched_offset:
+                if buffer.expected and self._has_diverged(message, buffer.expected):
+                    lost_numbers.add(number)
+                    continue
                 buffer.messages.append(message)
                 buffer.size_bytes += len(message) + _MESSAGE_OVERHEAD_BYTES
-                buffer.fetched_offset, buffer.expected = offset + 1, None  # Compaction may have removed it.
+                buffer.fetched_offset, buffer.expected, buffer.start_time_ms = offset + 1, None, None
             elif _compute_proof(message) == buffer.expected:
                 buffer.expected = None
             else:
                 lost_numbers.add(number)
         for number in lost_numbers:
             self._handle_lost_position(number)
+
+    def _has_diverged(self, message: Any, removed: MessageProof) -> bool:
+        """Return whether a truncation, and not compaction, has removed the last message that was read."""
+        offset, leader_epoch, _ = removed
+        if leader_epoch is None or message.leader_epoch() == leader_epoch:
+            return False
+        position = TopicPartition(self._topic, message.partition(), offset + 1, leader_epoch=leader_epoch)
+        with self._open_probe_consumer() as consumer:
+            consumer.assign([position])
+            _poll_reply(consumer, position)
+            consumer.seek(position)  # Unlike an assignment, it asks the leader where leader_epoch ended.
+            error = _poll_reply(consumer, position, _POSITION_ERROR_CODES).error()
+        return bool(error) and error.code() in _POSITION_ERROR_CODES
+
+    def _open_probe_consumer(self) -> closing[Any]:
+        return closing(Consumer(self._config | {"fetch.wait.max.ms": 10}))
 
     def _handle_lost_position(self, number: int) -> None:
         """Continue if retention deleted only what was read, or if the source skips deleted input. Raise otherwise."""
@@ -181,19 +206,24 @@ class TopicFetcher:
         proof = self.take_proof(number, buffer.read_offset)
         if proof is None or (leader_epoch := proof[1]) is None:
             return end_offset
-        consumer: Any = Consumer(self._config | {"fetch.wait.max.ms": 10})
 
         def is_replaced(offset: int) -> bool:
-            consumer.assign([TopicPartition(self._topic, number, offset)])
-            message = consumer.poll(REQUEST_TIMEOUT_S)
-            if message is None or ((error := message.error()) and error.code() != KafkaError._PARTITION_EOF):
-                raise ConnectionError(f"cannot read offset {offset} of {self._topic}-{number}")
-            return bool(error or (message.leader_epoch() or 0) > leader_epoch)
+            consumer.assign([position := TopicPartition(self._topic, number, offset)])
+            message = _poll_reply(consumer, position)
+            return bool(message.error() or (message.leader_epoch() or 0) > leader_epoch)
 
-        try:
+        with self._open_probe_consumer() as consumer:
             return bisect_left(range(end_offset), True, min(start_offset, end_offset), key=is_replaced)
-        finally:
-            consumer.close()
+
+
+def _poll_reply(consumer: Any, position: TopicPartition, accepted_codes: Iterable[int] = ()) -> Any:
+    """Return a message, the end of the partition, or an error with one of accepted_codes."""
+    message = consumer.poll(REQUEST_TIMEOUT_S)
+    if message is None or (
+        (error := message.error()) and error.code() not in (KafkaError._PARTITION_EOF, *accepted_codes)
+    ):
+        raise ConnectionError(f"cannot read offset {position.offset} of {position.topic}-{position.partition}")
+    return message
 
 
 def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRange:

@@ -4,8 +4,9 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
-from streamscale.engine.connectors.base import OutputPart, Sink
+from streamscale.engine.connectors.base import OutputPart, Sink, SinkBehindError
 from streamscale.engine.connectors.extras import require_extra
+from streamscale.engine.connectors.postgres_progress import PublicationProgress
 
 if TYPE_CHECKING:
     from streamscale.engine.connectors.postgres_session import PostgresSession
@@ -23,6 +24,7 @@ class PostgresSink(Sink):
         self._table = table
         self._conflict_columns = [upsert_on] if isinstance(upsert_on, str) else list(upsert_on)
         self._session: PostgresSession | None = None
+        self._progress = PublicationProgress()
 
     def publish(self, part: OutputPart) -> None:
         with self._use_session(part) as session:
@@ -40,11 +42,20 @@ class PostgresSink(Sink):
     def _use_session(self, part: OutputPart) -> Iterator["PostgresSession"]:
         from streamscale.engine.connectors.postgres_session import PostgresSession
 
-        session = self._session = self._session or PostgresSession(self._dsn, part)
+        if self._progress.owner != (owner := (part.cluster_id, part.job_name, part.sink)):
+            self._close_session()
+            self._progress = PublicationProgress(owner)
+        session = self._session = self._session or PostgresSession(self._dsn, part, self._progress)
         try:
             yield session
+        except SinkBehindError:
+            raise
         except Exception:
             # After a failover the session may be on a read-only server, so the retry connects again.
-            self._session = None
-            session.close()
+            self._close_session()
             raise
+
+    def _close_session(self) -> None:
+        session, self._session = self._session, None
+        if session:
+            session.close()

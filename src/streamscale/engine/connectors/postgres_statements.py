@@ -1,13 +1,13 @@
 """Builds the INSERT statements of a PostgreSQL sink. They have the effect of one statement for each record."""
 
-import math
 from collections.abc import Sequence
 from itertools import groupby
 from typing import Any
 
-import msgspec
 import psycopg
 from psycopg.sql import SQL, Composable, Identifier, Literal
+
+from streamscale.engine.connectors.postgres_values import encode_records
 
 # A transaction-local setting: the key groups whose cursors the transaction advanced, as an array.
 KEY_GROUPS_SETTING = "streamscale.key_groups"
@@ -22,7 +22,9 @@ SELECT attname,
         ELSE format_type(atttypid, atttypmod)
     END,
     atthasdef OR attidentity <> '' OR typtype = 'd' OR relkind NOT IN ('r', 'p')
-        OR NOT has_column_privilege(attrelid, attnum, 'INSERT')
+        OR NOT has_column_privilege(attrelid, attnum, 'INSERT'),
+    (attnotnull AND (NOT atthasdef OR attgenerated <> '') AND attidentity = '') OR typtype = 'd'
+        OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c')
 FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid JOIN pg_class ON pg_class.oid = attrelid
 WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped
 """
@@ -37,11 +39,20 @@ CASE WHEN num_nulls({values}) > 0 AND NOT EXISTS (
     )
 ) THEN part."streamscale.index" END
 """
-_INSERT_HEAD = "INSERT INTO {table} {columns} SELECT {distinct} {values} FROM ROWS FROM "
-_INSERT_TAIL = """
+_SELECT_HEAD = "WITH part AS (SELECT {distinct} * FROM ROWS FROM "
+_SELECT_TAIL = """
 AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
 WHERE part."streamscale.key_group" IN (SELECT unnest(current_setting({setting})::integer[]))
-ORDER BY {order} {conflict};
+ORDER BY {order})
+"""
+_INSERT = "INSERT INTO {table} {columns} SELECT {values} FROM part {conflict};"
+# An INSERT checks the proposed row's constraints before it looks for a conflict, and that row lacks omitted columns.
+_UPDATE_OR_INSERT = """
+, updated AS (
+    UPDATE {table} AS stored SET {columns} = ROW({values}) FROM part WHERE ({stored_keys}) = ({keys})
+    RETURNING part."streamscale.index"
+)
+INSERT INTO {table} {columns} SELECT {values} FROM part WHERE "streamscale.index" NOT IN (TABLE updated) {conflict};
 """
 
 
@@ -54,10 +65,11 @@ class InsertBuilder:
         self._table = Identifier(*table.split("."))
         self._conflict_columns = conflict_columns
         rows = connection.execute(SQL(_SELECT_COLUMNS).format(self._table.as_string())).fetchall()
-        self._types: dict[str, str] = {name: type_name for name, type_name, _ in rows}
+        self._types: dict[str, str] = {name: type_name for name, type_name, *_ in rows}
+        self._constrained_columns = {name for name, *_, is_constrained in rows if is_constrained}
         # Listed for every record. For an insert, omitting a column without a default equals setting it to null.
         self._constant_columns = frozenset(
-            conflict_columns or (name for name, _, has_default in rows if not has_default)
+            conflict_columns or (name for name, _, has_default, _ in rows if not has_default)
         )
         self._verify_columns(self._constant_columns)
         self._templates: dict[frozenset[str], tuple[bytes, bytes]] = {}
@@ -74,7 +86,7 @@ class InsertBuilder:
                 self._templates[columns] = self._build_template(columns)
             (head, tail), run = self._templates[columns], list(group)
             numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
-            content = Literal(_encode_records(run).decode()).as_bytes(self._connection)
+            content = Literal(encode_records(run).decode()).as_bytes(self._connection)
             statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
             start += len(run)
         return b"".join(statements)
@@ -114,14 +126,15 @@ class InsertBuilder:
             conflict = SQL("ON CONFLICT ({}) DO UPDATE SET ({}) = ROW({})").format(
                 _join_names(self._conflict_columns), _join_names(columns), _join_names(columns, "excluded")
             )
-        head = SQL(_INSERT_HEAD).format(
+        head = SQL(_SELECT_HEAD).format(distinct=distinct)
+        is_partial_upsert = self._conflict_columns and not self._constrained_columns <= column_set
+        definitions: list[Composable] = [Identifier(name) + SQL(f" {self._types[name]}") for name in columns]
+        tail = SQL(_SELECT_TAIL + (_UPDATE_OR_INSERT if is_partial_upsert else _INSERT)).format(
             table=self._table,
             columns=SQL("({})").format(_join_names(columns)) if columns else SQL(""),
-            distinct=distinct,
             values=_join_names(columns, "part"),
-        )
-        definitions: list[Composable] = [Identifier(name) + SQL(f" {self._types[name]}") for name in columns]
-        tail = SQL(_INSERT_TAIL).format(
+            keys=_join_names(self._conflict_columns, "part"),
+            stored_keys=_join_names(self._conflict_columns, "stored"),
             definitions=SQL(", ").join(definitions or [SQL("unused json")]),
             names=_join_names(columns or ["unused"]),
             setting=KEY_GROUPS_SETTING,
@@ -133,25 +146,3 @@ class InsertBuilder:
 
 def _join_names(names: list[str], *qualifier: str) -> Composable:
     return SQL(", ").join(Identifier(*qualifier, name) for name in names)
-
-
-def _encode_records(records: list[Any]) -> bytes:
-    """Records that JSON preserves need no conversion, and decoding them is faster than inspecting each value."""
-    content = msgspec.json.encode(records)
-    is_preserved = rb"\u0000" not in content and msgspec.json.decode(content) == records
-    return content if is_preserved else msgspec.json.encode(_convert_value(records))
-
-
-def _convert_value(value: Any) -> Any:
-    """Rewrite the values that JSON or PostgreSQL text cannot represent."""
-    if isinstance(value, str):
-        return value.replace("\0", "\ufffd")
-    if isinstance(value, int):
-        return value
-    if isinstance(value, float):
-        return value if math.isfinite(value) else str(value)
-    if isinstance(value, dict):
-        return {_convert_value(name): _convert_value(item) for name, item in value.items()}
-    if isinstance(value, list | tuple | set | frozenset):
-        return [_convert_value(item) for item in value]
-    return f"\\x{value.hex()}" if isinstance(value, bytes) else value

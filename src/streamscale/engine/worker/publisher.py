@@ -5,6 +5,7 @@ import math
 import sys
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import cached_property
 
 import numpy as np
@@ -13,9 +14,10 @@ from streamscale.backoff import compute_backoff_s
 from streamscale.checkpoint.identity import load_cluster_id
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.reader import read_output
+from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.engine.batch import Array
-from streamscale.engine.connectors.base import DeadLetter, OutputPart, RejectedRecordsError, Sink
+from streamscale.engine.connectors.base import DeadLetter, OutputPart, RejectedRecordsError, Sink, SinkBehindError
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
@@ -29,11 +31,16 @@ _FIRST_RETRY_DELAY_S = 0.25
 _MAX_RETRY_DELAY_S = 4.0
 # Bounds the time of one search for rejected records. A part with more takes several checkpoints.
 _MAX_REJECTION_COUNT = 2000
+_SEARCH_WAIT_S = 2.0
 _LEGACY_TERM_NAME = "initial"
 
 
 class _RepairRequiredError(Exception):
     """Publishing cannot continue until the user runs the command in the message."""
+
+
+class _SearchFailedError(Exception):
+    """It fails the attempt, so that a new worker verifies the destination again."""
 
 
 class Publisher:
@@ -58,6 +65,8 @@ class Publisher:
         self.committed_epoch = self.publish_epoch = 0
         self._verified_sinks: set[str] = set()
         self._parts: list[OutputRef] = []
+        self._incidents: set[tuple[str, str]] = set()  # the sink and the ID of each SinkBehindError
+        self._search: tuple[SinkBehindError, Future[RecentOutput]] | None = None  # for the parts to publish again
         # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
         self._rejected_indexes: list[int] = []
         self._dead_letters: list[DeadLetter] = []
@@ -92,7 +101,9 @@ class Publisher:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
         info = self._parts[0].info
         try:
-            is_published = self._publish_part(self._parts[0])
+            is_published = self._publish_oldest_part()
+        except _SearchFailedError:
+            raise
         except Exception as error:
             if isinstance(error, _RepairRequiredError):
                 self.stall_reason = f"sink {info.sink!r} {error}"
@@ -110,14 +121,16 @@ class Publisher:
             self._request_checkpoint()
             return None
         self.stall_reason, self._rejected_indexes = "", []
-        del self._parts[0]
-        return None if self._parts and self._parts[0].info.epoch == info.epoch else info.epoch
+        epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
+        return None if self._parts and self._parts[0].info.epoch == epoch else epoch
 
-    def _publish_part(self, reference: OutputRef) -> bool:
+    def _publish_oldest_part(self) -> bool:
         """Return False if dead letters must be committed first: a published part does not report them again."""
+        if self._search:
+            self._queue_repeated_parts(*self._search)
         if self._dead_letters or self._dead_letter_epoch > self.committed_epoch:
             return False
-        part = self._load_part(reference)
+        part = self._load_part(self._parts[0])
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
             self._verified_sinks.add(part.sink)
@@ -130,7 +143,29 @@ class Publisher:
         except RejectedRecordsError as error:
             self._reject_records(part, indexes, error.reasons)
             return False
+        except SinkBehindError as error:
+            if (part.sink, error.incident_id) in self._incidents:
+                raise
+            self._incidents.add((part.sink, error.incident_id))
+            # A sink that rarely has output needs a long search, which must not look like a hung worker.
+            executor, epochs = ThreadPoolExecutor(1, "output-search"), range(error.first_epoch, part.epoch + 1)
+            self._search = error, executor.submit(find_output, self._store, part.job_name, part.sink, epochs)
+            executor.shutdown(wait=False)
+            return self._publish_oldest_part()
         return True
+
+    def _queue_repeated_parts(self, error: SinkBehindError, search: Future[RecentOutput]) -> None:
+        if not wait([search], _SEARCH_WAIT_S).done:
+            raise TimeoutError(f"{error}, and the log is being searched for it")
+        sink, self._search = self._parts[0].info.sink, None
+        if failure := search.exception():
+            raise _SearchFailedError(f"sink {sink!r}: {error}, and the log cannot be read: {failure}") from failure
+        parts, expired_epoch = search.result()
+        unique_parts = {part.info: part for part in [*parts, *self._parts]}
+        self._parts, self._rejected_indexes = sorted(unique_parts.values(), key=lambda part: part.info.epoch), []
+        if expired_epoch > error.first_epoch:
+            reason = f"{error}, and output retention has deleted it up to epoch {expired_epoch}"
+            self._dead_letters.append(DeadLetter(reason, None, operator=sink))
 
     def _load_part(self, reference: OutputRef) -> OutputPart:
         info, batch = reference.info, decode_batch(read_output(self._store, reference))

@@ -1,0 +1,47 @@
+"""Kafka positions that only the broker can verify: behind an open transaction, or at a compacted offset."""
+
+from contextlib import closing
+from datetime import UTC, datetime
+
+import pytest
+
+from streamscale.engine.connectors.base import InputDeletedError
+from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
+from tests.support.scripted_broker import ScriptedBroker
+
+
+@pytest.fixture
+def broker():
+    with closing(ScriptedBroker(1)) as broker:
+        yield broker
+
+
+@pytest.mark.parametrize(("start_s", "expected"), [(2, [2, 3, 4]), (3, [3, 4])])
+def test_start_time_after_an_open_transaction_skips_older_records(broker, start_s, expected):
+    (log,) = broker.logs
+    for index in range(3):
+        append_indexes(log, [index], producer_id=-1 if index else 7, time_ms=1000 * index)
+    job = start_job(broker, start=datetime.fromtimestamp(start_s, UTC))
+    assert job.read_records() == []
+    job.restart()
+    assert job.read_records() == []
+    append_indexes(log, [3])
+    append_indexes(log, [4], time_ms=0)
+    log.end_transaction(7, True)
+    assert read_indexes(job) == expected
+
+
+@pytest.mark.parametrize("election_offset", [1, 2, 3])
+def test_truncation_is_detected_after_compaction_removed_the_last_read_offset(broker, election_offset):
+    (log,) = broker.logs
+    append_indexes(log, range(3))
+    read_indexes(job := start_job(broker))
+    log.truncate_to(election_offset)
+    append_indexes(log, range(election_offset, 5))
+    del log.batches[2]
+    job.restart()
+    if election_offset == 3:
+        assert read_indexes(job) == [3, 4]
+    else:
+        with pytest.raises(InputDeletedError, match="events-0 was truncated"):
+            read_indexes(job)
