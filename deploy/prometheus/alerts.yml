@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "{{ $labels.job_name }} is stalled, failing, unreported or rejecting its input. See `streamscale status`."
 
+      - alert: StreamscaleLateRecords
+        expr: streamscale_job_late_records_ratio > 0.1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job_name }} drops {{ $value | humanizePercentage }} of its records as late. See `streamscale status`."
+
       - alert: StreamscaleFreshnessOverTarget
         expr: streamscale_job_freshness_seconds > streamscale_job_freshness_target_seconds
         for: 2m

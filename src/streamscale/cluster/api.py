@@ -45,6 +45,7 @@ class JobStatus(msgspec.Struct, kw_only=True):
     autoscaling: AutoscalingMode = "on"
     dead_letter_count: int | None = None
     watermark_lag_s: float | None = None
+    late_record_share: float | None = None  # of about the last minute, in the window operator that drops the most
     has_input_warning: bool = False  # such as a partition whose records are mostly rejected; see reason
     state_bytes: dict[str, int] = {}  # by stateful operator, as last measured
 

@@ -198,6 +198,8 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     watermark_lag_s: float | None = None  # of the operator whose watermark is oldest; None without event time
     dead_letter_count: int = 0  # committed, over the job's life
     events: tuple[JobEvent, ...] = ()  # see RecentEvents
+    late_shares: dict[str, float] = {}  # by window operator: the share of its recent records that were late
+    watermark_delays: tuple[str, ...] = ()  # a sentence for each source that holds a watermark back
 
 
 def build_node_capacity(size: NodeSize) -> NodeCapacity:

@@ -1,9 +1,9 @@
 """What the graph of a job implies about the order of its records in event time. See journal/event-time.md."""
 
 import dis
+import inspect
 from collections.abc import Callable
 from itertools import pairwise
-from types import FunctionType
 from typing import NamedTuple
 
 from streamscale.engine.api import Job
@@ -62,7 +62,7 @@ def _merge_orders(inputs: list[tuple[_Order | None, bool]]) -> _Order | None:
 
 def _may_emit(function: Callable[..., object]) -> bool:
     """Return False only for a function that has no yield, and returns nothing but the constant None."""
-    if not isinstance(function, FunctionType):
+    if not inspect.isfunction(function) or inspect.isgeneratorfunction(function):
         return True
     for previous, each in pairwise(dis.get_instructions(function)):
         loads_none = previous.opname == "LOAD_CONST" and previous.argval is None and not each.is_jump_target

@@ -142,7 +142,7 @@ def test_example_prometheus_configuration_and_alerts_are_valid(tmp_path):
     shutil.copytree(PROMETHEUS_DIRECTORY, tmp_path, dirs_exist_ok=True)
     (tmp_path / "viewer-token").write_text("token")
     output = subprocess.check_output(["promtool", "check", "config", tmp_path / "prometheus.yml"], text=True)
-    assert "7 rules found" in output
+    assert "8 rules found" in output
 
 
 def test_openapi_description_has_every_endpoint_and_schema(client):

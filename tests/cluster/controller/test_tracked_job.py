@@ -134,3 +134,14 @@ def test_job_that_rejects_most_of_a_partition_is_unhealthy():
     status = job.build_status(0, "", 0)
     assert (status.condition, status.dead_letter_count) == ("unhealthy", 37)
     assert status.reason.startswith("Source 'events', partition 'a': 98% are malformed.\nRecords rejected: 37.")
+
+
+def test_job_that_drops_a_large_share_as_late_is_unhealthy():
+    job = TrackedJob(RECORD, 1, 0)
+    receive_summary(job, 0, late_shares={"count": 0.02}, watermark_delays=("Source 'catalog' holds it back.",))
+    status = job.build_status(0, "", 0)
+    assert (status.condition, status.reason) == ("running", "Source 'catalog' holds it back.")
+    receive_summary(job, 1, late_shares={"count": 0.3})
+    status = job.build_status(0, "", 1)
+    assert (status.condition, status.late_record_share) == ("unhealthy", 0.3)
+    assert status.reason.startswith("Window 'count' dropped 30% of its recent records as late.")

@@ -30,6 +30,7 @@ JOB_METRICS: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "freshness_seconds": ("Age of the oldest uncovered event or unpublished output.", lambda job: job.freshness_s),
     "freshness_target_seconds": ("The job's freshness target.", lambda job: job.freshness_target_s),
     "watermark_lag_seconds": ("Age of the oldest watermark.", lambda job: job.watermark_lag_s),
+    "late_records_ratio": ("Share of recent records that a window dropped.", lambda job: job.late_record_share),
     "dead_letters_total": ("Rejected records.", lambda job: job.dead_letter_count),
     "source_records_per_second": ("Arrival rate at the job's sources.", lambda job: job.source_rate),
     "backlog_records": ("Unread source records.", lambda job: job.backlog),

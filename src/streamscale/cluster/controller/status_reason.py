@@ -7,6 +7,7 @@ from streamscale.cluster.api import JobDetail
 from streamscale.cluster.records import JobSummary
 from streamscale.graph.spec import JobGraph
 
+_MAX_LATE_SHARE = 0.1  # also in deploy/prometheus/alerts.yml
 # The constraints that keep an operator from getting faster.
 _LIMITS = (
     "max_parallelism",
@@ -24,6 +25,12 @@ def describe_input_warnings(summary: JobSummary) -> Iterator[str]:
     for name, operator in summary.metrics.operators.items() if summary.metrics else ():
         if operator.source_warning:
             yield f"Source {name!r}, {operator.source_warning}."
+    for name, share in summary.late_shares.items():
+        if share > _MAX_LATE_SHARE:
+            yield (
+                f"Window {name!r} dropped {share:.0%} of its recent records as late. "
+                "Check the producers' clocks, or raise the source's max_delay_s or idle_timeout_s."
+            )
 
 
 def describe_missing_output(graph: JobGraph, parallelism: Parallelism, summary: JobSummary) -> Iterator[str]:
@@ -32,6 +39,7 @@ def describe_missing_output(graph: JobGraph, parallelism: Parallelism, summary: 
         source = summary.metrics.operators.get(name) if summary.metrics else None
         if source and source.subtask_count == parallelism.get(graph.group_names[name]) and not source.partition_count:
             yield f"Source {name!r} has found no input to follow. For files, check its directory and name pattern."
+    yield from summary.watermark_delays
     if summary.dead_letter_count:
         yield f"Records rejected: {summary.dead_letter_count:,}. See `streamscale read {summary.name} --dead-letters`."
 

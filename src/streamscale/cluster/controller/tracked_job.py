@@ -256,6 +256,7 @@ class TrackedJob:
             autoscaling=get_autoscaling_mode(self.record.settings),
             dead_letter_count=self.summary.dead_letter_count if self.summary else None,
             watermark_lag_s=self.summary.watermark_lag_s if self.summary and self.is_active else None,
+            late_record_share=max(self.summary.late_shares.values(), default=0.0) if self.summary else None,
             has_input_warning=bool(warnings),
             state_bytes={
                 operator.name: self._state_bytes[operator.name]

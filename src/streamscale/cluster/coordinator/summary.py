@@ -26,6 +26,7 @@ def build_summary(
     rescale = state.rescale.record if isinstance(state, WithRescale) else context.rescale
     if rescale and last_rescale and rescale.rescale_id == last_rescale.rescale_id:
         rescale = None
+    epochs = state.attempt.epochs if isinstance(state, WithAttempt) else None
     return JobSummary(
         name=context.name,
         time_s=now_s,
@@ -46,6 +47,8 @@ def build_summary(
         last_rescale=last_rescale,
         failed_nodes=tuple(sorted(retries.select_avoided_nodes(now_s))),
         watermark_lag_s=_get_watermark_lag_s(context, state, now_s),
+        watermark_delays=tuple(epochs.watermarks.describe_delays()) if epochs else (),
+        late_shares=epochs.late_records.get_late_shares() if epochs else {},
         dead_letter_count=committed.output_counts.get(DEAD_LETTER_OUTPUT, 0),
         events=context.events.get_events(now_s),
     )

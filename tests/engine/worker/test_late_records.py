@@ -1,0 +1,28 @@
+import pytest
+
+from streamscale import Job
+from streamscale.cluster.coordinator.late_records import LateRecordTracker
+from streamscale.engine.protocol import EpochDone
+from tests.support.workers import ListSource
+
+
+def test_share_of_late_records_is_measured_over_all_workers_and_decays(start_workers):
+    records = []
+
+    def build_job():
+        job = Job("job", key_groups=8)
+        events = job.source("events", ListSource({"events": records}))
+        events.window("count", size_s=1, state=int, add=lambda count, _: count + 1, result=lambda _, count: count).sink(
+            "out"
+        )
+        return job
+
+    harness, tracker = start_workers(build_job), LateRecordTracker()
+    harness.checkpoint(watermark_ms=5000)
+    records += [(key, 0 if key < 30 else 9000, None) for key in range(100)]
+    harness.checkpoint(watermark_ms=5000)
+    for report in harness.get_events(EpochDone):
+        tracker.add_report(report, span_s=0)
+    assert tracker.get_late_shares() == {"count": pytest.approx(0.3)}
+    tracker.add_report(EpochDone(1, 3), span_s=300)
+    assert tracker.get_late_shares() == {}
