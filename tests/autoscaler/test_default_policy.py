@@ -78,7 +78,7 @@ def test_whole_job_policy_gives_every_group_the_same_size_in_each_rescale():
 
 
 def test_steep_fall_is_followed_within_minutes():
-    job = FluidJob(environment=Environment(), noise=0.03)
+    job = FluidJob(environment=Environment(node_startup_s=60), noise=0.03)
     job.rates = {"events": lambda time_s: 10_000 - 8000 * min(max(time_s - 600, 0) / 300, 1)}
     assert job.run_for(670).decision.reason == "A scale-down waits for the arrival rate to settle."
     decision = job.run_for(50).decision
@@ -283,7 +283,8 @@ def test_periodic_bursts_do_not_cause_a_rescale_each():
 
 
 def test_skew_that_cannot_be_rebalanced_is_sized_for():
-    job = FluidJob(environment=Environment(build_timing(60), can_rebalance=False), busiest_shares={"sessions": 0.14})
+    environment = Environment(build_timing(60), max_busy_fraction=0.98, can_rebalance=False)
+    job = FluidJob(environment=environment, busiest_shares={"sessions": 0.14})
     assert job.run_for(30).get_history("sessions") == [12]
     assert job.rebalance_count == 0
 

@@ -74,6 +74,8 @@ def test_hold_ends_with_its_job():
     assert fleet.run_for(30) == 0
 
 
-@pytest.mark.parametrize(("slot_count", "node_startup_s", "expected_slots"), [(20, 90, 0), (70, 90, 4), (70, 1, 0)])
-def test_only_a_large_cluster_with_slow_nodes_holds_a_spare_node(slot_count, node_startup_s, expected_slots):
+@pytest.mark.parametrize(
+    ("slot_count", "node_startup_s", "expected_slots"), [(20, 90, 0), (50, 120, 4), (50, 0, 0), (70, 0, 4)]
+)
+def test_only_a_large_cluster_holds_a_spare_node(slot_count, node_startup_s, expected_slots):
     assert Fleet(slot_count, node_startup_s).run_for(300) == expected_slots

@@ -6,9 +6,9 @@ import statistics
 import msgspec
 
 BINS_PER_DAY = 144
-# A past day is comparable if today's multiple of it varied by at most SIMILAR_LOAD_RATIO in so many bins.
+# A past day is comparable if today's multiple of it varied by at most MAX_SHAPE_RATIO in so many bins.
 COMPARED_BIN_COUNT = 12
-SIMILAR_LOAD_RATIO = 1.2
+MAX_SHAPE_RATIO = 1.2
 
 
 class DailyPattern(msgspec.Struct, frozen=True):
@@ -46,7 +46,7 @@ def _find_past_days(peaks: tuple[float, ...]) -> tuple[tuple[int, float], ...]:
         past = peaks[start - COMPARED_BIN_COUNT : start]
         if min(past) > 0:
             ratios = [peak / past_peak for peak, past_peak in zip(peaks[-COMPARED_BIN_COUNT:], past, strict=True)]
-            has_comparable_day |= max(ratios) <= SIMILAR_LOAD_RATIO * min(ratios)
+            has_comparable_day |= max(ratios) <= MAX_SHAPE_RATIO * min(ratios)
             # A rate above that of a past day can be the lasting result of that day's rise, which will not repeat.
             days.append((start, min(ratios[-1], sum(ratios) / len(ratios), 1.0)))
     return tuple(days) if has_comparable_day else ()

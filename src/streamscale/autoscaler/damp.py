@@ -6,17 +6,18 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.config import JobConfig
-from streamscale.autoscaler.daily_pattern import SIMILAR_LOAD_RATIO
 from streamscale.autoscaler.decision import Constraint, Parallelism
 from streamscale.autoscaler.demand import get_pause_cost_s
 from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.holds import compute_budget_s
 from streamscale.autoscaler.proposal import Proposal
 from streamscale.autoscaler.size import GroupSize, JobSize
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a scale-down
-# Each recent scale-down that was undone within Timing.hold_s raises the cost of the next.
+# Each recent scale-down that was undone within Timing.undo_window_s raises the cost of the next.
 UNDONE_COST_EXPONENT = 2
+REVERSAL_LOAD_RATIO = 1.2  # a group whose load has changed by this factor may change direction at once
 SCALE_UP_REASONS: dict[Constraint, str] = {
     "schedule": "A schedule requires more subtasks of {}.",
     "backlog": "The backlog would drain too slowly through {}.",
@@ -47,8 +48,11 @@ class Damping(msgspec.Struct, frozen=True):
 def damp_sizes(
     config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, current: Parallelism, now_s: float
 ) -> tuple[Proposal, Damping]:
-    damping, groups = _track_changes(damping, size, current, now_s, config.timing.hold_s), size.groups
-    blocked = {name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s) for name in current}
+    damping, groups = _track_changes(damping, size, current, now_s, config.timing.undo_window_s), size.groups
+    budget_s = compute_budget_s(estimate.get_lead_s(config))
+    blocked = {
+        name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s, budget_s) for name in current
+    }
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
     if not small:
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
@@ -88,19 +92,23 @@ def damp_sizes(
     return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count)
 
 
-def _track_changes(damping: Damping, size: JobSize, current: Parallelism, now_s: float, hold_s: float) -> Damping:
+def _track_changes(
+    damping: Damping, size: JobSize, current: Parallelism, now_s: float, undo_window_s: float
+) -> Damping:
     changes, is_undone = {}, False
     for name, count in current.items():
         if (change := damping.changes.get(name)) is None:
             changes[name] = GroupChange(count)
         elif count != change.parallelism:
             direction = 1 if count > change.parallelism else -1
-            is_undone |= direction > 0 > change.direction and now_s - change.time_s < hold_s
+            is_undone |= direction > 0 > change.direction and now_s - change.time_s < undo_window_s
             changes[name] = GroupChange(count, direction, now_s, size.groups[name].known_load)
     if not changes:
         return damping
-    # Capacity for a window is returned on purpose.
-    is_undone &= all(group.constraint != "window_burst" for name, group in size.groups.items() if name in changes)
+    # Capacity for a window, a backlog or a spike is returned on purpose.
+    is_undone &= not size.is_catching_up and all(
+        size.groups[name].constraint not in ("window_burst", "returning_load") for name in changes
+    )
     return Damping(damping.changes | changes, time_s=now_s, undone_count=damping.undone_count + is_undone)
 
 
@@ -115,10 +123,14 @@ def _is_overloaded(group: GroupSize, load: float, parallelism: int) -> bool:
     return capacity.predict_utilization(load, parallelism) > capacity.headroom.max_busiest_utilization
 
 
-def _get_blocked_direction(config: JobConfig, change: GroupChange, group: GroupSize, now_s: float) -> int:
+def _get_blocked_direction(
+    config: JobConfig, change: GroupChange, group: GroupSize, now_s: float, budget_s: float
+) -> int:
     """Return 1 if a scale-up would undo the group's last change too soon, -1 if a scale-down would, and otherwise 0."""
-    is_recent = now_s - change.time_s < config.timing.reversal_window_s
-    is_similar = change.load / SIMILAR_LOAD_RATIO <= group.known_load <= change.load * SIMILAR_LOAD_RATIO
+    # Subtasks that a scale-up has left over, as after a backlog, are held only until they have cost budget_s.
+    age_s, surplus = now_s - change.time_s, change.parallelism / group.parallelism - 1
+    is_recent = age_s < config.timing.reversal_window_s and age_s * surplus < budget_s
+    is_similar = change.load / REVERSAL_LOAD_RATIO <= group.known_load <= change.load * REVERSAL_LOAD_RATIO
     return -change.direction if is_recent and is_similar and not _is_urgent(group, change.parallelism) else 0
 
 
@@ -178,7 +190,9 @@ def _find_scale_down_delay(
         return "A scale-down waits for a rebalance."
     trends = [source.trend for source in estimate.sources.values()]
     min_rate = MIN_SOURCE_SHARE * sum([trend.rate for trend in trends])
-    confirmation_s = MIN_MEASURED_S if config.settings.advisory else config.timing.confirmation_s
+    # Waiting is worth no more than the lateness of a scale-down that has to be undone.
+    confirmation_s = min(config.timing.confirmation_s, compute_budget_s(estimate.get_lead_s(config) + config.slack_s))
+    confirmation_s = MIN_MEASURED_S if config.settings.advisory else confirmation_s
     if any(trend.duration_s < confirmation_s and trend.rate >= min_rate for trend in trends):
         return "A scale-down waits for the arrival rate to settle."
     cost_s = 0.0 if config.settings.advisory else config.timing.rescale_cost_s + get_pause_cost_s(config, estimate)

@@ -7,9 +7,12 @@ import msgspec
 
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.timing import Timing
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
 
-# The share of its headroom that a job uses up before it is scaled up.
-BAND_SHARE = 0.4
+# A job is scaled up once it has used this share of its headroom, and at most MAX_BAND_WIDTH of its capacity.
+BAND_SHARE = 0.6
+MAX_BAND_WIDTH = 0.1
+MIN_HEADROOM = 0.03
 
 # Forward group name -> subtask count.
 Parallelism = dict[str, int]
@@ -49,6 +52,7 @@ class Environment(msgspec.Struct, frozen=True):
     timing: Timing = Timing()
     node_startup_s: float = 0.0
     slots_per_node: int = 1
+    max_busy_fraction: float = MAX_BUSY_FRACTION  # of a worker under backlog, until it has been measured
     disk_per_node_bytes: float = math.inf
     # Assumed until JobAutoscaler.record_rescale reports a measurement.
     rescale_duration_s: float = 3.0  # from the request, with nodes ready, to completion
@@ -65,16 +69,23 @@ class Headroom(msgspec.Struct, frozen=True):
     reason: str = "The job has not been measured yet."  # one sentence
     over_target_s: float = 0.0  # time over the freshness target in about the last day
     budget_s: float = 0.0  # the time over the freshness target that one day allows
+    max_busy_fraction: float = MAX_BUSY_FRACTION  # at which the job's workers saturate
 
     @property
     def max_utilization(self) -> float:
         """A group whose mean utilization is forecast to exceed it is scaled up."""
-        return self.target_utilization + BAND_SHARE * min(1 - self.target_utilization, self.target_utilization / 2)
+        target = self.target_utilization
+        return target + min(BAND_SHARE * (self.saturation - target), MAX_BAND_WIDTH * min(2 * target, 1.0))
 
     @property
     def max_busiest_utilization(self) -> float:
         """The same limit for a group's busiest subtask."""
-        return (1 + self.max_utilization) / 2
+        return max(self.saturation - (1 - BAND_SHARE) * MIN_HEADROOM, self.max_utilization)
+
+    @property
+    def saturation(self) -> float:
+        """max_busy_fraction, unless a stated utilization implies that it is higher."""
+        return min(max(self.max_busy_fraction, self.target_utilization + MIN_HEADROOM), 1.0)
 
 
 class Spike(msgspec.Struct, frozen=True, array_like=True):

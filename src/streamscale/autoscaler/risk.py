@@ -5,10 +5,11 @@ import msgspec
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Headroom, Hold, Spike
 from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.freshness_history import FreshnessHistory
 from streamscale.autoscaler.loads import compute_loads
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.source_risk import SourceRisk
-from streamscale.autoscaler.utilization import CATCH_UP_UTILIZATION, FreshnessHistory
+from streamscale.autoscaler.utilization import compute_recoverable_utilization
 
 
 class Risk(msgspec.Struct, frozen=True):
@@ -50,7 +51,7 @@ def measure_spike(config: JobConfig, risk: Risk, estimate: Estimate, headroom: H
             rate = max(rise.base_rate, source.held.rate if source.held else 0.0)
             start_times_s.append(rise.start_time_s)
         ready_load += rate * _compute_cost_s(config, estimate, name)
-    needed_slots = load / CATCH_UP_UTILIZATION
+    needed_slots = load / headroom.saturation
     missing_slots = needed_slots - ready_load / headroom.target_utilization
     if not start_times_s or missing_slots <= 0:
         return None
@@ -65,6 +66,12 @@ def list_holds(config: JobConfig, risk: Risk, estimate: Estimate, headroom: Head
             load = (held.rate - estimate.sources[name].trend.rate) * _compute_cost_s(config, estimate, name)
             slots = load / headroom.target_utilization
             holds.append(Hold(job, "job", held.kind, held.start_time_s, slots, held.expiry_time_s))
+    history = risk.freshness
+    stalls = history.late_stalls.list_held(history.time_s or 0.0)
+    if stalls and config.settings.target_utilization is None:
+        load, utilization = history.mean_load.value, compute_recoverable_utilization(config, history)[0]
+        stall, slots = max(stalls, key=lambda each: each.expiry_time_s), load / headroom.target_utilization
+        holds.append(Hold(job, "job", "stall", stall.start_time_s, slots - load / utilization, stall.expiry_time_s))
     return holds
 
 

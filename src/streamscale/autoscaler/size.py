@@ -11,11 +11,12 @@ from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
 from streamscale.autoscaler.risk import Risk
 from streamscale.autoscaler.samples import Observation
-from streamscale.autoscaler.utilization import CATCH_UP_UTILIZATION
 from streamscale.graph.fitting import count_subtasks_for_state
 
 # A backlog should be gone this many times the slack, or the pause of a rescale, after its capacity is ready.
 DRAIN_FACTOR = 10.0
+# For that, a group gets at most this multiple of its steady size, or of two subtasks.
+MAX_DRAIN_RATIO = 2.5
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -77,9 +78,9 @@ def size_job(
         drain_load = 0.0
         if drain_loads and drain_loads[name]:
             # Catching up uses the headroom too.
-            drain_load = max((current[name] + drain_loads[name]) * target / CATCH_UP_UTILIZATION - planned_load, 0.0)
+            drain_load = max((current[name] + drain_loads[name]) * target / headroom.saturation - planned_load, 0.0)
             late_load = current[name] + late_share * drain_loads[name]
-            required_load = max(required_load, late_load * headroom.max_utilization / CATCH_UP_UTILIZATION)
+            required_load = max(required_load, late_load * headroom.max_utilization / headroom.saturation)
             count = capacity.find_parallelism(planned_load + drain_load)
             constraint = "backlog" if count > steady_count else constraint
         if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:
@@ -150,8 +151,9 @@ def _compute_drain_loads(
         for name, load in compute_loads(config.graph, estimate, rates).items()
     }
     for name, capacity in capacities.items():
-        # A group gets at most twice its steady capacity, or four subtasks.
-        max_load = min(capacity.get_max_load(), 2 * max(loads[name] / capacity.headroom.target_utilization, 2))
+        max_load = min(
+            capacity.get_max_load(), MAX_DRAIN_RATIO * max(loads[name] / capacity.headroom.target_utilization, 2)
+        )
         spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
         if work_s[name] and spare_load <= 0:
             return None, 0.0

@@ -89,11 +89,10 @@ class SourceRisk(msgspec.Struct, frozen=True):
             # A job that shares a worker can use all of that worker's headroom.
             absorbed_rate = max(absorbed_rate, self.forecast_rate + (1 - utilization) / cost_s)
         time_s, rise = trend.samples[0][0], self.rise
-        # A spike ends when the rate has fallen halfway back, or when the forecast has covered it for a lead time.
-        if rise and (2 * trend.rate < rise.base_rate + rise.peak_rate or time_s - rise.time_s > lead_s):
-            rise = None
         if low_rate <= absorbed_rate * (1 + config.slack_s / lead_s):
-            return rise
+            # A spike ends when the rate has fallen halfway back, or when the forecast has covered it for a lead time.
+            has_ended = rise and (2 * trend.rate < rise.base_rate + rise.peak_rate or time_s - rise.time_s > lead_s)
+            return None if has_ended else rise
         rise = rise or Rise(time_s, self.forecast_rate, self.normal_rate.value)
         return rise._replace(time_s=time_s, peak_rate=max(rise.peak_rate, low_rate))
 

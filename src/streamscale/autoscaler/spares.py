@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import STEADY_LAG_S
 from streamscale.autoscaler.decision import Hold, Spike
 from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, Incident, IncidentHistory, RunningMean, compute_budget_s
-from streamscale.autoscaler.settings import JobSettings
+from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.autoscaler.timing import Timing
 
 NODE_LIFETIME_DAYS = 365  # the mean time until a node is lost
+# Without a spare node, the survivors restore the lost state and then move it again, however fast nodes start.
+MIN_LOSS_LATENESS_S = 60.0
 # A spike of more jobs at once is attributed to those with the largest shares.
 MAX_JOBS_PER_INCIDENT = 16
 
@@ -37,7 +39,7 @@ class SpareSizer(msgspec.Struct, frozen=True):
                 if incident.start_time_s <= last.start_time_s + node_startup_s:
                     highest = max(last, incident, key=lambda each: each.level)
                     incident = replace(highest, start_time_s=last.start_time_s, time_s=now_s)
-            lateness_s = _estimate_lateness_s(node_startup_s)
+            lateness_s = max(node_startup_s - STEADY_LAG_S, 0.0)
             history = history.add_incident(incident, mean_slots.value, lateness_s, timing, must_recur=False)
         return SpareSizer(now_s, mean_slots, history)
 
@@ -63,11 +65,11 @@ class SpareSizer(msgspec.Struct, frozen=True):
         ]
         return max(candidates, key=lambda holds: sum([hold.slots for hold in holds]), default=[])
 
-    def count_failover_slots(self, slots_per_node: int, node_startup_s: float, timing: Timing) -> int:
+    def count_failover_slots(self, slots_per_node: int, node_startup_s: float) -> int:
         """Return the slots of one node if the budget of a lost node pays for them until the next loss, and else 0."""
         mean_slots = self.mean_slots.value
-        losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * timing.day_s)
-        budget_slot_s = mean_slots * compute_budget_s(_estimate_lateness_s(node_startup_s), MAX_RECURRENCE_COUNT)
+        losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * DAY_S)
+        budget_slot_s = mean_slots * compute_budget_s(max(node_startup_s, MIN_LOSS_LATENESS_S), MAX_RECURRENCE_COUNT)
         return slots_per_node if slots_per_node <= budget_slot_s * losses_per_s else 0
 
 
@@ -75,11 +77,6 @@ def uses_spare_slots(settings: JobSettings) -> bool:
     """A job with a stated utilization has its own headroom, and one that is not rescaled cannot use the pool."""
     is_autoscaled = settings.policy in ("default", "whole-job") and not (settings.advisory or settings.paused)
     return is_autoscaled and settings.target_utilization is None
-
-
-def _estimate_lateness_s(node_startup_s: float) -> float:
-    """Return the lateness that spare slots avoid."""
-    return max(node_startup_s - STEADY_LAG_S, 0.0)
 
 
 def _sum_missing_slots(spikes: JobSpikes) -> float:

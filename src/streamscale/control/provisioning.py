@@ -7,6 +7,7 @@ import msgspec
 from streamscale.autoscaler.decision import Hold
 from streamscale.control.actions import Plan
 from streamscale.control.cycle import Cycle
+from streamscale.control.node_requests import RequestLimiter
 from streamscale.control.spares import SparePool
 from streamscale.control.views import ClusterSettings, NodeView
 
@@ -35,6 +36,7 @@ class Provisioner:
     def __init__(self) -> None:
         self.spare_pool = SparePool()
         self.spare_status = SpareStatus()
+        self._request_limiter = RequestLimiter()
         self._retained_until_s: dict[str, float] = {}  # by node ID
 
     def retain_node(self, node_id: str, settings: ClusterSettings, needed_at_s: float) -> None:
@@ -54,7 +56,8 @@ class Provisioner:
         self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}
         pool.update_target(cycle.jobs, settings, now_s)
 
-        request_count += new_node_count
+        postponed_count = self._request_limiter.count_postponed_nodes(cycle.jobs, settings, now_s)
+        request_count += max(new_node_count - postponed_count, 0)
         while len(nodes) + request_count < settings.min_nodes or (
             sum(spare_slots.values()) < pool.target_slots and len(nodes) + request_count < settings.max_nodes
         ):

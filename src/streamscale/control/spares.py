@@ -33,7 +33,7 @@ class SparePool:
         startup_s, timing = settings.node_startup_s, settings.policy_timing
         self.sizer = self.sizer.add_demand(now_s, demand_slots, spikes, startup_s, timing)
         self.holds = self.sizer.list_holds(now_s, reserved_slots)
-        failover_slots = self.sizer.count_failover_slots(settings.node_capacity.slot_count, startup_s, timing)
+        failover_slots = self.sizer.count_failover_slots(settings.node_capacity.slot_count, startup_s)
         # A spike and the loss of a node rarely coincide, so they share the slots.
         targets = (
             (0.0, "No risk is worth the cost of spare slots."),

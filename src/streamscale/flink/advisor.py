@@ -23,11 +23,13 @@ ASSUMED_RESTART_PAUSE_CURVE_S = 15.0
 ASSUMED_RESCALE_DURATION_CURVE_S = 45.0
 # Three times Flink's default metrics.fetcher.update-interval.
 MAX_METRICS_AGE_S = 30.0
+FLINK_MAX_BUSY_FRACTION = 0.98  # of a subtask under backlog
 
 
 def build_environment(time_scale: float, interval_s: float, disk_per_slot_bytes: float = math.inf) -> Environment:
     return Environment(
         timing=build_timing(time_scale),
+        max_busy_fraction=FLINK_MAX_BUSY_FRACTION,
         disk_per_node_bytes=disk_per_slot_bytes,
         rescale_duration_s=ASSUMED_RESCALE_DURATION_CURVE_S / time_scale + interval_s,
         rescale_pause_s=ASSUMED_RESTART_PAUSE_CURVE_S / time_scale,

@@ -8,7 +8,7 @@ import numpy as np
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import PolicyName
-from streamscale.flink.advisor import build_environment
+from streamscale.flink.advisor import FLINK_MAX_BUSY_FRACTION, build_environment
 from streamscale.flink.fitting import Limits, fit_decision
 from streamscale.flink.responses import Vertex
 from streamscale.flink.topology import Topology as FlinkTopology
@@ -21,7 +21,6 @@ from streamscale.scenario.simulator.metrics import MetricsCollector
 from streamscale.scenario.simulator.topology import Topology
 from streamscale.scenario.sizing import size_for_start
 
-FLINK_MAX_BUSY_FRACTION = 0.98  # of a subtask under backlog
 TIMELINE_LENGTH = 200
 
 

@@ -1,0 +1,46 @@
+"""Requests the nodes for an unforecast scale-up in steps, since most bursts end before any node has started."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from streamscale.autoscaler.holds import compute_budget_s
+from streamscale.control.job import ManagedJob
+from streamscale.control.views import ClusterSettings
+
+# A job gets the nodes for this multiple of its size at once. It exceeds MAX_DRAIN_RATIO: a backlog is certain.
+INITIAL_GROWTH_RATIO = 3.0
+
+
+class _Growth(NamedTuple):
+    start_time_s: float
+    base_slots: float
+
+
+class RequestLimiter:
+    """A node that turns out to be unnecessary costs its start-up, and one that is requested late costs lateness.
+
+    Each second for which a scale-up lasts pays for as many start-ups as one second of lateness is worth. The job's
+    nodes therefore grow exponentially: they double every 7 s if nodes start in 90 s.
+    """
+
+    def __init__(self) -> None:
+        self._growths: dict[str, _Growth] = {}  # by job name
+
+    def count_postponed_nodes(self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float) -> int:
+        """Return how many of the nodes that urgent scale-ups need are not requested yet. Call it in every cycle."""
+        slots_per_node, cost_s = settings.node_capacity.slot_count, max(settings.node_startup_s, settings.min_billing_s)
+        growths, postponed_slots = {}, 0.0
+        for name, job in jobs.items():
+            if job.decision and job.decision.is_urgent:
+                base_slots = max(sum(job.parallelism.values()), slots_per_node)
+                growths[name] = growth = self._growths.get(name) or _Growth(now_s, base_slots)
+                needed_slots = sum(job.decision.get_parallelism().values())
+                initial_slots = INITIAL_GROWTH_RATIO * growth.base_slots
+                budget_s = compute_budget_s(now_s - growth.start_time_s)
+                if needed_slots > initial_slots and budget_s < cost_s * math.log(needed_slots / initial_slots):
+                    postponed_slots += needed_slots - initial_slots * math.exp(budget_s / cost_s)
+            elif name in self._growths and job.view.pending_placement:
+                growths[name] = self._growths[name]
+        self._growths = growths
+        return int(postponed_slots / slots_per_node)
