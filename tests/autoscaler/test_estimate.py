@@ -104,3 +104,8 @@ def test_growing_state_is_split_before_it_fills_a_disk():
     while job.time_s < 6000:
         job.gauges = {"sessions": {"state_bytes": (state_bytes := int(15e6 * job.time_s))}}
         assert state_bytes / job.run_for(5).parallelism["sessions"] < 30e9
+
+
+def test_hot_key_is_named_while_a_scale_down_is_pending():
+    row = create_job(hot_key_shares={"sessions": 1.0}).run_for(5).get_explanations()["sessions"]
+    assert (row.recommended_parallelism, row.detail) == (10, "key viewer-7 alone fills a subtask")

@@ -85,6 +85,14 @@ class JobAutoscaler:
             if config.settings.policy == "flink-rules":
                 self._flink_policy.add_observation(observation, estimate.get_lag_s() > config.slack_s)
 
+    def observe_freshness(self, time_s: float, freshness_s: float) -> None:
+        """Count the time over the freshness target of a job that may report no metrics, as when it fails."""
+        if time_s == self._risk.freshness.time_s:
+            return
+        metrics = JobMetrics(time_s, 0, 0, {}, freshness_s=freshness_s)
+        self._risk = update_risk(self._config, self._risk, self._estimate, self._estimate, metrics, self._headroom)
+        self._headroom = replace(self._headroom, over_target_s=self._risk.freshness.over_target_s)
+
     def make_decision(
         self, now_s: float, parallelism: Parallelism, is_rescaling: bool = False, slot_limit: float = math.inf
     ) -> Decision:
@@ -175,15 +183,14 @@ class JobAutoscaler:
     def _build_decision(self, now_s: float, size: JobSize, proposal: Proposal) -> Decision:
         groups = reserve_slots(size, proposal, self._parallelism, self._measured_groups)
         for name, group in groups.items():
-            if group.constraint != "demand":
-                detail = describe_constraint(
-                    self._config.graph.groups[name],
-                    group.constraint,
-                    size.groups[name],
-                    self._estimate,
-                    self._observation,
-                )
-                groups[name] = replace(group, detail=detail)
+            constraint, group_size = group.constraint, size.groups[name]
+            # The cause of a lag matters more than a scale-down that is pending.
+            if constraint == "damping" and group_size.constraint in ("hot_key", "partition_backlog"):
+                constraint = group_size.constraint
+            if constraint != "demand":
+                forward_group = self._config.graph.groups[name]
+                detail = describe_constraint(forward_group, constraint, group_size, self._estimate, self._observation)
+                groups[name] = replace(group, constraint=constraint, detail=detail)
         return Decision(
             now_s,
             "rescale" if proposal.parallelism != self._parallelism or proposal.rebalance_groups else "hold",

@@ -7,7 +7,7 @@ from collections import Counter
 import structlog
 from msgspec.structs import replace
 
-from streamscale.autoscaler.decision import Decision, Hold, OperatorExplanation
+from streamscale.autoscaler.decision import Decision, Headroom, Hold, OperatorExplanation
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.api import JobStatus, TimelinePoint
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
@@ -69,6 +69,9 @@ class AutoscalingDriver:
         self.loop.remove_job(name)
         self._job_node_ids.pop(name, None)
 
+    def get_headroom(self, name: str) -> Headroom | None:
+        return self.loop.jobs[name].autoscaler.get_headroom() if name in self.loop.jobs else None
+
     def explain_job(self, name: str) -> list[OperatorExplanation]:
         decision = self.get_decision(name)
         rows = self.loop.jobs[name].autoscaler.explain_decision(decision) if decision else []
@@ -103,7 +106,10 @@ class AutoscalingDriver:
                 self.loop.evaluate_job(job.name, metrics, now_s)
             outcome = self.loop.get_outcome(job.name) if job.placement else None
             load_slots = sum([group.load_slots for group in outcome.decision.groups.values()]) if outcome else None
-            point = TimelinePoint.from_status(now_s, self.build_status(job, now_s), job.parallelism, load_slots)
+            status, managed = self.build_status(job, now_s), self.loop.jobs.get(job.name)
+            if managed and job.summary and status.is_over_target:
+                managed.autoscaler.observe_freshness(job.summary.time_s, job.summary.freshness_s or 0.0)
+            point = TimelinePoint.from_status(now_s, status, job.parallelism, load_slots)
             self._archive.records[job.name].timeline.add_point(point)
 
     def resolve_ended_requests(self, job: TrackedJob) -> None:

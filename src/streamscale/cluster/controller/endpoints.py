@@ -154,7 +154,7 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         version=job.record.version,
         rolled_back_to=job.record.origin.rolled_back_to,
         busy_fractions={name: operator.max_busy_fraction for name, operator in metrics.items()},
-        headroom=decision.headroom if decision else None,
+        headroom=leader.driver.get_headroom(name),
         spare_reason=leader.driver.loop.spare_status.reason,
         holds=leader.driver.list_holds(name),
     )
