@@ -22,14 +22,8 @@ from streamscale.engine.operators.asynchronous import (
 )
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.batch_state import BatchState, build_schema
-from streamscale.engine.operators.keyed import (
-    BatchKeyedOperator,
-    RecordFunction,
-    RecordKeyedOperator,
-    State,
-    TimerFunction,
-    TimerOperator,
-)
+from streamscale.engine.operators.key_calls import RecordFunction, State, TimerFunction
+from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOperator, TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy

@@ -13,7 +13,7 @@ from streamscale.engine.connectors.base import (
 )
 from streamscale.engine.context import JobContext, get_context
 from streamscale.engine.operators.batch_state import BatchState
-from streamscale.engine.operators.keyed import KeyContext
+from streamscale.engine.operators.key_calls import KeyContext
 from streamscale.engine.operators.window import Window
 
 __all__ = [

@@ -29,6 +29,7 @@ class StoreCluster:
         self.catalog = SegmentCatalog()
         self.owners = np.arange(KEY_GROUP_COUNT) % WORKER_COUNT
         self.epoch = 0
+        self.uses_patches = False  # whether payloads are PatchedValues that change by small edits
         self.object_indexes = itertools.count()
         self.upload_probability = 1.0  # that background uploads finish before the next checkpoint
         self.uploads_allowed = threading.Event()
@@ -66,19 +67,26 @@ class StoreCluster:
         self.epoch += 1
         for store, store_keys in self.route_keys(keys):
             store.begin_epoch(self.epoch)
+            # These values are requested before they are rewritten, moved or rolled back.
+            store.request_values(*hash_keys(store_keys[::2]), self.epoch + 3)
             rows, is_new = store.find_rows(*hash_keys(store_keys))
             assert is_new.tolist() == [key not in self.expected for key in store_keys.tolist()]
             states = [self.expected.get(key, (0, b"", b"")) for key in store_keys.tolist()]
-            assert read_states(store, rows) == states
+            assert self.read_states(store, rows) == states
             columns = [self.random.integers(1000, size=len(rows)).tolist()]
             store.write("key", rows, store_keys)
             store.write("due", rows, columns[0])
             for column_index, column in enumerate(["payload", "name"], start=1):
                 values = [state[column_index] for state in states]
                 rewritten = np.flatnonzero(is_new | (self.random.random(len(rows)) < rewrite_fraction))
-                for index in rewritten:
-                    values[index] = self.random.bytes(payload_bytes or self.random.choice([0, 5, 13, 14, 80, 120]))
-                store.write_bytes(column, rows[rewritten], [values[index] for index in rewritten])
+                if self.uses_patches and column == "payload":
+                    for index in rewritten:
+                        values[index] = edit_value(values[index], self.random)
+                    store.open_patched_values(column, rows).write_values(values)
+                else:
+                    for index in rewritten:
+                        values[index] = self.random.bytes(payload_bytes or self.random.choice([0, 5, 13, 14, 80, 120]))
+                    store.write_bytes(column, rows[rewritten], [values[index] for index in rewritten])
                 columns.append(values)
             self.expected.update(zip(store_keys.tolist(), zip(*columns, strict=True), strict=True))
             is_deleted = self.random.random(len(rows)) < delete_fraction
@@ -184,12 +192,23 @@ class StoreCluster:
     def verify_state(self, due_limit=1000):
         for store, keys in self.route_keys(list(self.expected)):
             rows = store.find_due_rows("due", due_limit).rows
-            actual = dict(zip(store.read("key", rows).tolist(), read_states(store, rows), strict=True))
+            actual = dict(zip(store.read("key", rows).tolist(), self.read_states(store, rows), strict=True))
             expected = {key: self.expected[key] for key in keys.tolist()}
             assert len(actual) == len(rows)
             assert actual == {key: state for key, state in expected.items() if state[0] <= due_limit}
             expected_bytes = sum(88 + len(payload) + len(name) for _, payload, name in expected.values())
-            assert store.get_key_group_bytes().sum() == expected_bytes
+            if self.uses_patches:
+                assert expected_bytes / 1.5 <= store.get_key_group_bytes().sum() <= 4 * expected_bytes
+            else:
+                assert store.get_key_group_bytes().sum() == expected_bytes
+
+    def read_states(self, store, rows):
+        payloads = (
+            store.open_patched_values("payload", rows).values
+            if self.uses_patches
+            else store.read_bytes("payload", rows)
+        )
+        return list(zip(store.read("due", rows).tolist(), payloads, store.read_bytes("name", rows), strict=True))
 
     def get_live_bytes(self):
         return sum(store.get_key_group_bytes().sum() for store in self.stores)
@@ -198,6 +217,12 @@ class StoreCluster:
         return sum(path.stat().st_size for path in self.directory.glob(f"node/{pattern}/**/*") if path.is_file())
 
 
-def read_states(store, rows):
-    columns = store.read("due", rows).tolist(), store.read_bytes("payload", rows), store.read_bytes("name", rows)
-    return list(zip(*columns, strict=True))
+def edit_value(value, random):
+    """Replace, insert, delete or repeat a few short ranges. Some results are equal to value, and some unrelated."""
+    if not value or random.random() < 0.05:
+        return random.bytes(random.choice([0, 10, 90, 400, 400, 900]))
+    for _ in range(random.integers(3)):
+        start = random.choice([0, len(value), random.integers(len(value) + 1)])
+        inserted = random.bytes(random.choice([0, 1, 30])) if random.random() < 0.8 else value[5:45]
+        value = value[:start] + inserted + value[start + random.choice([0, 1, 20]) :]
+    return value

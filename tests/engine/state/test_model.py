@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from streamscale.engine.state import patched_values, patches
 from tests.engine.state.cluster import KEY_GROUP_COUNT, WORKER_COUNT
 
 
@@ -73,7 +74,25 @@ def test_random_history_matches_a_dictionary(cluster, may_skip_prefetch, has_sma
     random = cluster.random
     cluster.upload_probability = 0.4
     options = {"rewrite_fraction": random.choice([0, 0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
-    workload = random.choice([6, 30, 200]), options
+    run_history(cluster, (random.choice([6, 30, 200]), options), may_skip_prefetch)
+
+
+@pytest.mark.parametrize("cluster", range(100, 106), indirect=True)
+def test_random_history_of_patched_values_matches_a_dictionary(cluster, monkeypatch):
+    monkeypatch.setattr(patched_values, "MIN_PATCHED_BYTES", 100)
+    monkeypatch.setattr("streamscale.engine.state.store.MIN_PATCHED_BYTES", 100)
+    monkeypatch.setattr(patched_values, "_MIN_LEVEL_BYTES", 10)
+    monkeypatch.setattr(patches, "_PROBE_BYTES", 8)
+    cluster.uses_patches, cluster.upload_probability = True, 0.4
+    options = {"rewrite_fraction": 0.8, "delete_fraction": cluster.random.choice([0, 0.1])}
+    run_history(cluster, (cluster.random.choice([30, 100]), options), may_skip_prefetch=cluster.random.random() < 0.5)
+    assert sum(store._table.live_row_count for store in cluster.stores) > len(cluster.expected)
+    cluster.run_checkpoint(range(300), delete_fraction=1)
+    assert cluster.get_live_bytes() == 0
+
+
+def run_history(cluster, workload, may_skip_prefetch):
+    random = cluster.random
     cluster.run_checkpoint(range(random.choice([0, 300])))
     for _ in range(10):
         run_checkpoints(cluster, workload, random.integers(8))

@@ -12,6 +12,7 @@ from streamscale.engine.batch import Array, build_keys
 from streamscale.engine.columns import convert_exactly
 from streamscale.engine.encoding import encode_value
 from streamscale.engine.grouping import Grouping, group_identities
+from streamscale.engine.state.patched_values import PatchedValues
 from streamscale.errors import InvalidInputError
 from streamscale.graph.key_groups import hash_keys, mix_integers
 
@@ -48,6 +49,7 @@ class BatchState:
         self._schema = operator.schema
         self._rows = rows
         self._grouping = grouping
+        self._patched_values: dict[str, PatchedValues] = {}  # by column
         self.is_deleted = np.zeros(len(rows), bool)
         self.keys = keys
         # For each record of the batch, the index of its key in keys.
@@ -110,6 +112,20 @@ class BatchState:
     def __exit__(self, *exception: object) -> None:
         if np.count_nonzero(self.is_deleted):
             self._store.delete(self._rows[self.is_deleted])
+
+
+def read_patched_values(state: BatchState, name: str) -> list[bytes]:
+    """Return a bytes column that is stored as PatchedValues."""
+    if name not in state._patched_values:
+        state._patched_values[name] = state._store.open_patched_values(name, state._rows)
+    return state._patched_values[name].values
+
+
+def write_patched_values(state: BatchState, name: str, values: list[bytes]) -> None:
+    """Store the changed ones of the values of all keys."""
+    read_patched_values(state, name)
+    state._patched_values.pop(name).write_values(values)
+    state._operator.max_written_bytes = max(state._operator.max_written_bytes, sum(map(len, values)))
 
 
 def compute_identities(keys: Array, window_ends_ms: Array | None) -> tuple[Array, Array]:

@@ -12,14 +12,14 @@ from msgspec import inspect
 
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_value
-from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState
+from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import has_class_fields
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged, list_nested_types
 
-_VALUE_COLUMN = "value"
-VALUE_SCHEMA = {_VALUE_COLUMN: BYTES_TYPE}
+VALUE_COLUMN = "value"
+VALUE_SCHEMA = {VALUE_COLUMN: BYTES_TYPE}
 
 # _MARKER, whether the value is tagged, and the length of JobProgram.dropped_state.
 _HEADER = struct.Struct("<c?H")
@@ -39,10 +39,10 @@ class ValueCodec:
 
     def read_values(self, state: BatchState) -> list[Any]:
         """Return the value of each key; None if it has none."""
-        return self.decode_values(state[_VALUE_COLUMN])
+        return self.decode_values(read_patched_values(state, VALUE_COLUMN))
 
     def write_values(self, state: BatchState, values: list[Any]) -> None:
-        state[_VALUE_COLUMN] = self.encode_values(values)
+        write_patched_values(state, VALUE_COLUMN, self.encode_values(values))
 
     def decode_values(self, contents: list[bytes]) -> list[Any]:
         decode, prefix = self._decode, self._prefix

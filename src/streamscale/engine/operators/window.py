@@ -1,6 +1,5 @@
 """Tumbling event-time windows."""
 
-import copy
 from abc import abstractmethod
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -12,6 +11,7 @@ from numpy.typing import ArrayLike
 from streamscale.engine.batch import Array, Batch, Key
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
+from streamscale.engine.operators.key_calls import KeyContext, create_key_calls
 from streamscale.engine.operators.stateless import REJECTED, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
@@ -125,26 +125,25 @@ class RecordWindowOperator(WindowOperator):
     ) -> None:
         super().__init__(size_ms, VALUE_SCHEMA)
         self._create_state = create_state
-        # A call that raises must not have modified the state.
-        self._add = add if on_error == "fail" else lambda value, record: add(copy.deepcopy(value), record)
+        self._add = add
         self._result = result
         self._codec = codec
         self.on_error = on_error
 
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
-        values, add = self._codec.read_values(state), self._add
+        contexts = list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
+        calls, add = create_key_calls(self.on_error, self._codec, state, contexts, records, step), self._add_record
         inputs = zip(records.batch.to_records(), state.key_indexes.tolist(), strict=True)
         for index, (record, key_index) in step.track_progress(inputs):
-            try:
-                value = add(self._create_state() if values[key_index] is None else values[key_index], record)
-                if value is None:
-                    raise TypeError("the window's add function returned None; expected the new state")
-                values[key_index] = value
-            except Exception as error:
-                step.reject_record(error, self.on_error, records, index, record)
-        self._codec.write_values(state, values)
+            calls.call_function(add, key_index, index, record)
+        calls.write_state(lambda: self._codec.write_values(state, [context.state for context in contexts]))
         if step.dead_letters:
-            state.delete(np.array([value is None for value in values]))
+            state.delete(np.array([context.state is None for context in contexts]))
+
+    def _add_record(self, record: Any, context: KeyContext[Any]) -> None:
+        context.state = self._add(self._create_state() if context.state is None else context.state, record)
+        if context.state is None:
+            raise TypeError("the window's add function returned None; expected the new state")
 
     def _build_results(
         self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep

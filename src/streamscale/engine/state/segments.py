@@ -4,7 +4,8 @@ Layout: header, a RowPacking for each class of rows, one index entry per key gro
 packed rows by key group and class, the values. The index has a checksum for each key group's rows, and each row has
 one for each of its values. Any subset can therefore be read and verified alone.
 
-Version 1 has one class of rows, which are not packed.
+Version 1 has one class of rows, which are not packed. Version 2 has the layout of version 3, but none of the rows of
+patched_values.py, which its readers would ignore.
 """
 
 import struct
@@ -32,11 +33,11 @@ UNCHANGED = -1
 _UNCHANGED_REFERENCE = view_opaque(np.array([(0, UNCHANGED, 0, 0)], VALUE_REFERENCE))
 
 _MAGIC = b"SSSG"
-_VERSION = 2
+_VERSION = 3
 # Magic, version, layout fingerprint, since_epoch, epoch, number of index entries.
 _HEADER = struct.Struct("<4sIQIII")
 # By version. Rows in which no value changed form their own class, because all of their references are equal.
-_CLASS_COUNTS = {1: 1, 2: 2}
+_CLASS_COUNTS = {1: 1, 2: 2, 3: 2}
 _INDEX_ENTRIES = {
     version: np.dtype([("key_group", "<u2"), ("row_counts", "<u4", (class_count,)), ("checksum", "<u8")])
     for version, class_count in _CLASS_COUNTS.items()

@@ -22,6 +22,7 @@ from streamscale.engine.state.exports import copy_rows, plan_handover_exports
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import LIVE, TOMBSTONE, RowLayout, Rows, get_field_name
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
+from streamscale.engine.state.patched_values import MIN_PATCHED_BYTES, PatchedValues, find_patch_rows
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
 from streamscale.engine.state.table import DueRows, RowTable
@@ -55,6 +56,7 @@ class StateStore:
         self.prefetched_bytes = 0
         self._operator = operator
         self._layout = RowLayout(schema, key_group_count)
+        self._int64_columns = [column for column, dtype in schema.items() if np.dtype(dtype) == np.int64]
         # Files of an earlier process are never read: local state is only a cache of the checkpoint store.
         self._directory = directory / f"{operator}-{secrets.token_hex(4)}"
         self._background = BackgroundIo(object_store, wake)
@@ -97,7 +99,7 @@ class StateStore:
 
     def request_values(self, hashes: Hashes, tags: Hashes, epoch: int) -> list[Future[Any]]:
         """Start the reads of a later epoch, whose identities may repeat. wake() follows the completion of each."""
-        records = self._table.get_records(np.unique(self._table.index.find_rows(hashes, tags)[0]))
+        records = self._table.get_records(self._add_patch_rows(np.unique(self._table.index.find_rows(hashes, tags)[0])))
         return [
             future
             for name, value_log in self._table.value_logs.items()
@@ -128,8 +130,18 @@ class StateStore:
             self._table.cache_rows(rows)
         return rows, is_new
 
+    def find_auxiliary_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
+        """Like find_rows, for identities that are not keys. find_due_rows never returns these rows."""
+        rows, is_new = self.find_rows(hashes, tags)
+        for column in self._int64_columns:
+            self.write(column, rows[is_new], _NEVER)
+        return rows
+
+    def open_patched_values(self, column: str, rows: Rows) -> PatchedValues:
+        return PatchedValues(self, self._table, column, rows)
+
     def measure_values(self, hashes: Hashes, tags: Hashes) -> NDArray[np.int64]:
-        """Return the stored bytes of each key, without creating a row."""
+        """Return the stored bytes of each key, without creating a row. Patches change them by half at most."""
         return self._layout.compute_sizes(self._table.get_records(self._table.find_rows(hashes, tags)))
 
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
@@ -154,6 +166,7 @@ class StateStore:
                 self._run_task(self._reclaim_disk_space())
 
     def delete(self, rows: Rows) -> None:
+        rows = self._add_patch_rows(rows)
         self._undo_log.stamp_rows(rows, self._epoch)
         hashes, tags = self._table.read_field("hash", rows), self._table.read_field("tag", rows)
         self._table.reset_rows(rows, hashes, tags, self._epoch, TOMBSTONE)
@@ -289,6 +302,12 @@ class StateStore:
         for value_log in self._table.value_logs.values():
             value_log.close()
         shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _add_patch_rows(self, rows: Rows) -> Rows:
+        if self.max_value_bytes < MIN_PATCHED_BYTES:
+            return rows
+        levels = find_patch_rows(self._table, self._table.get_records(rows))
+        return np.concatenate([rows, *(patch_rows for _, patch_rows in levels)])
 
     def _load_restored_rows(
         self, owned: KeyGroupMask, epoch: int, segments: list[tuple[SegmentRef, KeyGroupMask]]

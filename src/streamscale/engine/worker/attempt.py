@@ -16,6 +16,7 @@ from streamscale.engine.protocol import CheckpointRequest, Commit, Deploy, Epoch
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import FIRST_EPOCH, Executor
+from streamscale.engine.worker.lookahead import list_blocked_operators
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
@@ -181,10 +182,10 @@ class Attempt:
             return min(background_due_s, self._timer.resume_at_s)
         if not self._environment.setups.are_finished(self.plan.operators):
             return background_due_s
-        loading_indexes = [index for index, store in self._environment.stores.items() if store.is_loading]
+        blocked_indexes = list_blocked_operators(self._environment, self.tasks)
         if start_s >= self._publisher.get_due_time_s():
             self._publish_next(start_s)
-        elif (task := self.tasks.pop_ready(start_s, loading_indexes)) is None:
+        elif (task := self.tasks.pop_ready(start_s, blocked_indexes)) is None:
             return min(background_due_s, self._publisher.get_due_time_s())
         elif isinstance(task, SendHandoverTask):
             self._executor.send_handover(task)

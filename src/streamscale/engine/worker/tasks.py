@@ -3,7 +3,9 @@
 import time
 from collections import defaultdict, deque
 from collections.abc import Container
+from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import DeadLetter
@@ -52,6 +54,7 @@ class Inbox:
     local_batches: list[OrderedBatch] = field(default_factory=list)
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
+    value_reads: list[Future[Any]] | None = None  # see lookahead.py
 
 
 @dataclass(slots=True)
@@ -137,6 +140,11 @@ class TaskQueue:
 
     def count_queued_tasks(self, operator_index: int) -> int:
         return len(self._queues[operator_index])
+
+    def list_epochs_with_input(self, operator_index: int) -> list[int]:
+        """Return the operator's queued epochs whose input is complete, in order."""
+        tasks = [task for task in self._queues[operator_index] if isinstance(task, ProcessTask)]
+        return [task.epoch.command.epoch for task in tasks if self._is_ready(task, 0.0)]
 
     def receive_message(self, message: OperatorInput) -> None:
         inbox = self.inboxes[message.epoch, message.operator_index]

@@ -1,0 +1,40 @@
+"""During a restore, requests the values of each epoch once its input has arrived, so that no task waits for a read."""
+
+from concurrent.futures import Future
+from typing import Any
+
+from streamscale.engine.batch import Batch, concatenate_batches
+from streamscale.engine.exchange.messages import decode_chunks
+from streamscale.engine.operators.base import StatefulOperator
+from streamscale.engine.operators.batch_state import compute_identities
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.tasks import Inbox, TaskQueue
+
+
+def list_blocked_operators(environment: WorkerEnvironment, tasks: TaskQueue) -> list[int]:
+    """Start the reads of new input. Return the indexes of the operators whose next epoch lacks rows or values."""
+    blocked_indexes = []
+    for index, store in environment.stores.items():
+        if store.is_loading:
+            blocked_indexes.append(index)
+        elif store.has_remote_values() and (epochs := tasks.list_epochs_with_input(index)):
+            for epoch in epochs:
+                if (inbox := tasks.inboxes[epoch, index]).value_reads is None:
+                    inbox.value_reads = _request_values(environment, index, epoch, inbox)
+            pending_reads = tasks.inboxes[epochs[0], index].value_reads
+            while pending_reads and pending_reads[-1].done():
+                pending_reads.pop()
+            if pending_reads:
+                blocked_indexes.append(index)
+    return blocked_indexes
+
+
+def _request_values(environment: WorkerEnvironment, index: int, epoch: int, inbox: Inbox) -> list[Future[Any]]:
+    operator = environment.job.vertices[index].implementation
+    assert isinstance(operator, StatefulOperator)
+    inputs = [*inbox.local_batches, *decode_chunks(inbox.chunks, index)]
+    batches = [Batch(records.batch.keys, records.batch.times_ms, {}) for records in inputs]
+    if not batches:
+        return []
+    batch = concatenate_batches(batches)
+    return operator.store.request_values(*compute_identities(batch.keys, operator.compute_window_ends_ms(batch)), epoch)
