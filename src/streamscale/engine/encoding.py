@@ -68,7 +68,7 @@ def _pickle_value(value: Any) -> bytes:
     pickler.fast = True
     try:
         pickler.dump(value)
-    except (pickle.PicklingError, AttributeError, TypeError, ValueError) as error:
+    except (pickle.PicklingError, AttributeError, TypeError, ValueError, RecursionError) as error:
         raise TypeError(f"cannot pass a record to the next operator: {error}") from error
     return stream.getvalue()
 

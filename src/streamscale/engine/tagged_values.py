@@ -111,14 +111,18 @@ def list_nested_types(values: list[Any]) -> list[list[type]]:
     levels = []
     while values:
         levels.append(types := list(map(type, values)))
-        distinct_types = set(types)
-        elements: list[Any] = []
-        for value_type in sorted(distinct_types - SCALAR_TYPES, key=id):
-            containers = values if len(distinct_types) == 1 else [each for each in values if type(each) is value_type]
-            for get_elements in _find_element_getters(value_type):
-                elements += chain.from_iterable(map(get_elements, containers))
-        values = elements
+        values = list_elements(values, set(types))
     return levels
+
+
+def list_elements(values: list[Any], distinct_types: set[type]) -> list[Any]:
+    """Return the elements of those values that are containers. distinct_types are the types of all values."""
+    elements: list[Any] = []
+    for value_type in sorted(distinct_types - SCALAR_TYPES, key=id):
+        containers = values if len(distinct_types) == 1 else [each for each in values if type(each) is value_type]
+        for get_elements in _find_element_getters(value_type):
+            elements += chain.from_iterable(map(get_elements, containers))
+    return elements
 
 
 def get_attributes(instance: Any) -> dict[str, Any] | None:

@@ -2,7 +2,7 @@ import numpy as np
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.coordinator.measurements import JobMeasurements
-from streamscale.engine.protocol import KeyGroupLoad, MetricsReport
+from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, OriginReport, StartEpoch
 from streamscale.graph.assignment import Slot
 from tests.cluster.coordinator.simulation.worker import GRAPH
 
@@ -25,6 +25,16 @@ def test_merged_metrics_cover_one_generation_and_show_the_oldest_report():
     operators = measurements.merge_metrics(1, 2, now_s=10).operators
     assert operators == {"count": OperatorMetrics(subtask_count=2, age_s=6.5)}
     assert measurements.merge_metrics(2, 2, now_s=10) is None
+
+
+def test_records_in_flight_count_as_backlog_until_their_epoch_completes():
+    measurements, backlogs = JobMeasurements({}, None), []
+    add_metrics(measurements, "a", 0, events=OperatorMetrics(1, records_in=1000, backlog=5, partition_count=1))
+    for epoch, (generation, record_count) in enumerate([(0, 700), (1, 100), (1, 900), (1, 50)]):
+        report = EpochDone(1, epoch, origins={"events": OriginReport(total_count=record_count)})
+        measurements.add_processed_records(StartEpoch(1, epoch, generation, False), report)
+        backlogs.append(measurements.merge_metrics(1, 1, now_s=0).operators["events"].backlog)
+    assert backlogs == [1005, 905, 5, 5]
 
 
 def test_state_is_assumed_uniform_until_it_is_reported():

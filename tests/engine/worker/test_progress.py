@@ -31,6 +31,34 @@ def test_long_batch_reports_its_completed_records(start_workers):
     assert harness.get_events(Progress, operator="slow")
 
 
+def yield_slowly(*_):
+    for index in range(4):
+        time.sleep(0.06)
+        yield index
+
+
+def set_timer(_record, context):
+    context.timer_ms = 5
+
+
+@pytest.mark.parametrize(
+    "add_operator",
+    [
+        lambda stream: stream.flat_map("slow", yield_slowly),
+        lambda stream: stream.process("slow", yield_slowly, state=int),
+        lambda stream: stream.process("slow", yield_slowly, state=int, on_error="dead_letter"),
+        lambda stream: stream.process("slow", set_timer, state=int, on_timer=yield_slowly),
+    ],
+)
+def test_generator_reports_progress_while_it_yields(start_workers, add_operator):
+    harness = start_workers(define_job(events := [], add_operator), parallelism=1)
+    harness.checkpoint()
+    events.append(("a", 0, 0))
+    harness.checkpoint(watermark_ms=5)
+    assert harness.output["output"] == {"a": [0, 1, 2, 3]}
+    assert len(harness.get_events(Progress, operator="slow")) >= 3
+
+
 def test_blocked_call_sends_no_report_and_its_operator_can_be_read(start_workers):
     def observe_silence(_record):
         event_count = len(harness.events)

@@ -45,8 +45,9 @@ class SizeBounds:
                 decayed_load = _MEMORY_DECAY * self._memory_loads.get(name, 0.0)
                 self._memory_loads[name] = max(origin.memory_load / origin.total_count, decayed_load)
         if self.is_retrying:
-            doubling_s = _DOUBLING_S if self._retry_limit < self._slow_growth_limit else self._slow_doubling_s
-            self._retry_limit *= 2 ** (min(span_s, _DOUBLING_S) / doubling_s)
+            limit, span_s = self._retry_limit, min(span_s, _DOUBLING_S)
+            fast_limit = min(self._slow_growth_limit, limit * 2 ** (span_s / _DOUBLING_S))
+            self._retry_limit = max(fast_limit, limit * 2 ** (span_s / self._slow_doubling_s))
 
     def record_checkpoint_start(self) -> None:
         self._output_load = 0.0

@@ -111,7 +111,7 @@ class AsyncMapOperator:
         batch.future.result()
         if batch.totals.completed_count < len(batch.results):
             raise RuntimeError("the function cancelled the task that called it")
-        return build_output(batch.records, batch.results, self._result_kind, batch.step)
+        return build_output(batch.records, batch.results, self._result_kind, batch.step, self.on_error)
 
     async def _run_batch(self, batch: CallBatch, inputs: Iterator[tuple[int, Any]]) -> None:
         """Start up to batch.concurrency tasks that share inputs, each when a task of an earlier batch has ended."""

@@ -9,6 +9,7 @@ from typing import Any, Literal
 import numpy as np
 
 from streamscale.engine.batch import Batch
+from streamscale.engine.nesting import find_nesting_errors
 from streamscale.engine.operators.base import Operator
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
@@ -39,7 +40,7 @@ class RecordMapOperator(Operator):
         results = call_per_record(call, records, step, self.on_error)
         if inspect.iscoroutine(results[0]):
             raise TypeError("the function returned a coroutine; define it with `async def`")
-        return build_output(records, results, self._result_kind, step)
+        return build_output(records, results, self._result_kind, step, self.on_error)
 
 
 def call_per_record(
@@ -62,7 +63,11 @@ def call_per_record(
 
 
 def build_output(
-    records: OrderedBatch, results: list[Any], result_kind: ResultKind, step: OperatorStep
+    records: OrderedBatch,
+    results: list[Any],
+    result_kind: ResultKind,
+    step: OperatorStep,
+    on_error: ErrorPolicy = "fail",
 ) -> OrderedBatch:
     """Turn the results of a per-record function, one for each of records, into the operator's output."""
     if result_kind == "filter":
@@ -71,15 +76,23 @@ def build_output(
         is_kept = np.frombuffer(bytes(map(truth, results)), bool)
         return records.order_output(records.batch.take(is_kept), step.operator_index)
     if result_kind == "map":
-        if not step.dead_letters:
+        if not (step.dead_letters or (on_error != "fail" and find_nesting_errors(results))):
             return records.order_output(records.batch.with_records(results), step.operator_index)
         indexes = [index for index, result in enumerate(results) if result is not REJECTED]
-        return order_emitted(records, indexes, [results[index] for index in indexes], step)
+        return order_emitted(records, indexes, [results[index] for index in indexes], step, on_error)
     indexes = [index for index, emitted in enumerate(results) if emitted is not REJECTED for _ in emitted]
     flattened = [record for emitted in results if emitted is not REJECTED for record in emitted]
-    return order_emitted(records, indexes, flattened, step)
+    return order_emitted(records, indexes, flattened, step, on_error)
 
 
-def order_emitted(inputs: OrderedBatch, indexes: list[int], emitted: list[Any], step: OperatorStep) -> OrderedBatch:
+def order_emitted(
+    inputs: OrderedBatch, indexes: list[int], emitted: list[Any], step: OperatorStep, on_error: ErrorPolicy = "fail"
+) -> OrderedBatch:
     """emitted[i] derives from inputs[indexes[i]]."""
+    if on_error != "fail" and (errors := find_nesting_errors(emitted)):
+        errors, input_records = {indexes[index]: error for index, error in errors.items()}, inputs.batch.to_records()
+        for index, error in errors.items():
+            step.reject_record(error, on_error, inputs, index, input_records[index])
+        emitted = [record for index, record in zip(indexes, emitted, strict=True) if index not in errors]
+        indexes = [index for index in indexes if index not in errors]
     return inputs.order_output(inputs.batch.select().take(indexes).with_records(emitted), step.operator_index)

@@ -1,0 +1,44 @@
+"""Finds records that are nested too deeply to be serialized, while the call that created them is still known."""
+
+from typing import Any
+
+from streamscale.engine.encoding import copy_value, encode_json_lines
+from streamscale.engine.tagged_values import decode_tagged, encode_tagged, list_elements
+
+# Every encoder reaches this depth. Beyond it, the limit depends on the types and on the interpreter.
+_SAFE_DEPTH = 100
+# Stands for the frames and containers that the later encoders have in addition.
+_MARGIN_DEPTH = 20
+# From this depth on an object is visited once per level, since a cycle would multiply the elements.
+_DEDUPLICATED_DEPTH = 4
+
+
+def find_nesting_errors(values: list[Any]) -> dict[int, Exception]:
+    """Return the error of each value that an edge or a sink would fail on for its depth, by index."""
+    if not _exceeds_safe_depth(values):
+        return {}
+    return {
+        index: RecursionError("the function's result is nested too deeply to be serialized")
+        for index, value in enumerate(values)
+        if _exceeds_safe_depth([value]) and not _is_serializable(value)
+    }
+
+
+def _exceeds_safe_depth(values: list[Any]) -> bool:
+    for depth in range(_SAFE_DEPTH):
+        if not (values := list_elements(values, set(map(type, values)))):
+            return False
+        if depth >= _DEDUPLICATED_DEPTH:
+            values = list(dict(zip(map(id, values), values, strict=True)).values())
+    return True
+
+
+def _is_serializable(value: Any) -> bool:
+    for _ in range(_MARGIN_DEPTH):
+        value = [value]
+    try:
+        # The tuple and None select the encoders' recursive paths, as another record of the batch may.
+        encode_json_lines([decode_tagged(encode_tagged((copy_value(value),))), None])
+    except (RecursionError, TypeError):
+        return False
+    return True
