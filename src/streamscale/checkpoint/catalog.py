@@ -6,17 +6,23 @@ Sets of key groups are Python integers with one bit per key group, so an interse
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import lru_cache, reduce
 from itertools import chain, groupby
+from operator import attrgetter, or_
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.graph.assignment import KeyGroupMask
 
 # Fully superseded entries are removed when the entries have grown by this factor. Queries skip them until then.
 _PRUNE_GROWTH_FACTOR = 1.5
+# A worker's deltas often list the same key groups. Sharing their integers saves CPU time and up to 2 kB for each.
+_CACHED_KEY_GROUP_LIST_COUNT = 8192
+_MAX_SHIFTED_KEY_GROUP_COUNT = 8  # more are packed faster by NumPy
+
+_get_sort_key = attrgetter("info.epoch", "info.operator")
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -28,8 +34,21 @@ class _Entry(msgspec.Struct, gc=False):
 class _Bucket:
     """An operator's segments with the same since_epoch and epoch, to which the supersede rule applies alike."""
 
+    epoch: int
     entries: list[_Entry]
     live_bits: int  # the key groups for which no later segment supersedes these
+    is_pruned: bool = True  # every entry has a live key group
+
+    def supersede_key_groups(self, bits: int) -> None:
+        if bits := bits & self.live_bits:
+            self.live_bits, self.is_pruned = self.live_bits ^ bits, False
+
+    def select_entries(self, bits: int) -> list[_Entry]:
+        """Return the entries that are live for any key group of bits."""
+        bits &= self.live_bits
+        if self.is_pruned and bits == self.live_bits:
+            return self.entries
+        return [entry for entry in self.entries if entry.key_group_bits & bits] if bits else []
 
 
 class SegmentCatalog:
@@ -47,12 +66,14 @@ class SegmentCatalog:
         A compaction that was uploaded in the background has an earlier epoch than its checkpoint.
         """
         for (epoch, operator), checkpoint_segments in groupby(sorted(segments, key=_get_sort_key), _get_sort_key):
-            added = defaultdict[int, _Bucket](lambda: _Bucket([], 0))
+            entries = defaultdict[int, list[_Entry]](list)  # by since_epoch
             for segment in checkpoint_segments:
-                bucket, bits = added[segment.info.since_epoch], _pack_key_groups(segment.info.get_key_groups())
-                bucket.entries.append(_Entry(segment, bits))
-                bucket.live_bits |= bits
-                self._additions_before_pruning -= 1
+                entries[segment.info.since_epoch].append(_Entry(segment, _pack_key_groups(segment.info.key_groups)))
+            self._additions_before_pruning -= sum(map(len, entries.values()))
+            added = {
+                since_epoch: _Bucket(epoch, each, reduce(or_, [entry.key_group_bits for entry in each]))
+                for since_epoch, each in entries.items()
+            }
             buckets = self._buckets.setdefault(operator, {})
             _remove_superseded(buckets, added, epoch)
             for since_epoch, bucket in added.items():
@@ -67,13 +88,14 @@ class SegmentCatalog:
 
     def select_segments(self, operator: str, key_groups: KeyGroupMask, after_epoch: int = 0) -> list[SegmentRef]:
         """Return the segments later than after_epoch that are live for any of key_groups, oldest first."""
-        return [entry.segment for entry in self._select_entries(operator, key_groups, after_epoch)]
+        bits, buckets = _pack_mask(key_groups), self._sort_buckets(operator, after_epoch)
+        return [entry.segment for bucket in buckets for entry in bucket.select_entries(bits)]
 
     def select_live_masks(self, operator: str, key_groups: KeyGroupMask) -> list[tuple[SegmentRef, KeyGroupMask]]:
         """Return the result of select_segments, each with the subset of key_groups for which it is live."""
         return [
             (entry.segment, _unpack_mask(entry.key_group_bits, len(key_groups)))
-            for entry in self._select_entries(operator, key_groups, 0)
+            for entry in self._intersect_entries(operator, key_groups)
         ]
 
     def select_live_fractions(
@@ -81,7 +103,7 @@ class SegmentCatalog:
     ) -> tuple[list[tuple[SegmentRef, float]], KeyGroupMask]:
         """Like select_live_masks, with each mask as a fraction of its segment's key groups. Also return their union."""
         fractions, union_bits = [], 0
-        for entry in self._select_entries(operator, key_groups, 0):
+        for entry in self._intersect_entries(operator, key_groups):
             fractions.append((entry.segment, entry.key_group_bits.bit_count() / entry.segment.info.key_group_count))
             union_bits |= entry.key_group_bits
         return fractions, _unpack_mask(union_bits, len(key_groups))
@@ -93,23 +115,26 @@ class SegmentCatalog:
     def _iterate_buckets(self, operator: str) -> Iterator[_Bucket]:
         return chain.from_iterable(self._buckets.get(operator, {}).values())
 
-    def _select_entries(self, operator: str, key_groups: KeyGroupMask, after_epoch: int) -> list[_Entry]:
+    def _sort_buckets(self, operator: str, after_epoch: int) -> list[_Bucket]:
+        buckets = [bucket for bucket in self._iterate_buckets(operator) if bucket.epoch > after_epoch]
+        return sorted(buckets, key=attrgetter("epoch"))
+
+    def _intersect_entries(self, operator: str, key_groups: KeyGroupMask) -> list[_Entry]:
         bits = _pack_mask(key_groups)
-        selected = [
+        return [
             _Entry(entry.segment, common_bits)
-            for bucket in self._iterate_buckets(operator)
-            if (live_bits := bucket.live_bits & bits) and bucket.entries[0].segment.info.epoch > after_epoch
+            for bucket in self._sort_buckets(operator, 0)
+            if (live_bits := bucket.live_bits & bits)
             for entry in bucket.entries
             if (common_bits := entry.key_group_bits & live_bits)
         ]
-        return sorted(selected, key=lambda entry: entry.segment.info.epoch)
 
     def _prune_entries(self) -> list[SegmentRef]:
         """Remove the fully superseded entries, and return the segments of the others."""
         segments: list[SegmentRef] = []
         for bucket in chain.from_iterable(map(self._iterate_buckets, self._buckets)):
-            bucket.entries = [entry for entry in bucket.entries if entry.key_group_bits & bucket.live_bits]
-            segments += (entry.segment for entry in bucket.entries)
+            bucket.entries, bucket.is_pruned = bucket.select_entries(bucket.live_bits), True
+            segments += [entry.segment for entry in bucket.entries]
         self._additions_before_pruning = (_PRUNE_GROWTH_FACTOR - 1) * len(segments)
         return segments
 
@@ -122,22 +147,22 @@ def _remove_superseded(buckets: dict[int, list[_Bucket]], added: dict[int, _Buck
         longer_bits = superseded_bits
         if since_epoch in added:
             superseded_bits |= added[since_epoch].live_bits
-            added[since_epoch].live_bits &= ~longer_bits
+            added[since_epoch].supersede_key_groups(longer_bits)
         if since_epoch in buckets:
             for bucket in buckets[since_epoch]:
-                if (bucket_epoch := bucket.entries[0].segment.info.epoch) <= epoch:
-                    bucket.live_bits &= ~(superseded_bits if bucket_epoch < epoch else longer_bits)
+                if bucket.epoch <= epoch:
+                    bucket.supersede_key_groups(superseded_bits if bucket.epoch < epoch else longer_bits)
             buckets[since_epoch] = [bucket for bucket in buckets[since_epoch] if bucket.live_bits]
             if not buckets[since_epoch]:
                 del buckets[since_epoch]
 
 
-def _get_sort_key(segment: SegmentRef) -> tuple[int, str]:
-    return segment.info.epoch, segment.info.operator
-
-
-def _pack_key_groups(key_groups: NDArray[np.uint16]) -> int:
-    mask = np.zeros(int(key_groups.max(initial=0)) + 1, bool)
+@lru_cache(_CACHED_KEY_GROUP_LIST_COUNT)
+def _pack_key_groups(encoded: bytes) -> int:
+    key_groups = np.frombuffer(encoded, "<u2")
+    if len(key_groups) <= _MAX_SHIFTED_KEY_GROUP_COUNT:
+        return reduce(or_, [1 << key_group for key_group in key_groups.tolist()] or [0])
+    mask = np.zeros(int(key_groups.max()) + 1, bool)
     mask[key_groups] = True
     return _pack_mask(mask)
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.checkpoint.references import SegmentRef, concatenate_key_groups
+from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.balancing import find_moved_key_groups
@@ -61,10 +61,17 @@ def _match_loaders(
     segments: list[SegmentRef], loaders: NDArray[np.int64]
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the distinct (segment index, loader of one of its key groups) pairs, in ascending order."""
-    key_groups, counts = concatenate_key_groups(segments)
-    slot_ids, slot_count = loaders[key_groups], max(1, loaders.max() + 1)
-    pairs = slot_ids + np.repeat(np.arange(len(segments)) * slot_count, counts)
-    # Most segments have one loader, so dropping consecutive duplicates leaves little to sort.
-    pairs = pairs[slot_ids != _NO_LOADER]
-    indexes, slot_ids = np.divmod(np.unique(pairs[np.diff(pairs, prepend=-1) != 0]), slot_count)
-    return indexes, slot_ids
+    # Most of a worker's segments list the same key groups, so each distinct list is matched once.
+    list_indexes: dict[bytes, int] = {}
+    segment_lists = np.array(
+        [list_indexes.setdefault(segment.info.key_groups, len(list_indexes)) for segment in segments], np.int64
+    )
+    slot_ids, slot_count = loaders[np.frombuffer(b"".join(list_indexes), "<u2")], max(1, loaders.max() + 1)
+    list_starts = np.arange(len(list_indexes) + 1) * slot_count
+    pairs = slot_ids + np.repeat(list_starts[:-1], [len(each) // 2 for each in list_indexes])
+    pairs = np.sort(pairs[slot_ids != _NO_LOADER])
+    pairs = pairs[np.diff(pairs, prepend=-1) != 0]
+    bounds = pairs.searchsorted(list_starts)
+    counts = np.diff(bounds)[segment_lists]
+    pair_indexes = np.arange(counts.sum()) + np.repeat(bounds[segment_lists] - counts.cumsum() + counts, counts)
+    return np.repeat(np.arange(len(segments)), counts), pairs[pair_indexes] % slot_count
