@@ -8,7 +8,7 @@ import msgspec
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.checkpoint.references import OutputInfo, SegmentInfo
-from streamscale.engine.protocol import Deploy, EpochDone, MetricsReport, WorkerCommand
+from streamscale.engine.protocol import Deploy, EpochDone, Failed, MetricsReport, WorkerCommand
 from streamscale.engine.worker.config import WorkerHello
 from streamscale.transport.endpoints import adopt_socket
 
@@ -33,6 +33,8 @@ def run_worker(config, agent_socket):
         command = msgspec.msgpack.decode(frame, type=WorkerCommand)
         if isinstance(command, Deploy):
             event = MetricsReport(command.attempt, 1, {"map": OperatorMetrics(subtask_count=1, records_in=10)})
+        elif config.program.source_code == "fail":
+            event = Failed(command.attempt - 1, "a late report of the previous attempt", is_persistent=True)
         else:
             actions[config.program.source_code]()
             content = f"{config.job_name}/{config.slot.index}".encode()

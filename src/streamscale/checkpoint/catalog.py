@@ -161,7 +161,7 @@ def _remove_superseded(buckets: dict[int, list[_Bucket]], added: dict[int, _Buck
 def _pack_key_groups(encoded: bytes) -> int:
     key_groups = np.frombuffer(encoded, "<u2")
     if len(key_groups) <= _MAX_SHIFTED_KEY_GROUP_COUNT:
-        return reduce(or_, [1 << key_group for key_group in key_groups.tolist()] or [0])
+        return sum([1 << int(key_group) for key_group in set(key_groups.tolist())])
     mask = np.zeros(int(key_groups.max()) + 1, bool)
     mask[key_groups] = True
     return _pack_mask(mask)

@@ -15,7 +15,7 @@ from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand, WorkerE
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
 HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.
@@ -110,6 +110,7 @@ class WorkersSet(msgspec.Struct, tag=True, array_like=True):
     request_id: int
     addresses: dict[int, str]
     refusal: str = ""
+    deployed_attempts: dict[int, int] = {}  # by slot index: the attempt of the latest Deploy, if the worker had one
 
 
 class RelayedEvent(msgspec.Struct, tag=True, array_like=True):

@@ -48,8 +48,16 @@ class Message(msgspec.Struct, tag=True, omit_defaults=True):
     attempt: int
 
 
+class DeployDelta(msgspec.Struct, array_like=True):
+    """A Deploy's assignment, relative to one that the worker has run."""
+
+    base_attempt: int
+    base_generation: int
+    change: AssignmentChange
+
+
 class Deploy(Message):
-    """Start an attempt from the committed checkpoint at epoch (0 for a new job). It has no reply.
+    """Start an attempt from the committed checkpoint at epoch (0 for a new job).
 
     The worker discards uncommitted changes and any prefetch, keeps the local key groups that it still
     owns, and restores the others lazily. StartEpoch(epoch + 1) may follow at once.
@@ -67,6 +75,8 @@ class Deploy(Message):
     lazy_restore: bool = True
     lineage: Lineage = Lineage()
     partition_states: PartitionStates = {}
+    # With it, assignment is empty, and addresses omits the workers that have run the base.
+    delta: DeployDelta | None = None
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
@@ -239,6 +249,10 @@ class SourceBacklog(Message):
     max_unread_count: int = 0
 
 
+class DeployRequest(Message):
+    """The worker lacks the base of Deploy.delta. The attempt's other messages wait for a Deploy without one."""
+
+
 class Prefetched(Message):
     generation: int
     epoch: int
@@ -309,6 +323,7 @@ class Failed(Message):
 WorkerEvent = (
     EpochDone
     | SourceBacklog
+    | DeployRequest
     | Prefetched
     | Published
     | CheckpointRequest

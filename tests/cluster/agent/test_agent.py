@@ -171,6 +171,18 @@ async def test_workers_survive_a_reconnection_and_stale_commands(start_agent):
         assert coordinator.list_events("job", Failed) == []
 
 
+async def test_late_failure_replaces_a_worker_only_in_the_next_attempt(start_agent):
+    async with start_agent() as coordinator:
+        first_reply = await coordinator.set_workers("job", action="fail")
+        assert first_reply.deployed_attempts == {}
+        coordinator.start_checkpoint("job")
+        await coordinator.wait_for_event("job", Failed)
+        rescale_reply = await coordinator.set_workers("job", (0, 1), action="fail")
+        assert (rescale_reply.addresses[0], rescale_reply.deployed_attempts) == (first_reply.addresses[0], {0: 1})
+        next_reply = await coordinator.set_workers("job", action="fail", attempt=2)
+        assert next_reply.addresses != first_reply.addresses and next_reply.deployed_attempts == {}
+
+
 @pytest.mark.parametrize(
     ("action", "options", "expected_texts"),
     [

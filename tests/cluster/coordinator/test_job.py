@@ -312,12 +312,13 @@ def test_recovery_leaves_a_node_that_keeps_refusing_its_surviving_workers(cluste
 
 def test_recovery_leaves_one_of_two_nodes_that_cannot_reach_each_other(cluster, monkeypatch):
     make_progress, attempt = ModelWorker.make_progress, cluster.summary.attempt
+    address = cluster.get_workers()[Slot("b", 0)].address
 
     def fail_across_partition(worker):
         if not worker._assignment or not {"a", "b"} <= get_node_ids(worker._assignment.placement):
             make_progress(worker)
         elif worker._slot.node_id == "a":
-            worker._emit(Failed(worker.attempt, "the connection timed out", unreachable_address="b:0"))
+            worker._emit(Failed(worker.attempt, "the connection timed out", unreachable_address=address))
 
     monkeypatch.setattr(ModelWorker, "make_progress", fail_across_partition)
     cluster.run_until(lambda: cluster.summary.attempt > attempt and cluster.summary.state == "running")

@@ -18,7 +18,7 @@ def cluster():
 
 
 def report_unreachable(cluster, sender_id, receiver_id):
-    cluster.agents[sender_id]._send_event(0, PeerUnreachable(0, f"{receiver_id}:0"))
+    cluster.agents[sender_id]._send_event(0, PeerUnreachable(0, cluster.agents[receiver_id].workers[0].address))
 
 
 def wait_for_recovery(cluster):

@@ -45,6 +45,9 @@ class Worker:
     has_failed: bool = False
     account: WorkerAccount = field(default_factory=WorkerAccount)
 
+    def is_in_attempt(self, attempt: int) -> bool:
+        return self.is_deployed and self.attempt == attempt
+
 
 @dataclass(eq=False)
 class _Job:
@@ -135,7 +138,7 @@ class Node:
             # The coordinator is told about a missing worker by the Failed event of its exit.
             if (worker := job.workers.get(slot_index)) is None:
                 continue
-            if isinstance(command, Deploy):
+            if isinstance(command, Deploy) and not worker.is_in_attempt(command.attempt):
                 worker.attempt, worker.is_deployed = command.attempt, True
                 self._bundler.cancel_checkpoints(job.name, slot_index)
             elif isinstance(command, StartEpoch) and command.is_checkpoint and not command.is_leaving:
@@ -164,7 +167,7 @@ class Node:
         is_request = command.request_id != 0
         for worker in list(job.workers.values()):
             spec = command.workers.get(worker.slot_index)
-            if spec is None or (is_request and not _is_reusable(worker, command.program, spec.min_attempt)):
+            if spec is None or (is_request and not _is_reusable(worker, command, spec.min_attempt)):
                 self._remove_worker(job, worker)
         for slot_index, spec in command.workers.items():
             if is_request and slot_index not in job.workers:
@@ -180,7 +183,8 @@ class Node:
             await worker.process.start_finished.wait()
         refusal = next((self._describe_exit(worker) for worker in workers if worker.process.exit), "")
         addresses = {} if refusal else {worker.slot_index: worker.process.address for worker in workers}
-        link.send_event(WorkersSet(command.job, command.attempt, command.request_id, addresses, refusal))
+        attempts = {worker.slot_index: worker.attempt for worker in workers if worker.is_deployed}
+        link.send_event(WorkersSet(command.job, command.attempt, command.request_id, addresses, refusal, attempts))
 
     def _add_worker(self, job: _Job, slot_index: int, program: ProgramRef, attempt: int) -> None:
         process = self._launcher.create_process(job.name, lambda event: self._handle_event(job, worker, event))
@@ -253,6 +257,7 @@ class Node:
         return job_name in self._jobs and self._latest_attempts[job_name] == attempt
 
 
-def _is_reusable(worker: Worker, program: ProgramRef | None, min_attempt: int) -> bool:
-    is_healthy = not worker.has_failed and not worker.process.is_killed
-    return is_healthy and worker.program == program and worker.attempt >= min_attempt
+def _is_reusable(worker: Worker, command: SetWorkers, min_attempt: int) -> bool:
+    # A failure can be reported after the next attempt has adopted the worker. Replacing it would end that attempt.
+    is_healthy = not worker.process.is_killed and (not worker.has_failed or worker.is_in_attempt(command.attempt))
+    return is_healthy and worker.program == command.program and worker.attempt >= min_attempt

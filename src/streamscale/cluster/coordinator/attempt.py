@@ -3,38 +3,30 @@
 import math
 from collections import deque
 from collections.abc import Collection
-from typing import NamedTuple
 
 import msgspec
 
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, RescaleRecord
-from streamscale.checkpoint.references import OutputRef, SegmentRef
+from streamscale.cluster.coordinator import attempt_phases as phases
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.deploys import Deployer, PreviousAttempt, build_deploy
 from streamscale.cluster.coordinator.epochs import CheckpointDraft, EpochTracker
 from streamscale.cluster.coordinator.measurements import LOAD_REPORT_INTERVAL_S
 from streamscale.cluster.coordinator.publication import (
     PublicationQueue,
     distribute_parts,
 )
-from streamscale.cluster.coordinator.segment_distribution import distribute_segments
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
-from streamscale.engine.protocol import CancelPrefetch, Commit, Deploy, EpochDone, SourceBacklog, StartEpoch
+from streamscale.engine.protocol import CancelPrefetch, Commit, EpochDone, SourceBacklog, StartEpoch
 from streamscale.graph.assignment import Assignment, Slot
 
 STALL_REPORT_DELAY_S = 10.0
 
 
-class _Switch(NamedTuple):
-    """A prefetched generation that takes over after the next checkpoint epoch."""
-
-    assignment: Assignment
-    handover_since_epoch: int
-
-
 class Attempt:
     """Create it once the attempt is committed and all of its workers listen."""
 
-    def __init__(self, context: JobContext, lazy_restore: bool, now_s: float) -> None:
+    def __init__(self, context: JobContext, previous: PreviousAttempt, lazy_restore: bool, now_s: float) -> None:
         committed = context.committed
         self.assignment = context.deployment.assignment  # of the latest epoch
         self.epochs = EpochTracker(context.record.graph, committed, now_s)
@@ -43,20 +35,14 @@ class Attempt:
         # The latest checkpoint that is committed, or that needed no commit because nothing changed.
         self.durable_epoch = committed.epoch
         self.last_checkpoint_epoch = committed.epoch  # the latest that was started
-        self.is_stopping = False  # no epoch starts after the next checkpoint
-        # The first checkpoint of a new generation. It and all later ones wait for commit_switch.
-        self.switch_checkpoint: CheckpointDraft | None = None
-        self._is_rescaling = False  # suspends new base segments and the admission of partitions
-        self._switch: _Switch | None = None
+        self.phase: phases.Phase = phases.Steady()
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context
         self._publications = PublicationQueue()
         self._logged_published_epoch = 0
-        self._submitted_generation = self.assignment.generation
         self._committed_epoch = committed.epoch
         self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
         self._uncommitted_checkpoint_count = 0
-        self._has_leaving_workers = False
         self._loads_due_s = now_s
         self._backlogs: dict[str, SourceBacklog] = {}  # by node ID
         self._adopt_assignment(self.assignment)
@@ -64,11 +50,10 @@ class Attempt:
         context.pacer.start_attempt()
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
-        segments = {slot: list[SegmentRef]() for slot in self.slots} | distribute_segments(context, self.assignment)
-        for slot in sorted({slot for slot, _ in parts}):
-            unpublished = [output for holder, output in parts if holder == slot]
-            self._deploy_workers({slot: segments.pop(slot)}, unpublished, lazy_restore)
-        self._deploy_workers(segments, [], lazy_restore)
+        deploy = build_deploy(context, self.assignment, self.epochs.partitions)
+        deploy.lazy_restore = lazy_restore
+        self._deployer: Deployer | None = Deployer(context, deploy, parts)  # until the first checkpoint
+        self._deployer.deploy_workers(previous)
         if parts:
             self._publications.add_parts(parts)
             self._announce_commit()
@@ -76,6 +61,10 @@ class Attempt:
     @property
     def has_checkpoint(self) -> bool:
         return self.durable_epoch > self.restored_epoch
+
+    @property
+    def is_stopping(self) -> bool:
+        return isinstance(self.phase, phases.Draining)
 
     def is_stopped(self) -> bool:
         return self.is_stopping and self.durable_epoch == self.epochs.started_epoch
@@ -90,33 +79,34 @@ class Attempt:
         return self._recipients.keys()
 
     def is_ready_for_rescale(self) -> bool:
-        return self.has_checkpoint and self._committed_assignment is self.assignment and not self._has_leaving_workers
+        return self.has_checkpoint and isinstance(self.phase, phases.Steady)
 
     def is_stalled(self) -> bool:
         """Return whether a worker is retrying a request to a store or a sink."""
         return bool(self._stall_reasons)
 
     def stop_after_checkpoint(self) -> None:
-        self.is_stopping = True
+        self.phase = phases.Draining()
 
     def prepare_rescale(self, target: Assignment) -> None:
-        self._is_rescaling = True
-        self._deploy_workers({slot: [] for slot in target.get_slots() - self.slots}, [])
+        self.phase = phases.Preparing()
+        if new_slots := target.get_slots() - self.slots:
+            deploy = build_deploy(self._context, self.assignment, self.epochs.partitions)
+            self._context.workers.send_segments(deploy, {slot: [] for slot in new_slots})
 
     def cancel_rescale(self) -> None:
         """Undo prepare_rescale."""
         self._context.workers.broadcast_command(self._recipients, CancelPrefetch(self._context.attempt))
-        self._is_rescaling = False
+        self.phase = phases.Steady()
         self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in self.slots}
 
     def schedule_switch(self, target: Assignment, handover_since_epoch: int) -> None:
-        self._switch = _Switch(target, handover_since_epoch)
+        self.phase = phases.SwitchScheduled(target, handover_since_epoch)
 
     def commit_switch(self, deployment: Deployment, rescale: RescaleRecord, now_s: float) -> None:
-        """Submit switch_checkpoint in one commit with deployment and rescale."""
-        draft, self.switch_checkpoint = self.switch_checkpoint, None
-        assert draft is not None
-        self._submitted_generation, self._is_rescaling = draft.generation, False
+        """Submit the new generation's first checkpoint in one commit with deployment and rescale."""
+        assert isinstance(self.phase, phases.SwitchComplete)
+        draft, self.phase = self.phase.checkpoint, phases.Committing()
         self._unconfirmed.append((self._submit_checkpoint(draft, now_s, deployment, rescale), draft))
         self._submit_checkpoints(now_s)
 
@@ -125,6 +115,10 @@ class Attempt:
         while (start_s := self._get_next_start_s()) <= now_s:
             self._start_epoch(now_s)
         return start_s
+
+    def handle_deploy_request(self, slot: Slot) -> None:
+        if self._deployer:
+            self._deployer.send_full_deploy(slot)
 
     def handle_backlog(self, node_id: str, backlog: SourceBacklog) -> None:
         if node_id in self._recipients:
@@ -156,13 +150,14 @@ class Attempt:
         if not self._unconfirmed or not self._context.is_confirmed(self._unconfirmed[0][0] or 0):
             return None
         commit_number, draft = self._unconfirmed.popleft()
-        self.durable_epoch = draft.epoch
+        self.durable_epoch, self._deployer = draft.epoch, None
         self._uncommitted_checkpoint_count -= 1
         if commit_number is not None:
             if draft.generation != self._committed_assignment.generation:
                 assert draft.generation == self.assignment.generation  # the next rescale waits for this commit
                 self._committed_assignment, self._committed_slots = self.assignment, self.slots
-                self._has_leaving_workers = True
+                if isinstance(self.phase, phases.Committing):
+                    self.phase = phases.Releasing()
             self._committed_epoch = draft.epoch
             if sinks := self._context.deployment.publishing_sinks:
                 writers = self._committed_assignment.list_subtask_slots()
@@ -193,33 +188,12 @@ class Attempt:
             return f"epoch {epoch.start.epoch} waits for workers on {', '.join(node_ids[:5])}"
         return "a sink is still publishing earlier output" if self._publications else ""
 
-    def _deploy_workers(
-        self, segments: dict[Slot, list[SegmentRef]], unpublished: list[OutputRef], lazy_restore: bool = True
-    ) -> None:
-        context = self._context
-        deploy = Deploy(
-            attempt=context.attempt,
-            assignment=self.assignment,
-            addresses=self._addresses,
-            epoch=context.committed.epoch,
-            partitions={source: list(names) for source, names in self.epochs.partitions.items()},
-            offsets={source: dict(offsets) for source, offsets in context.committed.offsets.items()},
-            segments=[],
-            unpublished=unpublished,
-            variables=context.record.variables,
-            lazy_restore=lazy_restore,
-            lineage=context.committed.lineage,
-            partition_states={source: dict(states) for source, states in context.committed.partition_states.items()},
-        )
-        context.workers.send_segments(deploy, segments)
-
     def _adopt_assignment(self, assignment: Assignment) -> None:
         context, graph = self._context, self._context.record.graph
         self.assignment = assignment
         self.slots = frozenset(assignment.get_slots())
         self._recipients = group_by_node(self.slots)
         self._backlogs = {node_id: each for node_id, each in self._backlogs.items() if node_id in self._recipients}
-        self._addresses = context.workers.list_addresses(self.slots)
         self._worker_counts = {name: len(set(assignment.placement[group])) for name, group in graph.group_names.items()}
         reader_counts = {source: self._worker_counts[source] for source in graph.sources}
         interval_s = context.record.checkpoint_interval_s
@@ -246,7 +220,7 @@ class Attempt:
 
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch
-        return is_first_epoch or self.is_stopping or self._switch is not None
+        return is_first_epoch or isinstance(self.phase, phases.Draining | phases.SwitchScheduled)
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
@@ -255,8 +229,8 @@ class Attempt:
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
         is_checkpoint = context.pacer.start_epoch(now_s) or self._needs_checkpoint()
         previous_slots, handover_since_epoch = self.slots, 0
-        if (switch := self._switch) and self.last_checkpoint_epoch == epoch - 1:
-            handover_since_epoch, self._switch = switch.handover_since_epoch, None
+        if isinstance(switch := self.phase, phases.SwitchScheduled) and self.last_checkpoint_epoch == epoch - 1:
+            handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()
             self._adopt_assignment(switch.assignment)
         start = StartEpoch(
             attempt=context.attempt,
@@ -266,8 +240,8 @@ class Attempt:
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
-            new_partitions={} if self._is_rescaling else self.epochs.admit_partitions(),
-            allow_new_bases=not self._is_rescaling,
+            new_partitions=self.epochs.admit_partitions() if self.phase.allows_bases_and_partitions else {},
+            allow_new_bases=self.phase.allows_bases_and_partitions,
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,
             max_unread_count=context.pacer.max_unread_count,
@@ -289,11 +263,11 @@ class Attempt:
         return worker_count * self._context.pacer.get_limit(operator, epoch, worker_count)
 
     def _submit_checkpoints(self, now_s: float) -> None:
-        while self.switch_checkpoint is None and (draft := self.epochs.take_checkpoint()):
-            if draft.generation == self._submitted_generation:
-                self._unconfirmed.append((self._submit_checkpoint(draft, now_s), draft))
+        while not isinstance(self.phase, phases.SwitchComplete) and (draft := self.epochs.take_checkpoint()):
+            if isinstance(self.phase, phases.Switched) and draft.generation == self.assignment.generation:
+                self.phase = phases.SwitchComplete(draft)
             else:
-                self.switch_checkpoint = draft
+                self._unconfirmed.append((self._submit_checkpoint(draft, now_s), draft))
 
     def _submit_checkpoint(
         self,
@@ -327,7 +301,7 @@ class Attempt:
 
     def _announce_commit(self) -> None:
         recipients = self._recipients
-        if self._committed_slots is not self.slots or self._has_leaving_workers:
+        if self.phase.has_leaving_workers:
             recipients = group_by_node(self._committed_slots | self._publications.get_holders())
         publish_epoch = self._publications.get_publish_epoch(self._committed_epoch)
         generation = self._committed_assignment.generation
@@ -336,7 +310,7 @@ class Attempt:
 
     def _release_leaving_workers(self) -> None:
         """Stop the workers that a committed rescale removed, except those that still have output to publish."""
-        if not self._has_leaving_workers:
+        if not isinstance(self.phase, phases.Releasing):
             return
         workers = self._context.workers
         reservations = compute_reservations(self.assignment, self._context.loads)
@@ -345,4 +319,5 @@ class Attempt:
             reservations.setdefault(slot.node_id, {})[slot.index] = workers.reservations[slot.node_id][slot.index]
         workers.retain_workers(self._context.attempt, reservations)
         self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in workers}
-        self._has_leaving_workers = bool(publishers)
+        if not publishers:
+            self.phase = phases.Steady()

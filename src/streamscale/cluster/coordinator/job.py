@@ -219,6 +219,8 @@ class JobMachine:
                     self.state.prefetch.record_setup_progress(now_s)
             case protocol.SourceBacklog() as backlog, WithAttempt(attempt=attempt):
                 attempt.handle_backlog(slot.node_id, backlog)
+            case protocol.DeployRequest(), WithAttempt(attempt=attempt):
+                attempt.handle_deploy_request(slot)
             case protocol.Published(epoch=epoch), WithAttempt(attempt=attempt):
                 attempt.handle_published(slot, epoch)
             case protocol.CheckpointRequest(), WithAttempt(attempt=attempt) if slot in attempt.slots:

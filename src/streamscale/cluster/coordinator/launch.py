@@ -2,6 +2,7 @@
 
 from streamscale.checkpoint.manifest import Deployment, RescaleRecord
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.deploys import PreviousAttempt
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.cluster.node_protocol import HostedJob
 from streamscale.graph.assignment import Slot
@@ -18,6 +19,7 @@ class Launch:
         # A restart rescale is the baseline for live ones: new processes load all state before the first record.
         self._is_restart = rescale is not None and rescale.outcome == "in_flight"
         self.deadline_s = float("inf")
+        self.previous = PreviousAttempt(context.committed.attempt, context.committed.deployment.assignment)
         self._context = context
         self._has_requested_workers = False
         self._reservations = compute_reservations(deployment.assignment, deployment.loads)

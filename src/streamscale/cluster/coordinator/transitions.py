@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from streamscale.cluster.coordinator.attempt import Attempt
+from streamscale.cluster.coordinator.attempt_phases import SwitchComplete
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.launch import LAUNCH_TIMEOUT_S, Launch
 from streamscale.cluster.coordinator.prefetch import PrefetchRounds
@@ -41,8 +42,8 @@ def _launch_recovery(context: JobContext, _state: Waiting, event: RecoveryPlanne
     return Launching(Launch(context, event.deployment, now_s))
 
 
-def _start_attempt(context: JobContext, _state: Launching, _event: PhaseDone, now_s: float) -> Running:
-    return Running(Attempt(context, lazy_restore=True, now_s=now_s))
+def _start_attempt(context: JobContext, state: Launching, _event: PhaseDone, now_s: float) -> Running:
+    return Running(Attempt(context, state.launch.previous, lazy_restore=True, now_s=now_s))
 
 
 def _start_placing(context: JobContext, _state: Waiting, event: RescalePlanned, now_s: float) -> Placing:
@@ -77,8 +78,8 @@ def _start_switch(_context: JobContext, state: Prefetching, _event: PhaseDone, n
 
 def _commit_switch(_context: JobContext, state: Switching, _event: PhaseDone, now_s: float) -> Running:
     attempt, rescale = state.attempt, state.rescale
-    assert attempt.switch_checkpoint is not None
-    rescale.record_handover(attempt.switch_checkpoint)
+    assert isinstance(attempt.phase, SwitchComplete)
+    rescale.record_handover(attempt.phase.checkpoint)
     rescale.enter_phase("commit", now_s)
     attempt.commit_switch(rescale.deployment, rescale.build_outcome("completed", now_s), now_s)
     return Running(attempt)
@@ -92,7 +93,7 @@ def _relaunch(context: JobContext, state: Stopping, _event: PhaseDone, now_s: fl
 
 
 def _start_restore(context: JobContext, state: Relaunching, _event: PhaseDone, now_s: float) -> Restoring:
-    return Restoring(Attempt(context, lazy_restore=False, now_s=now_s), state.rescale)
+    return Restoring(Attempt(context, state.launch.previous, lazy_restore=False, now_s=now_s), state.rescale)
 
 
 def _complete_restart(_context: JobContext, state: Restoring, _event: PhaseDone, now_s: float) -> Running:
@@ -185,7 +186,7 @@ def poll_state(context: JobContext, state: State, now_s: float) -> Event | None:
             if prefetch.failure:
                 return RescaleFailed(prefetch.failure)
         case Switching(attempt=attempt):
-            is_done = attempt.switch_checkpoint is not None
+            is_done = isinstance(attempt.phase, SwitchComplete)
         case Stopping(attempt=attempt):
             is_done = attempt.is_stopped()
         case Restoring(attempt=attempt):

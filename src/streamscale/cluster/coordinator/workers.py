@@ -54,6 +54,7 @@ class WorkerSet:
         # The progress of the latest start_workers call.
         self.unanswered_nodes: set[str] = set()
         self.refusals: dict[str, str] = {}
+        self.deployed_attempts: dict[Slot, int] = {}  # as in WorkersSet
         self._job = job
         self._nodes = nodes
         self._instructions = instructions
@@ -73,7 +74,7 @@ class WorkerSet:
     ) -> None:
         """Set the workers of the nodes in reservations, and leave other nodes as they are."""
         self._request_id += 1
-        self.unanswered_nodes, self.refusals = set(reservations), {}
+        self.unanswered_nodes, self.refusals, self.deployed_attempts = set(reservations), {}, {}
         self.reservations = self.reservations | reservations
         for node_id, node in reservations.items():
             specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
@@ -102,6 +103,7 @@ class WorkerSet:
         if reply.refusal:
             self.refusals[node_id] = reply.refusal
         self.addresses.update((Slot(node_id, index), address) for index, address in reply.addresses.items())
+        self.deployed_attempts.update((Slot(node_id, index), each) for index, each in reply.deployed_attempts.items())
         self._slots = {}
 
     def describe_refusals(self) -> str:

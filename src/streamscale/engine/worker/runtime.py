@@ -5,6 +5,7 @@ import threading
 import time
 
 from streamscale.engine.context import get_context
+from streamscale.engine.deploy_bases import DeployBases
 from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records, StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.output_capture import take_printed_lines
@@ -12,6 +13,7 @@ from streamscale.engine.protocol import (
     CancelPrefetch,
     Commit,
     Deploy,
+    DeployRequest,
     EpochAbandoned,
     Failed,
     MetricsReport,
@@ -44,6 +46,7 @@ class WorkerRuntime:
         self._attempt_number = -1
         # None before the first Deploy and after a failure.
         self._attempt: Attempt | None = None
+        self._bases = DeployBases()
         # From peers that got their Deploy first.
         self._early_messages: list[Incoming] = []
         self._metrics_due_s = math.inf
@@ -52,10 +55,12 @@ class WorkerRuntime:
     def handle_message(self, message: Incoming) -> None:
         try:
             if message.attempt > self._attempt_number:
-                if isinstance(message, Deploy):
-                    self._deploy_attempt(message)
-                else:
+                if not isinstance(message, Deploy):
                     self._early_messages.append(message)
+                elif deploy := self._bases.expand_deploy(message):
+                    self._deploy_attempt(deploy)
+                else:
+                    self._environment.emit(DeployRequest(message.attempt))
             elif message.attempt == self._attempt_number and self._attempt is not None:
                 self._dispatch_message(self._attempt, message)
         except (Exception, SystemExit) as error:
@@ -84,6 +89,7 @@ class WorkerRuntime:
                 attempt.received_copies.append(message)
             case StartEpoch():
                 attempt.start_epoch(message)
+                self._bases.add_generation(attempt.number, attempt.plan.assignment, attempt.plan.addresses)
             case Commit():
                 attempt.apply_commit(message)
             case Prefetch():
@@ -102,6 +108,7 @@ class WorkerRuntime:
         self._close_attempt()
         self._attempt_number, self._stall_reason = deploy.attempt, ""
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
+        self._bases.add_generation(deploy.attempt, deploy.assignment, dict(deploy.addresses))
         get_context().variables = deploy.variables
         self._attempt = Attempt(self._environment, deploy, self._timer, self._report_progress)
         early_messages, self._early_messages = self._early_messages, []

@@ -208,8 +208,9 @@ class ModelAgent(Process):
             if worker is None or worker.program != command.program or worker.attempt < spec.min_attempt:
                 slot, emit = Slot(self.node_id, index), partial(self._emit_event, index)
                 self.workers[index] = ModelWorker(self._cluster.data, slot, command.program, command.attempt, emit)
-        addresses = {index: f"{self.node_id}:{index}" for index in command.workers}
-        link.send_report(NodeReport([WorkersSet(JOB, command.attempt, command.request_id, addresses)]))
+        addresses = {index: worker.address for index, worker in self.workers.items()}
+        attempts = {index: worker.attempt for index, worker in self.workers.items() if worker.deploy}
+        link.send_report(NodeReport([WorkersSet(JOB, command.attempt, command.request_id, addresses, "", attempts)]))
 
     def _emit_event(self, slot_index, event):
         if isinstance(event, EpochDone) and event.segments:

@@ -4,6 +4,7 @@ The job is events -> count -> publish. An event is (partition, offset). A key gr
 (epoch, event) pairs, and each output record is (key group, event, length of that list).
 """
 
+import itertools
 from collections import defaultdict, deque
 
 import msgspec
@@ -11,6 +12,7 @@ import numpy as np
 
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.engine import protocol
+from streamscale.engine.deploy_bases import DeployBases
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 
 KEY_GROUP_COUNT = 6
@@ -40,6 +42,7 @@ class DataPlane:
         self.cuts = defaultdict(dict)  # (attempt, epoch) -> partition index -> (events, next offset)
         self.handovers = {}  # (attempt, epoch, key group) -> changes
         self.workers = {}  # by (attempt, slot)
+        self.process_ids = itertools.count()
         self.segments = {}
         self.published = defaultdict(list)  # by key group
         self.cursors = defaultdict(int)
@@ -53,6 +56,10 @@ class ModelWorker:
         self.program = program
         self.attempt = attempt
         self.variables = {}
+        self.address = f"{slot.node_id}:{slot.index}/{next(data.process_ids)}"
+        self.deploy = None  # the latest, as it was received
+        self.bases = DeployBases()
+        self._early_commands = []
         self._data = data
         self._slot = slot
         self._emit = emit
@@ -62,8 +69,9 @@ class ModelWorker:
 
     def handle_command(self, command):
         if isinstance(command, protocol.Deploy):
-            self._deploy(command)
-        elif command.attempt != self.attempt or self._assignment is None:
+            self._handle_deploy(command)
+        elif self.deploy is None or command.attempt != self.attempt:
+            self._early_commands.append(command)
             return
         match command:
             case protocol.StartEpoch():
@@ -77,6 +85,7 @@ class ModelWorker:
             case protocol.Prefetch():
                 if command.change:
                     self._next_assignment = command.change.apply_to(self._assignment)
+                    self.addresses = self.addresses | dict(command.addresses)
                 self._load_segments(self._prefetched, command.segments)
                 if command.peer_copy:
                     self._copy_from_peers(command)
@@ -111,6 +120,20 @@ class ModelWorker:
             epochs = range(command.peer_copy.since_epoch + 1, command.epoch + 1)
             self._prefetched[key_group] += [item for item in changes if item[0] in epochs]
 
+    def _handle_deploy(self, command):
+        if self.deploy and command.attempt <= self.attempt:
+            return
+        if (deploy := self.bases.expand_deploy(command)) is None:
+            self._emit(protocol.DeployRequest(command.attempt))
+            return
+        self.deploy, self.addresses = command, dict(deploy.addresses)
+        self.bases.add_generation(deploy.attempt, deploy.assignment, self.addresses)
+        self._deploy(deploy)
+        early_commands, self._early_commands = self._early_commands, []
+        for early_command in early_commands:
+            if early_command.attempt == self.attempt:
+                self.handle_command(early_command)
+
     def _deploy(self, deploy):
         local = self._list_owned("count") if self._assignment else []
         self.attempt, self._assignment, self.variables = deploy.attempt, deploy.assignment, deploy.variables
@@ -133,6 +156,7 @@ class ModelWorker:
             previous, prefetched = self._list_owned("count"), self._prefetched
             self._assignment, self._prefetched = self._next_assignment, defaultdict(list)
             assert self._assignment and start.generation == self._assignment.generation
+            self.bases.add_generation(self.attempt, self._assignment, self.addresses)
         self._partitions = self._partitions + start.new_partitions.get("events", [])
         self._subtask_slots[start.generation] = self._assignment.list_subtask_slots()
         is_member = self._slot in self._assignment.get_slots()
