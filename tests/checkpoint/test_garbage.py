@@ -1,5 +1,6 @@
 import time
 from collections import Counter
+from unittest import mock
 
 import pytest
 import xxhash
@@ -94,6 +95,20 @@ def test_rollback_makes_only_the_previous_attempts_uploads_garbage(store, kind):
     job.commit_checkpoint(3, attempt=2)
     job.truncate_entries()
     assert collect_and_list(store, kind) == {committed.path, current.path}
+
+
+@pytest.mark.parametrize("kind", ["state", "output"])
+@pytest.mark.parametrize(("upload_delay_s", "wait_s"), [(600, 2 * 86_400), (3 * 86_400, 32 * 86_400)])
+def test_bundle_that_appears_after_the_listing_of_its_name_is_deleted(store, kind, upload_delay_s, wait_s):
+    job = JobLog(store)
+    GarbageCollector(store).collect_garbage()
+    with mock.patch("time.time", return_value=time.time() - upload_delay_s):
+        committed, _ = upload_bundle(store, 1, kind=kind), upload_bundle(store, 2, kind=kind)
+    job.commit_checkpoint(1, **{"base" if kind == "state" else "output": committed})
+    job.commit_checkpoint(3, attempt=2)
+    job.truncate_entries()
+    GarbageCollector(store, lambda: time.time() + wait_s).collect_garbage()
+    assert list_paths(store, kind) == {committed.path}
 
 
 def test_shared_bundle_is_kept_until_the_jobs_of_every_shard_are_past_it(store):

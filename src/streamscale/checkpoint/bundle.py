@@ -52,13 +52,20 @@ def get_bundle_prefix(kind: BundleKind, stripe: str, time_s: float) -> str:
     return f"{kind}/{stripe}{directory_index:07x}{'/' if kind == 'output' else ''}{second:02x}"
 
 
+def generate_bundle_path(kind: BundleKind) -> str:
+    return get_bundle_prefix(kind, secrets.choice(STRIPES), time.time()) + secrets.token_hex(9)
+
+
 def get_stripe(path: str) -> str:
     return path[path.index("/") + 1]
 
 
-def write_bundle(store: ObjectStore, kind: BundleKind, parts: Sequence[BundlePart]) -> list[ObjectRange]:
-    """Store parts in one new object under kind/, and return the location of each. Safe to retry.
+def write_bundle(
+    store: ObjectStore, kind: BundleKind, parts: Sequence[BundlePart], path: str = ""
+) -> list[ObjectRange]:
+    """Store parts in one new object under kind/, and return the location of each.
 
+    Retries must pass the same generate_bundle_path(kind): a failed write can apply, and its copy would leak.
     A bundle of kind "output" can also hold state, if its output parts have is_output set.
     """
     if not parts:
@@ -66,7 +73,7 @@ def write_bundle(store: ObjectStore, kind: BundleKind, parts: Sequence[BundlePar
     owners = dict.fromkeys(BundleOwner(part.job, part.attempt, part.epoch, part.is_output) for part in parts)
     header = msgspec.msgpack.encode(list(owners))
     preamble = _PREAMBLE.pack(_MAGIC, _VERSION, len(header), xxhash.xxh3_64_intdigest(header))
-    path = get_bundle_prefix(kind, secrets.choice(STRIPES), time.time()) + secrets.token_hex(9)
+    path = path or generate_bundle_path(kind)
     store.put(path, [preamble, header, *(part.data for part in parts)])
     locations = []
     offset = len(preamble) + len(header)

@@ -8,6 +8,7 @@ A bundle is examined when its state is superseded, when its output expires, or w
 no entry has referred to it. Retained output therefore costs nothing.
 """
 
+import itertools
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -27,11 +28,16 @@ from streamscale.checkpoint.garbage_roots import ShardRoots
 from streamscale.checkpoint.layout import ShardObjects, list_shards
 from streamscale.checkpoint.retention import OutputRetention, Revision
 from streamscale.checkpoint.shard_state import CommittedJob
-from streamscale.storage.base import CorruptObjectError, ObjectNotFoundError, ObjectStore
+from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, ObjectStore
 
-# Bundles are listed once their names are this old, when their uploads have ended. By the second listing of state/
-# little of it is left, so that one cheaply finds the uploads of nodes that were paused or whose clocks are behind.
-LISTING_DELAYS_S: tuple[tuple[BundleKind, int], ...] = (("output", 120), ("state", 120), ("state", 86_400))
+# Bundles are listed once their names are this old, when nearly all uploads have ended.
+LISTING_DELAY_S = 120
+# Later listings find the uploads that were retried for long, or whose nodes were paused or had clocks that are behind.
+LATE_LISTING_DELAYS_S = (86_400, 32 * 86_400)
+_LATE_LISTING_INTERVAL_S = 3600
+# The time of an object can be that of the start of its upload, which can last a minute.
+_MAX_TIMELY_START_S = 30
+_KINDS: tuple[BundleKind, ...] = ("output", "state")
 _LISTING_INTERVAL_S = 30.0
 _MAX_LISTED_COUNT = 10_000
 _BATCH_SIZE = 5_000
@@ -111,23 +117,26 @@ class GarbageCollector:
         # The names of format version 1 are hexadecimal, and sort before every stripe.
         self._list_range("legacy", "state/", f"state/{STRIPES[0]}")
         output_cursors = {}
-        for kind, delay_s in LISTING_DELAYS_S:
-            for stripe in STRIPES:
-                end = get_bundle_prefix(kind, stripe, now_s - delay_s)
-                cursor = self._list_range(f"{kind}/{stripe}/{delay_s}", f"{kind}/{stripe}", end)
-                if kind == "output":
-                    output_cursors[stripe] = cursor
+        for kind, stripe in itertools.product(_KINDS, STRIPES):
+            start, end = f"{kind}/{stripe}", get_bundle_prefix(kind, stripe, now_s - LISTING_DELAY_S)
+            cursor = self._list_range(f"{start}/{LISTING_DELAY_S}", start, end)
+            if kind == "output":
+                output_cursors[stripe] = cursor
+            for delay_s in LATE_LISTING_DELAYS_S:
+                end = get_bundle_prefix(kind, stripe, now_s - now_s % _LATE_LISTING_INTERVAL_S - delay_s)
+                self._list_range(f"{start}/{delay_s}", start, end, selects_late_output=kind == "output")
         self._committed_output_paths = {
             path for path in self._committed_output_paths if path > output_cursors.get(get_stripe(path), path)
         }
         self._listed_at_s = None if self.has_backlog else now_s
 
-    def _list_range(self, name: str, start: str, end: str) -> str:
+    def _list_range(self, name: str, start: str, end: str, selects_late_output: bool = False) -> str:
         """Track the bundles before end that earlier listings of the range name have not reached. Return its cursor."""
         cursor = self._progress.listing_cursors.get(name, start)
         if cursor < end:
             objects = self._store.list_objects(start.partition("/")[0], cursor, end, _MAX_LISTED_COUNT)
-            self._progress.tracked_paths |= {item.path for item in objects} - self._committed_output_paths
+            paths = {item.path for item in objects if not selects_late_output or _may_be_late_output(item)}
+            self._progress.tracked_paths |= paths - self._committed_output_paths
             if len(objects) == _MAX_LISTED_COUNT:
                 end, self.has_backlog = objects[-1].path, True
         self._progress.listing_cursors[name] = end
@@ -201,6 +210,12 @@ class GarbageCollector:
         except CorruptObjectError as error:
             _logger.warning("garbage collection skipped an object", reason=str(error))
             return []
+
+
+def _may_be_late_output(bundle: ObjectInfo) -> bool:
+    """Reading the header of every retained bundle instead would cost a request for each."""
+    deadline_path = get_bundle_prefix("output", get_stripe(bundle.path), bundle.modified_s - _MAX_TIMELY_START_S)
+    return bundle.path < deadline_path
 
 
 def _are_decided(owners: list[BundleOwner], jobs: dict[str, _Job]) -> bool:

@@ -5,10 +5,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass, field
 from itertools import islice, takewhile
 from typing import Self, TypeVar
-
-import msgspec
 
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
@@ -32,9 +31,11 @@ class StoreUnavailableError(StoreError):
     """The request failed and may be retried. A failed write may have applied, or may still apply later."""
 
 
-class ObjectInfo(msgspec.Struct, frozen=True):
+@dataclass(slots=True)
+class ObjectInfo:
     path: str
     size_bytes: int
+    modified_s: float = field(default=0.0, compare=False)  # Unix time, by the store's clock
 
 
 class ObjectStore(ABC):

@@ -109,7 +109,8 @@ class DirectoryStore(ObjectStore):
                     yield from self._walk_objects(directory / name, path, start_after)
             elif path > start_after:
                 with suppress(FileNotFoundError):
-                    yield ObjectInfo(path, os.stat(f"{self._root}/{path}").st_size)
+                    attributes = os.stat(f"{self._root}/{path}")
+                    yield ObjectInfo(path, attributes.st_size, attributes.st_ctime)  # when it got its name
 
     def _delete(self, paths: list[str]) -> None:
         for path in paths:

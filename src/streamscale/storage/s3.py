@@ -175,7 +175,7 @@ class S3Store(ObjectStore):
         def request_first_page() -> Iterator[ObjectInfo]:
             pages = iter(self._client.list(prefix or None, offset=start_after or None, chunk_size=1000))
             items = chain(next(pages, ()), chain.from_iterable(pages))
-            return (ObjectInfo(item["path"], item["size"]) for item in items)
+            return (ObjectInfo(item["path"], item["size"], item["last_modified"].timestamp()) for item in items)
 
         return self._list_hedger.run_request(request_first_page, 0)
 

@@ -5,7 +5,9 @@ import pytest
 from streamscale.checkpoint.references import OutputInfo, SegmentInfo
 from streamscale.cluster.agent import bundler
 from streamscale.engine.protocol import EpochDone
+from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.directory import DirectoryStore
+from tests.support.waiting import wait_until_async
 
 
 async def test_checkpoint_does_not_wait_for_the_same_jobs_next_checkpoint(tmp_path, monkeypatch):
@@ -17,6 +19,32 @@ async def test_checkpoint_does_not_wait_for_the_same_jobs_next_checkpoint(tmp_pa
             node_bundler.expect_checkpoint("job", 0, epoch)
         node_bundler.add_event("job", 0, EpochDone(1, 1, pending_segments=[(SegmentInfo("count", 0, 1, b""), b"rows")]))
     assert [(relayed.event.epoch, len(relayed.event.segments)) for relayed in events] == [(1, 1)]
+
+
+async def test_upload_that_failed_but_applied_leaves_no_second_bundle(object_store, monkeypatch):
+    put, events = object_store.put, []
+
+    def put_and_fail(path, data):
+        monkeypatch.undo()
+        put(path, data)
+        raise StoreUnavailableError("no reply")
+
+    monkeypatch.setattr(object_store, "put", put_and_fail)
+    event = EpochDone(1, 1, pending_outputs=[(OutputInfo("sink", 1, 0, 1, 0), bytes(5000))])
+    async with asyncio.TaskGroup() as tasks:
+        bundler.Bundler(object_store, tasks, events.append, lambda *_: True).add_event("job", 0, event)
+    assert [info.path for info in object_store.list_objects("output")] == [event.outputs[0].content.path]
+
+
+async def test_checkpoints_share_the_next_bundle_while_the_store_throttles(object_store, monkeypatch):
+    monkeypatch.setattr(object_store, "is_throttling", lambda: True)
+    events, segment = [], (SegmentInfo("count", 0, 1, b""), b"rows")
+    async with asyncio.TaskGroup() as tasks:
+        node_bundler = bundler.Bundler(object_store, tasks, events.append, lambda *_: True)
+        for epoch in range(1, 6):
+            node_bundler.add_event("job", 0, EpochDone(1, epoch, pending_segments=[segment]))
+        await wait_until_async(lambda: len(events) == 5)
+    assert len(object_store.list_objects("state")) == 2
 
 
 @pytest.mark.parametrize(

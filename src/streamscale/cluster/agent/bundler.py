@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from typing import NamedTuple
 
-from streamscale.checkpoint.bundle import BundleKind, BundlePart, write_bundle
+from streamscale.checkpoint.bundle import BundleKind, BundlePart, generate_bundle_path, write_bundle
 from streamscale.checkpoint.references import ObjectRange, OutputRef, SegmentRef
 from streamscale.cluster.node_protocol import RelayedEvent
 from streamscale.engine.protocol import EpochDone, Stalled
@@ -136,10 +136,10 @@ class Bundler:
         """Return the locations of parts, or None if every attempt that waited for them has ended."""
         if not parts:
             return []
-        is_stalled = False
+        is_stalled, path = False, generate_bundle_path(kind)
         while any(self._is_running(job, event.attempt) for job, _, event in uploads):
             try:
-                locations = await asyncio.to_thread(write_bundle, self._store, kind, parts)
+                locations = await asyncio.to_thread(write_bundle, self._store, kind, parts, path)
             except StoreError as error:
                 is_stalled = True
                 self._report_stall(uploads, str(error))

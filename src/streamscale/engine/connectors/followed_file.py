@@ -9,6 +9,8 @@ import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
 from streamscale.engine.connectors.compressed_files import Entry
+from streamscale.engine.connectors.content_checksum import ContentChecksum, ContentVerifier
+from streamscale.engine.connectors.departed_file import DepartedEntry, find_entry, get_descriptor_path, has_writer
 from streamscale.engine.connectors.file_names import PartitionName
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -25,6 +27,9 @@ from streamscale.engine.connectors.line_files import (
 
 # A writer appends to a rotated file until it reopens its log, so the file stays open for this long after a change.
 ROTATION_TIMEOUT_S = 5.0
+# An archive can have many finished files, so the interval between checks of one is this fraction of its age.
+_CHECK_INTERVAL_FRACTION = 0.1
+_MAX_CHECK_INTERVAL_S = 60.0
 
 
 class FileProof(msgspec.Struct, array_like=True):
@@ -37,6 +42,13 @@ class FileProof(msgspec.Struct, array_like=True):
     checksum: int | None = None  # of the bytes before offset; None until the file is first opened
     first_modified_ns: int | None = None  # when it was first opened
     copies: list[tuple[int, int]] = []  # the inode and modification time of copies that have rotated names
+    content: ContentChecksum | None = None  # up to offset
+    moved_path: bytes = b""  # where the file is, if it was moved out of the directory
+    # Once the file has left the directory, only a file with this modification time or with its inode continues it.
+    departed_modified_ns: int | None = None
+
+    def get_identity(self) -> tuple[object, ...]:
+        return self.name, self.inode, self.checksum, self.moved_path, self.departed_modified_ns
 
 
 class FollowedFile:
@@ -52,7 +64,11 @@ class FollowedFile:
         self.is_truncated = False
         self.is_final = False  # it will not grow, so a half-written last line is read
         self.status = FileStatus()
+        self.verifier = ContentVerifier()
         self._file: FileIO | None = None
+        self._retained_file: FileIO | None = None  # the finished file, while a writer has it open
+        self._is_traceable = False  # False if it may be on a volume that is not mounted
+        self._check_at_s = 0.0  # for moved_path
         self._changed_at_s = time.monotonic()
         self._reported_end_offset: int | None = None
 
@@ -69,13 +85,18 @@ class FollowedFile:
         return self._file.fileno()
 
     def close(self) -> None:
-        if self._file is not None:
-            self._file.close()
-            self._file = None
+        for file in filter(None, (self._file, self._retained_file)):
+            file.close()
+        self._file = self._retained_file = None
 
     def attach_file(self, entry: Entry, is_selected: bool) -> bool:
         """Continue in the file of entry if it has the bytes that were read, and return whether it has."""
         attributes, proof = entry.stat(), self.proof
+        is_other_file = attributes.st_ino != proof.inode and attributes.st_mtime_ns != proof.departed_modified_ns
+        if proof.departed_modified_ns is not None and is_selected and is_other_file:
+            return False
+        if self._retained_file and not has_writer(self._retained_file.fileno()):
+            self.close()
         is_verified = attributes.st_ino == proof.inode and (
             os.fstat(self.descriptor).st_dev == attributes.st_dev if self.is_open else self._is_unchanged(attributes)
         )
@@ -89,12 +110,47 @@ class FollowedFile:
         if self.is_selected:
             self._changed_at_s = time.monotonic()
         proof.name, self.is_selected, self.is_truncated = entry.name, is_selected, False
+        proof.moved_path, proof.departed_modified_ns, self._is_traceable = b"", None, True
         return True
+
+    def trace_move(self, is_directory_unchanged: bool) -> None:
+        """Record where the open file is, which has left the directory."""
+        path, attributes = os.readlink(get_descriptor_path(self.descriptor)), os.fstat(self.descriptor)
+        self.proof.moved_path = path if find_entry(path, attributes.st_ino) else b""
+        self._is_traceable = bool(self.proof.moved_path) or attributes.st_nlink == 0
+        if self.proof.moved_path and is_directory_unchanged and self.is_selected:
+            self.proof.departed_modified_ns = attributes.st_mtime_ns
 
     def detach_file(self) -> None:
         """Record that the file is not in the directory. It stays readable while it is open."""
         if self.is_selected:
             self.is_selected, self._changed_at_s = False, time.monotonic()
+        proof = self.proof
+        if self._retained_file:
+            self._check_retained_file(self._retained_file)
+        elif proof.moved_path and not self.is_open and time.monotonic() >= self._check_at_s:
+            self._check_moved_file()
+        if self.is_finished and proof.departed_modified_ns is None:
+            proof.departed_modified_ns = self.status.modified_ns
+        if self.is_finished and self._is_traceable and not (proof.moved_path or self._retained_file):
+            proof.inode = 0  # It was deleted, and a new file can get its inode.
+
+    def _check_retained_file(self, file: FileIO) -> None:
+        is_written = has_writer(file.fileno())
+        if os.fstat(file.fileno()).st_size > self.proof.offset:
+            self._file, self._retained_file = file, None
+            self.is_finished = not self.refresh_status()
+        elif not is_written:
+            self.close()
+
+    def _check_moved_file(self) -> None:
+        if (entry := find_entry(self.proof.moved_path, self.proof.inode)) is None:
+            self.proof.moved_path = b""
+        elif (not self.is_finished or entry.attributes.st_size > self.proof.offset) and self._open_file(entry):
+            self.is_finished = False
+        else:
+            age_s = time.time() - entry.attributes.st_mtime
+            self._check_at_s = time.monotonic() + min(_CHECK_INTERVAL_FRACTION * age_s, _MAX_CHECK_INTERVAL_S)
 
     def is_unchanged_at(self, directory: str) -> bool:
         """Refresh the status, and return whether the file still has its name and the bytes that were read."""
@@ -130,7 +186,10 @@ class FollowedFile:
         # The reader accepts the deletion only after it has seen the end offset.
         if may_finish and self.is_final and self.proof.offset == end_offset == self._reported_end_offset:
             self.is_finished, self._reported_end_offset = True, None
-            self.close()
+            if has_writer(self.descriptor):
+                self._file, self._retained_file = None, self._file
+            else:
+                self.close()
             return DELETED_OFFSET
         self._reported_end_offset = end_offset
         return end_offset
@@ -138,10 +197,13 @@ class FollowedFile:
     def advance_proof(self, offset: int) -> bool:
         """Return False if the file no longer has the bytes that were read."""
         checksum = compute_checksum(self.descriptor, offset) if self.is_open else None
-        if checksum is None or not self.verify_proof(self.descriptor):
+        if checksum is None:
             return False
-        self.proof.offset, self.proof.checksum = offset, checksum
-        return True
+        proof = self.proof
+        content = (proof.content or ContentChecksum(proof.offset, proof.offset)).extend_to(self.descriptor, offset)
+        if is_verified := self.verify_proof(self.descriptor):
+            proof.offset, proof.checksum, proof.content = offset, checksum, content
+        return is_verified
 
     def verify_proof(self, descriptor: int) -> bool:
         proof = self.proof
@@ -178,7 +240,7 @@ class FollowedFile:
     def _is_unchanged(self, attributes: os.stat_result) -> bool:
         return (attributes.st_mtime_ns, attributes.st_size) == self.status[:2]
 
-    def _open_file(self, entry: Entry) -> bool:
+    def _open_file(self, entry: Entry | DepartedEntry) -> bool:
         try:
             file = FileIO(entry.path)
         except (FileNotFoundError, PermissionError):  # Another file may have the inode now.

@@ -17,13 +17,16 @@ from streamscale.engine.connectors.file_names import (
     parse_partition_name,
 )
 from streamscale.engine.connectors.followed_file import FollowedFile
+from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.line_files import Prefix, has_prefix, open_descriptor, read_fingerprint, read_prefix
+
+_VERIFIED_BYTES_PER_CALL = 2 << 20
 
 
 class InputDirectory:
     """A partition continues in the file that has the bytes that it read, and its inode or its name. Others are new."""
 
-    def __init__(self, path: str, pattern: str | None) -> None:
+    def __init__(self, path: str, pattern: str | None, warnings: InputWarnings) -> None:
         self.path = path
         self.files: dict[str, FollowedFile] = {}  # by partition, for those that this worker owns
         self.changed_partitions: set[str] = set()  # whose proofs changed
@@ -32,6 +35,8 @@ class InputDirectory:
         # Until all are partitions no file may finish, since only an unfinished one leads a later attempt to them.
         self.decompressed_entries: dict[tuple[int, int], Entry] = {}  # by the compressed file's inode and time
         self._pattern = pattern
+        self._warnings = warnings
+        self._directory_identity = (0, 0)  # at the latest listing
         self._owned: set[str] = set()
         self._generation_counts: Counter[tuple[str, int]] = Counter()
         self._proposal_counts: Counter[tuple[str, int]] = Counter()
@@ -43,6 +48,7 @@ class InputDirectory:
     def register_partition(self, partition: str) -> str:
         """Return its series."""
         name = parse_partition_name(partition)
+        self._warnings.record_discovery(name.file_name)
         if file := self._proposed.pop(partition, None):
             self._admitted[partition] = file
         if name.inode and name.generation < self._generation_counts[name.fingerprint, name.inode]:
@@ -115,9 +121,8 @@ class InputDirectory:
                 selected_names.add(entry.name)
         attached: set[tuple[int, int]] = set()
 
-        def attach_first(partition: str, file: FollowedFile, candidates: Iterable[Entry]) -> bool:
+        def attach_first(file: FollowedFile, candidates: Iterable[Entry]) -> bool:
             proof = file.proof
-            previous = (proof.name, proof.inode, proof.checksum)
             for entry in sorted(
                 candidates,
                 key=lambda each: (each.name not in selected_names, each.name != proof.name, -each.stat().st_size),
@@ -125,30 +130,34 @@ class InputDirectory:
                 is_available = _get_identity(entry) not in attached or not (file.is_finished or file.partition.inode)
                 if is_available and file.attach_file(entry, entry.name in selected_names):
                     attached.add(_get_identity(entry))
-                    if partition in self.files and previous != (proof.name, proof.inode, proof.checksum):
-                        self.changed_partitions.add(partition)
                     return True
             return False
 
+        def attach_copy(file: FollowedFile) -> bool:
+            if file.is_truncated:
+                return attach_first(file, entries)
+            name = file.proof.name
+            candidates = by_input_name.get(name) or by_input_name.get(file.partition.file_name, [])
+            # A rotated file does not return to the name of its successor by being copied.
+            related = [each for each in candidates if each.name == name or each.name not in selected_names]
+            return attach_first(file, self._select_decompressed(file)) or attach_first(file, related)
+
+        identities = {partition: file.proof.get_identity() for partition, file in self.files.items()}
+        attributes, previous_identity = os.stat(self.path), self._directory_identity
+        self._directory_identity = attributes.st_dev, attributes.st_ino
         detached = []
-        for partition, file in sorted((self.files | self._proposed).items(), key=lambda item: item[1].is_finished):
+        for file in sorted((self.files | self._proposed).values(), key=lambda each: each.is_finished):
             if file.is_open:
                 file.refresh_status()
-            if file.proof.inode not in by_inode or not attach_first(partition, file, by_inode[file.proof.inode]):
-                detached.append((partition, file))
-        for partition, file in detached:
-            name = file.proof.name
-            if file.is_truncated:
-                attach_first(partition, file, entries)
-            elif attach_first(partition, file, self._select_decompressed(file)):
-                continue
-            elif candidates := by_input_name.get(name) or by_input_name.get(file.partition.file_name):
-                # A rotated file does not return to the name of its successor by being copied.
-                related = (each for each in candidates if each.name == name or each.name not in selected_names)
-                if attach_first(partition, file, related):
-                    continue
-            if file.proof.inode not in by_inode:
+            if file.proof.inode not in by_inode or not attach_first(file, by_inode[file.proof.inode]):
+                detached.append(file)
+        for file in detached:
+            if file.is_open and file.proof.inode not in by_inode:
+                file.trace_move(is_directory_unchanged=self._directory_identity == previous_identity)
+            if not attach_copy(file) and (file.is_finished or file.proof.inode not in by_inode):
                 file.detach_file()
+        changed = (name for name, file in self.files.items() if file.proof.get_identity() != identities[name])
+        self.changed_partitions.update(changed)
         return [entry for entry in entries if _get_identity(entry) not in attached]
 
     def _select_decompressed(self, file: FollowedFile) -> list[Entry]:
@@ -180,9 +189,38 @@ class InputDirectory:
             file = FollowedFile(name, Position(None, b""))
             if file.attach_file(entry, self._is_selected(entry)):
                 self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
+                self._check_repetition(file)
+                self._warnings.record_discovery(name.file_name)
         if not self._proposed:
             self.decompressed_entries.clear()
         return list(self._proposed)
+
+    def verify_contents(self) -> None:
+        """Continue the search for edits in the bytes that were read."""
+        remaining_bytes = _VERIFIED_BYTES_PER_CALL
+        open_files = [(partition, file) for partition, file in self.files.items() if file.is_open]
+        for partition, file in sorted(open_files, key=lambda item: item[1].verifier.finished_at_s):
+            if not (remaining_bytes and (content := file.proof.content)):
+                continue
+            byte_count = file.verifier.verify_bytes(file.descriptor, content, file.status.modified_ns, remaining_bytes)
+            remaining_bytes -= byte_count or 0
+            # A truncation is an error, unless the file has a copy.
+            if byte_count is None and file.verify_proof(file.descriptor):
+                self._warnings.add_warning(
+                    file.proof.name, f"was edited before byte {content.end}, which had been read"
+                )
+                file.proof.content = None
+                self.changed_partitions.add(partition)
+
+    def _check_repetition(self, added: FollowedFile) -> None:
+        name = added.partition
+        previous = self.files.get(self._latest_partitions.get((name.fingerprint, get_series(name.file_name)), ""))
+        has_left = (
+            previous and previous.proof.departed_modified_ns is not None and previous.proof.name == added.proof.name
+        )
+        if previous and has_left and previous.verify_proof(added.descriptor):
+            problem = f"is new, and is read whole, but repeats the {previous.proof.offset} bytes of a removed file"
+            self._warnings.add_warning(added.proof.name, problem)
 
     def _is_selected(self, entry: Entry) -> bool:
         return not isinstance(entry, DecompressedEntry) and find_input_name(entry.name, self._pattern) == entry.name

@@ -1,15 +1,17 @@
 """A source that follows a directory of growing JSON Lines files."""
 
 from collections.abc import Collection, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Unpack
 
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
-from streamscale.engine.connectors.file_names import parse_partition_name
+from streamscale.engine.connectors.file_names import find_input_name, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.input_directory import InputDirectory
+from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.engine.connectors.line_files import read_lines
 from streamscale.engine.connectors.record_parsing import RecordBlock
@@ -30,21 +32,27 @@ class JsonLinesSource(JsonSource):
                 f"directory {str(directory)!r} is a file; pass its directory and pattern={path.name!r}"
             )
         self._pattern = pattern
-        self._directory = InputDirectory(str(path), pattern)
+        self._warnings = InputWarnings(str(path), partial(find_input_name, pattern=pattern))
+        self._directory = InputDirectory(str(path), pattern, self._warnings)
         self._unpolled: set[str] = set()
 
     def describe_partition(self, partition: str) -> str:
         return parse_partition_name(partition).file_name
 
     def start_attempt(self) -> None:
-        self._directory = InputDirectory(self._directory.path, self._pattern)
+        self._directory = InputDirectory(self._directory.path, self._pattern, self._warnings)
         self._unpolled.clear()
 
     def list_partitions(self) -> list[str]:
-        return InputDirectory(self._directory.path, self._pattern).discover_partitions(is_primary=True)
+        return InputDirectory(self._directory.path, self._pattern, self._warnings).discover_partitions(is_primary=True)
 
     def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
+        self._warnings.check_removed_files(is_primary)
+        self._directory.verify_contents()
         return self._directory.discover_partitions(is_primary)
+
+    def get_warning(self) -> str:
+        return "" if self.skips_deleted_input else self._warnings.get_warning()
 
     def register_partitions(self, partitions: Sequence[str]) -> list[str]:
         return list(map(self._directory.register_partition, partitions))

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 
-from streamscale.checkpoint.bundle import BundleKind, BundlePart, write_bundle
+from streamscale.checkpoint.bundle import BundleKind, BundlePart, generate_bundle_path, write_bundle
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.engine.protocol import EpochDone, Failed, WorkerEvent
 from streamscale.storage.base import ObjectStore, StoreUnavailableError
@@ -79,9 +79,10 @@ class Uploader:
         self._uploads_by_epoch.setdefault(done.epoch, []).append(upload)
 
     def _write_part(self, kind: BundleKind, part: BundlePart) -> ObjectRange:
+        path = generate_bundle_path(kind)
         while True:
             try:
-                (location,) = write_bundle(self._store, kind, [part])
+                (location,) = write_bundle(self._store, kind, [part], path)
             except StoreUnavailableError as error:
                 if self._is_cancelled.is_set():
                     raise
