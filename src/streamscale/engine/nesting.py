@@ -3,7 +3,7 @@
 from typing import Any
 
 from streamscale.engine.encoding import copy_value, encode_json_lines
-from streamscale.engine.tagged_values import decode_tagged, encode_tagged, list_elements
+from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged, list_elements
 
 # Every encoder reaches this depth. Beyond it, the limit depends on the types and on the interpreter.
 _SAFE_DEPTH = 100
@@ -22,6 +22,16 @@ def find_nesting_errors(values: list[Any]) -> dict[int, Exception]:
         for index, value in enumerate(values)
         if _exceeds_safe_depth([value]) and not _is_serializable(value)
     }
+
+
+def validate_nesting(records: list[Any]) -> list[Any]:
+    """Return the records of one call, or raise the error of find_nesting_errors."""
+    for record in records:
+        if not SCALAR_TYPES.issuperset(map(type, record.values()) if type(record) is dict else (type(record),)):
+            for error in find_nesting_errors(records).values():
+                raise error
+            break
+    return records
 
 
 def _exceeds_safe_depth(values: list[Any]) -> bool:

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from streamscale.engine.protocol import EpochAbandoned, EpochDone
+from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker import epoch_guard
 from streamscale.engine.worker.memory import MemoryBudget
 from tests.engine.operators.test_operators import define_job
@@ -89,6 +90,41 @@ def test_epoch_reports_the_size_of_its_records_and_of_its_output(start_workers):
     assert (report.origins["events"].memory_load, report.output_load) == (expected_load, expected_load)
 
 
+def append_to_document(record, context):
+    context.state, context.timer_ms = (context.state or "x" * VALUE_BYTES) + record, 999
+
+
+@pytest.mark.parametrize(
+    "add_operator",
+    [
+        lambda stream: stream.process("join", append_to_document, state=str, on_timer=lambda each: [each.state[-3:]]),
+        lambda stream: stream.window(
+            "join",
+            size_s=1,
+            state=str,
+            add=lambda text, record: (text or "x" * VALUE_BYTES) + record,
+            result=lambda _, text: text[-3:],
+        ),
+    ],
+)
+def test_large_values_are_updated_and_fired_in_parts(start_workers, monkeypatch, add_operator):
+    read_sizes, read_bytes = [], StateStore.read_bytes
+
+    def record_read(*arguments):
+        values = read_bytes(*arguments)
+        read_sizes.append(sum(map(len, values)))
+        return values
+
+    monkeypatch.setattr(StateStore, "read_bytes", record_read)
+    events = [(key, 0, "a") for key in range(9)]
+    harness = start_workers(define_job(events, add_operator), 1)
+    run_guarded_epoch(harness)
+    events += [(key, 0, record) for record in "bc" for key in range(9)]
+    harness.checkpoint(watermark_ms=1000)
+    assert harness.output["output"] == {key: ["abc"] for key in range(9)}
+    assert VALUE_BYTES < max(read_sizes) < BUDGET.state_part_bytes + 1.1 * VALUE_BYTES
+
+
 def nest_value(depth, container=list):
     value = container()
     for _ in range(depth):
@@ -106,6 +142,7 @@ async def nest_asynchronously(depth):
         lambda stream, **options: stream.map("nest", nest_value, **options),
         lambda stream, **options: stream.map("nest", nest_asynchronously, **options),
         lambda stream, **options: stream.flat_map("nest", lambda depth: [nest_value(depth, tuple)], **options),
+        lambda stream, **options: stream.process("nest", lambda n, _: [nest_value(n, tuple)], state=int, **options),
     ],
 )
 def test_result_of_any_depth_is_output_or_a_dead_letter(start_workers, add_operator):

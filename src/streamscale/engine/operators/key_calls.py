@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 
 from streamscale.engine.batch import Batch, Key
 from streamscale.engine.encoding import copy_value, decode_column, encode_column_ranges, get_column_type
+from streamscale.engine.nesting import validate_nesting
 from streamscale.engine.operators.batch_state import BatchState, read_patched_values
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.value_codec import VALUE_COLUMN, ValueCodec
@@ -110,7 +111,7 @@ class UndoableKeyCalls(KeyCalls):
             self._take_snapshot(key_index)
         time_ms, start_s = context.time_ms, time.perf_counter()
         try:
-            outputs = self._step.copy_emitted(function(record, context))
+            outputs = validate_nesting(self._step.copy_emitted(function(record, context)))
         except Exception as error:
             self._replay_calls(key_index)
             self._reject_call(error, context.key, index, time_ms, record)
@@ -179,7 +180,7 @@ class UndoableKeyCalls(KeyCalls):
     def _repeat_call(self, key_index: int, call: _Call) -> None:
         context = self._contexts[key_index]
         function, index, context.time_ms, outputs = call
-        outputs[:] = self._step.copy_emitted(function(self._copy_record(index), context))
+        outputs[:] = validate_nesting(self._step.copy_emitted(function(self._copy_record(index), context)))
         self._step.report_progress()
 
     def _copy_record(self, index: int | None) -> Any:

@@ -123,10 +123,8 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         super().__init__(function, codec, on_error)
         self.on_timer = on_timer
 
-    def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
+    def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
         watermark = step.watermark.current
-        if (state := self._open_due_state(step)) is None:
-            return None
         keys: list[Key] = []
         times_ms: list[int] = []
         outputs: list[list[Any]] = []
@@ -140,7 +138,7 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
                 times_ms.append(contexts[key_index].time_ms)
                 outputs.append(calls.call_timer(self.on_timer, key_index))
             calls.write_state(lambda: self._write_contexts(state, contexts))
-        step.fired_count = len(keys)
+        step.fired_count += len(keys)
         timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
         call_indexes, emitted = _flatten_outputs(outputs)
         return order_emitted(timers, call_indexes.tolist(), emitted, step)

@@ -63,11 +63,7 @@ def call_per_record(
 
 
 def build_output(
-    records: OrderedBatch,
-    results: list[Any],
-    result_kind: ResultKind,
-    step: OperatorStep,
-    on_error: ErrorPolicy = "fail",
+    records: OrderedBatch, results: list[Any], result_kind: ResultKind, step: OperatorStep, on_error: ErrorPolicy
 ) -> OrderedBatch:
     """Turn the results of a per-record function, one for each of records, into the operator's output."""
     if result_kind == "filter":
@@ -75,24 +71,21 @@ def build_output(
             results = [result is not REJECTED and result for result in results]
         is_kept = np.frombuffer(bytes(map(truth, results)), bool)
         return records.order_output(records.batch.take(is_kept), step.operator_index)
+    if on_error != "fail" and (errors := find_nesting_errors(results)):
+        inputs = records.batch.to_records()
+        for index, error in errors.items():
+            step.reject_record(error, on_error, records, index, inputs[index])
+            results[index] = REJECTED
     if result_kind == "map":
-        if not (step.dead_letters or (on_error != "fail" and find_nesting_errors(results))):
+        if not step.dead_letters:
             return records.order_output(records.batch.with_records(results), step.operator_index)
         indexes = [index for index, result in enumerate(results) if result is not REJECTED]
-        return order_emitted(records, indexes, [results[index] for index in indexes], step, on_error)
+        return order_emitted(records, indexes, [results[index] for index in indexes], step)
     indexes = [index for index, emitted in enumerate(results) if emitted is not REJECTED for _ in emitted]
     flattened = [record for emitted in results if emitted is not REJECTED for record in emitted]
-    return order_emitted(records, indexes, flattened, step, on_error)
+    return order_emitted(records, indexes, flattened, step)
 
 
-def order_emitted(
-    inputs: OrderedBatch, indexes: list[int], emitted: list[Any], step: OperatorStep, on_error: ErrorPolicy = "fail"
-) -> OrderedBatch:
+def order_emitted(inputs: OrderedBatch, indexes: list[int], emitted: list[Any], step: OperatorStep) -> OrderedBatch:
     """emitted[i] derives from inputs[indexes[i]]."""
-    if on_error != "fail" and (errors := find_nesting_errors(emitted)):
-        errors, input_records = {indexes[index]: error for index, error in errors.items()}, inputs.batch.to_records()
-        for index, error in errors.items():
-            step.reject_record(error, on_error, inputs, index, input_records[index])
-        emitted = [record for index, record in zip(indexes, emitted, strict=True) if index not in errors]
-        indexes = [index for index in indexes if index not in errors]
     return inputs.order_output(inputs.batch.select().take(indexes).with_records(emitted), step.operator_index)

@@ -9,8 +9,9 @@ from streamscale.engine.batch import Array
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, BatchState, open_rows
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.ordering import OrderedBatch
+from streamscale.engine.ordering import OrderedBatch, concatenate_ordered
 from streamscale.engine.protocol import DueRange
+from streamscale.engine.state.values import split_by_size
 
 # A DueRange of several times holds at most this fraction of the total count, or _MIN_RANGE_COUNT if that is more.
 _MAX_RANGE_FRACTION = 1 / 32
@@ -20,9 +21,16 @@ _MIN_RANGE_COUNT = 32
 class TimedOperator(StatefulOperator):
     """An operator that emits records when its watermark covers the DUE_COLUMN of a state entry."""
 
-    @abstractmethod
-    def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
-        """Emit what step.watermark covers, and set step.fired_count. Called in every epoch, after process_records."""
+    def fire_due(self, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
+        """Emit what step.watermark covers, with about max_part_bytes of state in memory. It follows process_records."""
+        if not len(rows := self._find_due_rows(step)):
+            return None
+        outputs = []
+        step.expected_call_count += len(rows)
+        for part in split_by_size(self.store.measure_rows(rows), max_part_bytes):
+            outputs.append(self._fire_entries(open_rows(self, rows[part]), step))
+            step.loop_start_count += part.stop - part.start
+        return concatenate_ordered(outputs)
 
     @abstractmethod
     def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
@@ -31,13 +39,17 @@ class TimedOperator(StatefulOperator):
     def reset_counts(self) -> None:
         """Called when the store's key groups have been restored or moved."""
 
-    def _open_due_state(self, step: OperatorStep) -> BatchState | None:
+    @abstractmethod
+    def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
+        """Emit the results of due entries, and add their number to step.fired_count."""
+
+    def _find_due_rows(self, step: OperatorStep) -> Array:
         watermark, start_s = step.watermark.current, time.monotonic()
         rows, times_ms, hashes = self.store.find_due_rows(DUE_COLUMN, watermark.time_ms)
         if len(rows) and watermark.complete_time_ms < watermark.time_ms:
             rows = rows[watermark.select_covered(times_ms, hashes)]
         step.search_s += time.monotonic() - start_s
-        return open_rows(self, rows) if len(rows) else None
+        return rows
 
 
 def build_due_ranges(times_ms: Array, counts: Array) -> list[DueRange]:

@@ -57,12 +57,12 @@ class WindowOperator(TimedOperator):
                 self._add_records(records, state, step)
                 self._update_counts(ends_ms[state.first_indexes[state.is_deleted]], -1)
 
-    def fire_due(self, step: OperatorStep) -> OrderedBatch | None:
-        watermark = step.watermark.current
-        if not self._open_counts or min(self._open_counts) > watermark.time_ms:
-            return None
-        if (state := self._open_due_state(step)) is None:
-            return None
+    def _find_due_rows(self, step: OperatorStep) -> Array:
+        if not self._open_counts or min(self._open_counts) > step.watermark.current.time_ms:
+            return np.zeros(0, np.int64)
+        return super()._find_due_rows(step)
+
+    def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
         with state:
             ends_ms = state[DUE_COLUMN]
             self._update_counts(ends_ms, -1)
@@ -70,7 +70,7 @@ class WindowOperator(TimedOperator):
             windows = order_fired_records(Batch.from_columns(state.keys, ends_ms - 1), step.operator_index)
             results = self._build_results(windows, state, ends_ms, step)
             state.delete(slice(None))
-        step.fired_count = len(state)
+        step.fired_count += len(state)
         return results
 
     def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
@@ -157,4 +157,4 @@ class RecordWindowOperator(WindowOperator):
             except Exception as error:
                 step.reject_record(error, self.on_error, windows, index, {**window._asdict(), "state": value})
                 results.append(REJECTED)
-        return build_output(windows, results, "map", step)
+        return build_output(windows, results, "map", step, self.on_error)

@@ -142,7 +142,10 @@ class StateStore:
 
     def measure_values(self, hashes: Hashes, tags: Hashes) -> NDArray[np.int64]:
         """Return the stored bytes of each key, without creating a row. Patches change them by half at most."""
-        return self._layout.compute_sizes(self._table.get_records(self._table.find_rows(hashes, tags)))
+        return self.measure_rows(self._table.find_rows(hashes, tags))
+
+    def measure_rows(self, rows: Rows) -> NDArray[np.int64]:
+        return self._layout.compute_sizes(self._table.get_records(rows))
 
     def read(self, column: str, rows: Rows) -> NDArray[Any]:
         return self._table.read_field(get_field_name(column), rows)

@@ -127,9 +127,9 @@ class Executor:
             counters.records_in += len(output or ())
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
-        if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step)):
-            load = estimate_batch_bytes(fired.batch) / self._environment.memory_budget.epoch_bytes
-            epoch.record_memory_load(load, {plan.name: 1.0})
+        budget = self._environment.memory_budget
+        if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
+            epoch.record_memory_load(estimate_batch_bytes(fired.batch) / budget.epoch_bytes, {plan.name: 1.0})
             output = concatenate_ordered([output, fired])
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:

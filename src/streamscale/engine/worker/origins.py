@@ -22,20 +22,20 @@ from streamscale.graph.watermark import NO_WATERMARK_MS
 _MIN_RECORD_LIMIT_FRACTION = 0.85
 
 
-def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep) -> OrderedBatch | None:
+def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
     name, counters = epoch.plan.operators[step.operator_index].name, epoch.meter.counters[step.operator_index]
     previous_count, input_ms = counters.fired_count, step.watermark.input_ms
 
     def count_fired(count: int) -> None:
-        counters.fired_count = previous_count + count
+        counters.fired_count = previous_count + step.fired_count + count
 
     step.count_calls = count_fired
     start_s = time.monotonic()
-    output = operator.fire_due(step)
+    output = operator.fire_due(step, max_part_bytes)
     fired_at_s = time.monotonic()
     step.firing_s = fired_at_s - start_s - step.search_s
     step.count_calls = None
-    count_fired(step.fired_count)
+    count_fired(0)
     due_times_ms, counts = operator.count_by_due_time(input_ms)
     epoch.done.due_ranges[name] = build_due_ranges(due_times_ms, counts)
     step.search_s += time.monotonic() - fired_at_s
