@@ -27,7 +27,7 @@ def recover_placement(current, demand, nodes):
     return recovery.place_lost_subtasks(current, lost_slots, demand, nodes)
 
 
-@pytest.mark.parametrize(("scale", "max_imbalance"), [(1, 1.16), (6, 1.13), (200, 1.04)])
+@pytest.mark.parametrize(("scale", "max_imbalance"), [(1, 1.1), (6, 1.08), (200, 1.04)])
 def test_busiest_survivor_stays_near_the_mean(scale, max_imbalance):
     _, reserved, current = create_deep_job(scale)
     demand = {name: GroupDemand(group.parallelism, 0.75 * group.reserved_slots) for name, group in reserved.items()}
@@ -71,6 +71,40 @@ def test_large_state_is_restored_by_many_nodes_instead_of_one_idle_slot():
     nodes = {f"n{index}": NodeHeadroom(1, 0.3 if index < 9 else 1.0, MEMORY_BYTES, 2**40) for index in range(10)}
     result = place_lost_subtasks({"a": (*survivors, Slot("lost", 0))}, {"a": GroupDemand(10, 7.0, 2**34)}, nodes)
     assert set(result["a"]) == set(survivors)
+
+
+def recover_beside_spare_node(current, demand):
+    """Each node has one slot, except for a spare with 50."""
+    footprints = get_footprints(current, current, demand)
+    nodes = {key: NodeHeadroom(1, 1 - each.reserved_slots, MEMORY_BYTES, 2**40) for key, each in footprints.items()}
+    del nodes["lost"]
+    return recover_placement(current, demand, nodes | {"spare": NodeHeadroom(50, 50, 2**40, 2**40)})
+
+
+def create_slots(group, parallelism, lost_index=0):
+    return (Slot("lost", lost_index), *(Slot(f"{group}{index}", 0) for index in range(1, parallelism)))
+
+
+@pytest.mark.parametrize(
+    ("parallelism", "subtask_bytes", "uses_spare"),
+    [(12, 6 << 30, False), (16, 700 << 20, False), (300, 800 << 20, False), (300, 1 << 20, True), (2, 6 << 30, True)],
+)
+def test_survivors_absorb_a_busy_subtask_only_if_that_saves_time(parallelism, subtask_bytes, uses_spare):
+    demand = {"a": GroupDemand(parallelism, 0.88 * parallelism, subtask_bytes * parallelism)}
+    result = recover_beside_spare_node(WeightedPlacement({"a": create_slots("a", parallelism)}), demand)
+    assert ("spare" in get_node_ids(result.placement)) == uses_spare
+
+
+def test_narrow_group_gets_the_spare_while_a_wide_one_is_absorbed():
+    current = WeightedPlacement({"narrow": create_slots("narrow", 2), "wide": create_slots("wide", 60, 1)})
+    demand = {"narrow": GroupDemand(2, 1.7, 2**28), "wide": GroupDemand(60, 51, 2**36)}
+    placement = recover_beside_spare_node(current, demand).placement
+    assert [name for name, slots in placement.items() if "spare" in get_node_ids({name: slots})] == ["narrow"]
+
+
+def test_restart_on_a_spare_keeps_unequal_shares():
+    current = WeightedPlacement({"a": create_slots("a", 4)}, {"a": (0.27, 0.22, 0.25, 0.26)})
+    assert recover_beside_spare_node(current, {"a": GroupDemand(4, 2.4, 1000)}).shares == current.shares
 
 
 def test_recovery_overcommits_slots_but_not_disks():

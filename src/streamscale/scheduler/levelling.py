@@ -96,6 +96,10 @@ class _Leveller:
         self._group_loads = np.array([group.subtask_slots * group.parallelism for group in demand.values()])
         self._group_bytes = np.array([group.state_bytes for group in demand.values()], np.float64)
         self._is_divisible = np.array([group.is_divisible for group in demand.values()])
+        # By group. A recovery adds no worker for a subtask that already shares a slot.
+        self._worker_counts = np.array(
+            [len(set(current.placement[name])) if options.lost_slots else demand[name].parallelism for name in demand]
+        )
         # By group and worker: the share of the group that the worker holds now.
         self._held_shares = np.zeros((len(demand), len(self._slots)))
         workers = {slot: index for index, slot in enumerate(self._slots) if slot not in options.lost_slots}
@@ -146,7 +150,11 @@ class _Leveller:
                 surplus = workers[np.argsort(-capacities, kind="stable")[demand.parallelism :]]
                 is_kept[group, surplus], work[group, surplus] = False, 0.0
         groups, workers = np.nonzero(is_kept)
-        return Subtasks(groups, workers, np.ones(len(groups)))
+        if not self._options.lost_slots:
+            return Subtasks(groups, workers, np.ones(len(groups)))
+        # A recovery keeps the survivors' shares in proportion, since any other change prolongs the restore.
+        relative_shares = self._held_shares[groups, workers] * self._worker_counts[groups]
+        return Subtasks(groups, workers, relative_shares / self._table.speeds[workers])
 
     def _add_missing_subtasks(self, subtasks: Subtasks) -> Subtasks | None:
         table, limit = self._table, self._options.limit
@@ -155,13 +163,16 @@ class _Leveller:
         largest_first = sorted(enumerate(self._demand.items()), key=lambda item: -item[1][1].subtask_slots)
         for group, (name, demand) in largest_first:
             count = int(np.count_nonzero(subtasks.groups == group))
-            while count < demand.parallelism and not (count and name in self._options.absorbing_groups):
+            worker_count, weight = int(self._worker_counts[group]), 1.0
+            if self._options.lost_slots and count < worker_count:
+                weight = (1 - self._held_shares[group].sum()) * worker_count / (worker_count - count)
+            while count < worker_count and not (count and name in self._options.absorbing_groups):
                 shares = equal_shares[subtasks.groups]
                 work = self._group_loads[subtasks.groups] * shares
                 loads = self._predict_loads(table.sum_thread_loads(subtasks.workers, work), demand.subtask_slots)
                 is_allowed = self._find_allowed_workers(subtasks, shares, group, equal_shares[group])
                 is_fitting = is_allowed & (loads <= max(limit, demand.subtask_slots) + LOAD_TOLERANCE)
-                is_wide = demand.is_divisible and demand.parallelism <= count * (1 + MAX_ABSORBED_GROWTH)
+                is_wide = demand.is_divisible and worker_count <= count * (1 + MAX_ABSORBED_GROWTH)
                 if not is_allowed.any() or (is_wide and self._options.lost_slots and not is_fitting.any()):
                     break
                 if not is_fitting.any():
@@ -173,10 +184,11 @@ class _Leveller:
                 is_preferred &= is_allowed if self._group_loads.sum() <= limit else is_fitting
                 worker = np.where(next(filter(np.any, (is_preferred, is_fitting, is_allowed))), loads, np.inf).argmin()
                 subtasks = subtasks.append_subtask(group, int(worker))
+                subtasks.weights[-1] = max(weight, MIN_RELATIVE_SHARE)
                 count += 1
             if not count:
                 return None
-            receiver_count = math.ceil((demand.parallelism - count) / MAX_ABSORBED_GROWTH)
+            receiver_count = math.ceil((worker_count - count) / MAX_ABSORBED_GROWTH)
             subtasks.weights[np.flatnonzero(subtasks.groups == group)[:receiver_count]] += MAX_ABSORBED_GROWTH
         return subtasks
 
