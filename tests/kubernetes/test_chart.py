@@ -1,28 +1,46 @@
 """The Helm chart on a real Kubernetes control plane. The tests share one release, and the last one uninstalls it."""
 
 import json
+import subprocess
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from lightkube.codecs import load_all_yaml
 from lightkube.resources.core_v1 import Pod, PodTemplate, Secret
+from lightkube.utils.quantity import parse_quantity
 
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.config import ClusterAccess
 from streamscale.cluster.providers.kubernetes import NODE_ID_LABEL, TEMPLATE_LABEL
+from streamscale.cluster.resource_limits import WORKER_MEMORY_FRACTION
+from streamscale.cluster.submission import SubmitRequest
+from streamscale.engine.program import load_job
+from streamscale.engine.protocol import JobProgram
 from streamscale.scenario.bench.benchmark import BenchOptions, bench_running_cluster
 from streamscale.scenario.bench.cluster import BenchCluster
 from streamscale.scenario.report import count_violations
+from streamscale.scheduler.demand import GroupDemand
 from streamscale.transport.certificates import create_certificates
 from streamscale.transport.credentials import load_credentials
 from tests.support.kubernetes.control_plane import ControlPlane
-from tests.support.kubernetes.kubelet import Kubelet
+from tests.support.kubernetes.kubelet import Kubelet, create_machine
 from tests.support.scenarios import create_scenario
 from tests.support.waiting import wait_until
 
 CHART_DIRECTORY = Path(__file__).parents[2] / "deploy/helm/streamscale"
 DAY_S = 60
+PROGRAM = JobProgram(
+    "job.py",
+    """
+from streamscale import Job
+from streamscale.connectors import JsonLinesSource
+job = Job("idle")
+job.source("events", JsonLinesSource(".", pattern="absent")).sink("output")
+""",
+)
 
 
 class Release:
@@ -122,6 +140,51 @@ def create_unschedulable_agent(release, node_id):
 def test_pod_that_no_record_covers_is_deleted(release):
     create_unschedulable_agent(release, "node-unrecorded")
     wait_until(lambda: not release.list_agent_pods(), 120, interval_s=0.5)
+
+
+def count_agents_by_machine(release):
+    pods = release.kubernetes.list(Pod, labels={TEMPLATE_LABEL: "test-agent"})
+    return sorted(Counter(pod.spec.nodeName for pod in pods if pod.status.phase == "Running").values())
+
+
+def test_released_agents_free_a_machine(release):
+    for index in range(3):
+        create_machine(release.kubernetes, f"machine-{index}", "2500m", "16Gi", "100Gi", pool="agents")
+    volumes = {"volumes": [{"name": "input", "emptyDir": {}}], "volumeMounts": [{"name": "input", "mountPath": "/in"}]}
+    agent = json.dumps({"slots": 1, "nodeSelector": {"pool": "agents"}, **volumes})
+    previous_urls = release.get_controllers().keys()
+    release.control_plane.run_helm("upgrade", "test", CHART_DIRECTORY, "--reuse-values", "--set-json", f"agent={agent}")
+    wait_until(lambda: previous_urls.isdisjoint(release.get_controllers()), 180, interval_s=0.5)
+    container = release.kubernetes.get(PodTemplate, "test-agent").template.spec.containers[0]
+    assert "/in" in [mount.mountPath for mount in container.volumeMounts]
+    graph, demand = load_job(PROGRAM).build_graph(), {"events": GroupDemand(1, 0.9)}
+    for index in range(4):
+        request = SubmitRequest(
+            graph=graph, program=PROGRAM, initial_demand=demand, settings_patch={"policy": "static"}
+        )
+        release.client.submit_job(f"job-{index}", request)
+    wait_until(lambda: count_agents_by_machine(release) == [2, 2], 120, interval_s=0.5)
+    wait_until(lambda: [len(node.jobs) for node in release.client.list_nodes()] == [1] * 4, 120, interval_s=0.5)
+    jobs_by_machine = {
+        release.kubernetes.get(Pod, f"test-agent-{node.node_id}").spec.nodeName: node.jobs[0]
+        for node in release.client.list_nodes()
+    }
+    for name in jobs_by_machine.values():
+        release.client.cancel_job(name)
+    wait_until(lambda: count_agents_by_machine(release) == [2], 120, interval_s=0.5)
+    for job in release.client.list_jobs():
+        release.client.cancel_job(job.name)
+
+
+def test_default_agent_fits_a_default_eks_machine_with_a_memory_margin():
+    values = "image=a,metadata=b,store=c,credentialsSecret=d"
+    command = ["helm", "template", CHART_DIRECTORY, "--set", values, "--show-only", "templates/agent.yaml"]
+    (template,) = load_all_yaml(subprocess.check_output(command, text=True))
+    (container,) = template.template.spec.containers
+    for name, allocatable in {"cpu": "1700m", "memory": "3Gi", "ephemeral-storage": "16Gi"}.items():
+        assert parse_quantity(str(container.resources.requests[name])) <= parse_quantity(allocatable)
+    assert "--node-memory-mb=2048" in container.args
+    assert parse_quantity(container.resources.limits["memory"]) >= (2048 << 20) / WORKER_MEMORY_FRACTION
 
 
 def test_uninstall_deletes_the_agent_pods(release):

@@ -13,12 +13,20 @@ from contextlib import suppress
 
 import httpx2
 from lightkube import ApiError
+from lightkube.operators import not_equal
 from lightkube.resources.core_v1 import Node, Pod, Secret, ServiceAccount
 
 from streamscale.cluster.server_process import ServerProcess
 
 NODE_NAME = "test-node"
 SYNC_INTERVAL_S = 0.25
+
+
+def create_machine(client, name, cpu, memory, disk, **labels):
+    capacity = {"cpu": cpu, "memory": memory, "ephemeral-storage": disk, "pods": "100"}
+    metadata = {"name": name, "labels": {"kubernetes.io/hostname": name, **labels}}
+    client.create(Node.from_dict({"metadata": metadata, "status": {"capacity": capacity}}))
+    client.patch(Node, name, {"spec": {"taints": []}})
 
 
 class PodProcess:
@@ -91,9 +99,7 @@ class Kubelet:
     def __init__(self, control_plane, directory):
         self._control_plane, self._client, self._directory = control_plane, control_plane.client, directory
         self.pods = {}  # name -> PodProcess, for every pod that ever ran
-        capacity = {"cpu": "64", "memory": "256Gi", "ephemeral-storage": "4Ti", "pods": "100"}
-        self._client.create(Node.from_dict({"metadata": {"name": NODE_NAME}, "status": {"capacity": capacity}}))
-        self._client.patch(Node, NODE_NAME, {"spec": {"taints": []}})
+        create_machine(self._client, NODE_NAME, "64", "256Gi", "4Ti")
         self._stopped = threading.Event()
         self._future = ThreadPoolExecutor(1).submit(self._sync_pods)
 
@@ -110,7 +116,7 @@ class Kubelet:
 
     def _sync_pods(self):
         while not self._stopped.wait(SYNC_INTERVAL_S):
-            for pod in self._client.list(Pod, fields={"spec.nodeName": NODE_NAME}):
+            for pod in self._client.list(Pod, fields={"spec.nodeName": not_equal("")}):
                 try:
                     self._sync_pod(pod)
                 except ApiError as error:

@@ -10,12 +10,20 @@ from typing import NamedTuple
 import httpx2
 import structlog
 from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
-from lightkube.models.core_v1 import PodStatus
+from lightkube.models.core_v1 import (
+    Affinity,
+    NodeAffinity,
+    NodeSelectorRequirement,
+    NodeSelectorTerm,
+    PodStatus,
+    PreferredSchedulingTerm,
+)
 from lightkube.models.meta_v1 import ObjectMeta, OwnerReference
 from lightkube.resources.core_v1 import Pod, PodTemplate
 
 from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.providers.machine_packing import MachinePacker
 from streamscale.errors import InvalidInputError
 
 TEMPLATE_LABEL = "streamscale/pod-template"
@@ -25,6 +33,8 @@ MAX_CONCURRENT_REQUESTS = 16
 RELIST_INTERVAL_S = 300.0
 RETRY_DELAY_S = 2.0
 MAX_CONFLICT_COUNT = 6
+# A replacement costs an agent's start-up, so the room on other machines must first have lasted for several.
+PACKING_DELAY_STARTUPS = 3
 _INITIAL_CONFLICT_DELAY_S = 0.05
 
 logger = structlog.get_logger()
@@ -34,6 +44,7 @@ class _PodObservation(NamedTuple):
     has_exited: bool
     is_terminating: bool  # it stays so for as long as its machine is unreachable
     start_problem: str
+    machine: str  # empty until the pod is scheduled
 
 
 def create_kubernetes_client() -> AsyncClient:
@@ -49,6 +60,7 @@ class KubernetesProvider(NodeProvider):
         self._client, self._template_name = client, template_name
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._pods: dict[str, _PodObservation] = {}  # by node ID
+        self._packer = MachinePacker()
         self._held_node_ids: set[str] = set()  # seen to exist, and not yet passed to stop_node
         self._stopping_node_ids: set[str] = set()  # passed to stop_node, and still existing
 
@@ -83,6 +95,10 @@ class KubernetesProvider(NodeProvider):
     def is_node_stopped(self, node_id: str) -> bool:
         pod = self._pods.get(node_id)
         return pod.has_exited or pod.is_terminating if pod else node_id in self._held_node_ids
+
+    def select_nodes_to_drain(self, node_startup_s: float, now_s: float) -> Collection[str]:
+        machines = {node_id: self._pods[node_id].machine for node_id in self.list_node_ids()}
+        return self._packer.select_nodes_to_drain(machines, PACKING_DELAY_STARTUPS * node_startup_s, now_s)
 
     def get_start_problem(self, node_id: str) -> str:
         problem = self._pods[node_id].start_problem if node_id in self._pods else ""
@@ -135,7 +151,15 @@ class KubernetesProvider(NodeProvider):
                 controller=True,
             )
         ]
-        return Pod(metadata=metadata, spec=template.template.spec)
+        if (spec := template.template.spec) and (names := sorted(self._packer.emptying_machines)):
+            fields = [NodeSelectorRequirement("metadata.name", "NotIn", [name]) for name in names]
+            affinity = spec.affinity = spec.affinity or Affinity()
+            node_affinity = affinity.nodeAffinity = affinity.nodeAffinity or NodeAffinity()
+            node_affinity.preferredDuringSchedulingIgnoredDuringExecution = [
+                *(node_affinity.preferredDuringSchedulingIgnoredDuringExecution or ()),
+                PreferredSchedulingTerm(NodeSelectorTerm(matchFields=fields), weight=100),
+            ]
+        return Pod(metadata=metadata, spec=spec)
 
 
 @contextmanager
@@ -165,4 +189,5 @@ def _observe_pod(pod: Pod) -> _PodObservation:
     ]
     text = "; ".join(f"{reason}: {message}" for reason, message in problems if message)
     is_terminating = bool(pod.metadata and pod.metadata.deletionTimestamp)
-    return _PodObservation(status.phase in ("Succeeded", "Failed"), is_terminating, text)
+    machine = (pod.spec.nodeName if pod.spec else None) or ""
+    return _PodObservation(status.phase in ("Succeeded", "Failed"), is_terminating, text, machine)

@@ -1,5 +1,6 @@
 """Finds machines whose agents fit into the room that released agents have left on others. No I/O."""
 
+import math
 from collections import Counter
 from collections.abc import Mapping
 
@@ -10,23 +11,27 @@ class MachinePacker:
     def __init__(self) -> None:
         self.emptying_machines: set[str] = set()
         self._capacities = Counter[str]()
-        self._counts = Counter[str]()
-        self._changed_at_s = 0.0
+        self._surplus_since_s = math.inf
 
     def select_nodes_to_drain(self, machines: Mapping[str, str], delay_s: float, now_s: float) -> list[str]:
-        """machines has each node's machine, or "" if it has none yet. It must be unchanged for delay_s."""
-        if (counts := Counter(machines.values())) != self._counts:
-            self._counts, self._changed_at_s = counts, now_s
-            self._capacities = Counter({name: max(count, self._capacities[name]) for name, count in counts.items()})
-            self.emptying_machines &= counts.keys()
-        if "" in counts or now_s < self._changed_at_s + delay_s:
-            return []
+        """machines has each node's machine, or "" if it has none yet. A machine must have been surplus for delay_s."""
+        counts = Counter(machines.values())
+        self._capacities = Counter({name: max(count, self._capacities[name]) for name, count in counts.items()})
+        self.emptying_machines &= counts.keys()
         surplus_count, selected = self._capacities.total() - counts.total(), set()
         for name, _ in reversed(counts.most_common()):
-            if self._capacities[name] <= surplus_count:
+            if self._capacities[name] <= surplus_count and "" not in counts:
                 surplus_count -= self._capacities[name]
                 selected.add(name)
-        if selected:
-            # Other pods may have taken the room, so it is tried only once.
-            self.emptying_machines, self._capacities = selected, counts
-        return [node_id for node_id, name in machines.items() if name in selected]
+        self._surplus_since_s = min(self._surplus_since_s, now_s) if selected else math.inf
+        if now_s < self._surplus_since_s + delay_s:
+            return []
+        # Other pods may have taken the room, so the part that this needs is tried only once.
+        node_ids = [node_id for node_id, name in machines.items() if name in selected]
+        free_counts = self._capacities - counts
+        vacancies = [name for name, _ in counts.most_common() if name not in selected for _ in range(free_counts[name])]
+        self._capacities -= Counter(vacancies[: len(node_ids)]) + Counter(
+            {name: free_counts[name] for name in selected}
+        )
+        self.emptying_machines, self._surplus_since_s = selected, math.inf
+        return node_ids
