@@ -13,7 +13,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_nodes(arguments: argparse.Namespace) -> None:
-    from streamscale.cli.tables import format_time, print_json, print_table, print_text
+    from streamscale.cli.tables import format_time, print_holds, print_json, print_table, print_text
 
     client = create_client(arguments)
     nodes = client.list_nodes() if arguments.drain is None else client.drain_node(arguments.drain)
@@ -37,3 +37,4 @@ def run_nodes(arguments: argparse.Namespace) -> None:
     print_text(
         f"\nSpare slots: {cluster.spare_slots} (target {cluster.spare_target_slots:.1f}). {cluster.spare_reason}"
     )
+    print_holds(cluster.holds)

@@ -8,6 +8,7 @@ from textwrap import indent
 
 import msgspec
 
+from streamscale.autoscaler.decision import Hold
 from streamscale.autoscaler.settings import DAY_S, JobSettings, Period
 from streamscale.cluster.api import HistoryEntry, JobDetail, JobStatus, get_autoscaling_mode
 from streamscale.time_zones import convert_to_local_s
@@ -98,8 +99,18 @@ def print_explanation(detail: JobDetail) -> None:
         print_text(f"Freshness budget: {headroom.over_target_s:.0f} s of {headroom.budget_s:.0f} s a day spent.")
     if detail.spare_reason:
         print_text(f"Spare slots: {detail.spare_reason}")
+    print_holds(detail.holds)
     for message in detail.messages:
         print_text(message)
+
+
+def print_holds(holds: Sequence[Hold]) -> None:
+    for hold in sorted(holds, key=lambda hold: -hold.slots):
+        print_text(
+            f"Held: {hold.slots:.1f} {'reserved' if hold.location == 'job' else 'spare'} slots for job {hold.job}, "
+            f"after its {hold.incident} at {format_time(hold.incident_time_s)} UTC, "
+            f"until {format_time(hold.expiry_time_s)} UTC unless it recurs."
+        )
 
 
 def print_history(entries: Sequence[HistoryEntry]) -> None:

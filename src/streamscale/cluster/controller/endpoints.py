@@ -80,7 +80,7 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
         spare_slots=spares.ready_slots,
         spare_target_slots=spares.target_slots,
         spare_reason=spares.reason,
-        holds=spares.holds,
+        holds=[hold for name in list(leader.driver.loop.jobs) for hold in leader.driver.list_holds(name)],
         machine_saving=basis.saving,
         saving_basis=basis,
         max_evaluation_age_s=now_s - evaluated_at_s,
