@@ -20,6 +20,7 @@ def build_report(*values):
         window_inputs={"count": (sum(values), len(values))},
         partition_states={"events": dict.fromkeys(values, b"state")},
         unread_since_s=min(values),
+        checkpoint_s=0.01,
         download_wait_s=max(values),
         segments=list(values),
         outputs=list(values),

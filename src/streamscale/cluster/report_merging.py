@@ -24,6 +24,7 @@ class ReportMerger(Generic[Sender]):
         # By origin, with "" for the whole worker.
         self._recent_records: defaultdict[str, dict[Sender, float]] = defaultdict(dict)
         self._recent_work_s: defaultdict[str, dict[Sender, float]] = defaultdict(dict)
+        self._recent_checkpoint_s: dict[Sender, float] = {}
 
     def merge_reports(self, reports: Mapping[Sender, EpochDone]) -> EpochDone:
         first = next(iter(reports.values()))
@@ -31,6 +32,8 @@ class ReportMerger(Generic[Sender]):
             return first
         work_s = _select_load({sender: each.work_s for sender, each in reports.items()}, self._recent_work_s[""])
         total = EpochDone(first.attempt, first.epoch, work_s)
+        if any((times_s := {sender: each.checkpoint_s for sender, each in reports.items()}).values()):
+            total.checkpoint_s = _select_load(times_s, self._recent_checkpoint_s)
         origins: dict[str, dict[Sender, OriginReport]] = {}
         for sender, report in reports.items():
             _add_report(total, report)

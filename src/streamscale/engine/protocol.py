@@ -218,6 +218,7 @@ class EpochDone(Message):
 
     epoch: int
     work_s: float = 0.0  # wall-clock time spent on the epoch, and on publishing since the previous one
+    checkpoint_s: float = 0.0  # the part of it that encoded a checkpoint or published output
     download_wait_s: float = 0.0  # for a lazy restore's reads, which work_s excludes; after a merge, the longest
     total_records_read: int = 0  # by all of the worker's sources
     unread_count: int = 0  # the estimated records that record_limits left unread

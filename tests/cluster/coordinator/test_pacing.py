@@ -68,7 +68,7 @@ def test_checkpoints_are_due_once_early_and_then_at_multiples_of_the_interval():
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "subtasks_per_worker", "expected_s"), [(4, 6, 0.1), (400, 1, 0.2), (400, 6, 0.5)]
+    ("worker_count", "subtasks_per_worker", "expected_s"), [(4, 6, 0.1), (400, 1, 0.1), (400, 6, 0.25)]
 )
 def test_busy_job_has_longer_epochs_if_it_is_wide_and_its_stages_share_workers(
     worker_count, subtasks_per_worker, expected_s
@@ -93,7 +93,7 @@ def test_few_late_sources_of_a_wide_job_start_no_early_epochs():
     pacer = EpochPacer()
     pacer.configure(1.0, 8, reader_counts={"events": 200}, worker_count=3000)
     pacer.start_epoch(100.0)
-    for limited_source_count, expected_start_s in [(20, 101.0), (150, 100.15)]:
+    for limited_source_count, expected_start_s in [(20, 101.0), (150, 100.075)]:
         pacer.record_backlog(limited_source_count, max_unread_count=500)
         assert pacer.get_next_start_s(1) == pytest.approx(expected_start_s)
 
@@ -102,17 +102,17 @@ def test_burst_of_epochs_in_a_wide_job_has_an_additional_checkpoint():
     pacer = EpochPacer()
     pacer.configure(1.0, 8, reader_counts={"events": 200}, worker_count=3000)
     pacer.start_epoch(99.0)
-    assert [index for index in range(11) if pacer.start_epoch(100 + index / 10)] == [0, 6, 10]
+    assert [index for index in range(21) if pacer.start_epoch(100 + index / 20)] == [0, 11, 20]
 
 
-@pytest.mark.parametrize("span_s", [0.15, 2.0])
+@pytest.mark.parametrize("span_s", [0.075, 2.0])
 def test_checkpoints_of_a_backlogged_wide_job_hold_a_whole_interval_of_work(span_s):
     pacer = EpochPacer()
     pacer.record_epoch(build_report(1000, work_s=2.0, is_limited=True), span_s=2.0)
     pacer.configure(1.0, 8, reader_counts={"events": 200}, worker_count=3000)
     pacer.record_backlog(200, max_unread_count=500)
     indexes = [index for index in range(60) if pacer.start_epoch(100 + index * span_s)]
-    assert {later - earlier for earlier, later in itertools.pairwise(indexes)} in ({5}, {6}, {5, 6})
+    assert {later - earlier for earlier, later in itertools.pairwise(indexes)} in ({10}, {11}, {10, 11})
 
 
 def test_total_record_limit_falls_with_a_large_scale_down():
@@ -198,3 +198,12 @@ def test_long_search_for_due_timers_enlarges_the_firing_that_follows_it():
     firing = OriginReport(0.01, 100, 100, backlog_count=10**7, search_s=0.9)
     pacer.record_epoch(EpochDone(1, 1, 0.91, origins={"timers": firing}), span_s=1.0)
     assert pacer.get_limit("timers", 2, 1) * 1e-4 >= 2 * firing.search_s
+
+
+def test_second_long_epoch_in_a_row_replaces_the_earlier_measurements():
+    pacer = EpochPacer()
+    pacer.configure(1.0, 2, {"events": 1}, 1)
+    pacer.start_epoch(100.0)
+    for work_s in [0.001] * 100 + [1.0, 1.0]:
+        pacer.record_epoch(build_report(100, work_s, is_limited=False), span_s=1.0)
+    assert pacer.get_record_limits(2)["events"] < 50

@@ -87,7 +87,8 @@ class Bundler:
 
     def _is_tick_complete(self) -> bool:
         # A recovery or a switch starts several checkpoints within one tick. The first must not wait for the others.
-        queued_epochs = {upload.job: upload.event.epoch for upload in reversed(self._queued)}
+        oldest_last = sorted(self._queued, key=lambda upload: -upload.event.epoch)
+        queued_epochs = {upload.job: upload.event.epoch for upload in oldest_last}
         times_s = [
             start_s
             for (job, _, epoch), start_s in self._start_times_s.items()

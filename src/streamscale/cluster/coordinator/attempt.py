@@ -48,6 +48,7 @@ class Attempt:
         self._adopt_assignment(self.assignment)
         self._committed_assignment, self._committed_slots = self.assignment, self.slots
         context.pacer.start_attempt()
+        context.pacer.catch_up.record_rollback(context.freshness.get_freshness_s(now_s))
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
         deploy = build_deploy(context, self.assignment, self.epochs.partitions)
@@ -198,7 +199,9 @@ class Attempt:
         reader_counts = {source: self._worker_counts[source] for source in graph.sources}
         interval_s = context.record.checkpoint_interval_s
         subtasks_per_worker = sum(map(len, assignment.placement.values())) / len(self.slots)
-        context.pacer.configure(interval_s, graph.depth, reader_counts, len(self.slots), subtasks_per_worker)
+        context.pacer.configure(
+            interval_s, graph.depth, reader_counts, len(self.slots), subtasks_per_worker, len(self._recipients)
+        )
         self._update_backlog()
 
     def _update_backlog(self) -> None:
@@ -227,7 +230,8 @@ class Attempt:
         watermarks = self.epochs.watermarks.plan_epoch(lambda name: self._get_firing_limit(name, epoch), now_s)
         suspended_limits = dict.fromkeys(self.epochs.watermarks.get_suspended_sources(), 1)
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
-        is_checkpoint = context.pacer.start_epoch(now_s) or self._needs_checkpoint()
+        undurable_count = self.epochs.processed_epoch - self.durable_epoch
+        is_checkpoint = context.pacer.start_epoch(now_s, undurable_count) or self._needs_checkpoint()
         previous_slots, handover_since_epoch = self.slots, 0
         if isinstance(switch := self.phase, phases.SwitchScheduled) and self.last_checkpoint_epoch == epoch - 1:
             handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()

@@ -143,6 +143,7 @@ class JobMachine:
         context = self.context
         if isinstance(state := self.state, WithAttempt):
             while draft := state.attempt.take_durable_checkpoint():
+                context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
                 self._record_checkpoint(state.attempt, draft, now_s)
             context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
             self._check_progress(state.attempt, now_s)
@@ -335,6 +336,8 @@ class JobMachine:
         else:
             self._outcomes.record_checkpoint(now_s)
         context.measurements.record_checkpoint(now_s)
+        target_s = context.record.settings.freshness_target_s
+        context.pacer.catch_up.record_commit(context.freshness.covered_until_s, draft.cut_time_s, now_s, target_s)
         if draft.epoch == attempt.restored_epoch + 1:
             text = f"Attempt {context.attempt} is running from epoch {attempt.restored_epoch}"
             text += f". Its first checkpoint took {now_s - attempt.started_at_s:.1f} s"

@@ -73,6 +73,9 @@ class OriginCost:
         if work_s < _OUTLIER_FACTOR * (self.fixed_cost_s + total_count / self.get_record_rate()):
             return False
         epoch_count, self._epochs_since_outlier = self._epochs_since_outlier, 0
+        if epoch_count == 1:
+            # The cost has changed. The many cheap records before would outweigh the few expensive ones for long.
+            self._epoch_sum = self._record_sum = self._work_sum_s = 0.0
         return epoch_count > _OUTLIER_INTERVAL
 
     def _estimate_fixed_cost(self, record_count: int, work_s: float, previous_count: int, previous_s: float) -> None:

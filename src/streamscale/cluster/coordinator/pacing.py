@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from streamscale.cluster.coordinator.catch_up import CatchUpInterval
 from streamscale.cluster.coordinator.origin_cost import OriginCost
 from streamscale.cluster.coordinator.size_bounds import SizeBounds
 from streamscale.engine.protocol import EpochDone
@@ -15,10 +16,12 @@ from streamscale.engine.protocol import EpochDone
 INITIAL_RECORD_LIMIT = 64
 _MAX_EPOCH_LENGTH_S = 1.0
 _MIN_EPOCH_LENGTH_S = 0.1
-# The messages of an epoch grow with the workers, and so does its minimum length, up to that of a wide job.
-_EPOCH_LENGTH_PER_WORKER_S = 0.005
-_WIDE_EPOCH_LENGTH_S = 0.2
-_SHARED_WORKER_EPOCH_LENGTH_S = 0.5
+_MIN_WIDE_WORKER_COUNT = 40
+# In a wide job, each subtask of a worker exchanges many messages per epoch.
+_EPOCH_LENGTH_PER_SUBTASK_S = 0.05
+_SHARED_WORKER_EPOCH_LENGTH_S = 0.25
+# The coordinator exchanges two messages per epoch with each node.
+_EPOCH_LENGTH_PER_NODE_S = 0.00015
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
 # How long a stage can stall before the stages above it run out of epochs.
@@ -41,10 +44,8 @@ _MAX_UNDURABLE_CHECKPOINT_COUNT = 8
 # During a lazy restore, epochs shrink until they wait this long for reads. A shorter wait is mostly the store's
 # latency, which a smaller epoch would pay as well.
 _MAX_DOWNLOAD_WAIT_S = 0.5
-# An attempt is abandoned if a worker has this multiple of the planned work in flight. No slow node reaches it.
-_OVERRUN_FACTOR = 10
 # A retry commits at this interval or sooner, so that the next one starts closer to the records that fail.
-_RETRY_CHECKPOINT_INTERVAL_S = 1.0
+_RETRY_CHECKPOINT_INTERVAL_S = 0.5
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -82,8 +83,8 @@ _NARROW = _Parameters(
 )
 _WIDE = _Parameters(
     steady_work_factor=1.1,
-    window_epochs_per_stage=2.25,
-    backlog_epochs_per_stage=2.25,
+    window_epochs_per_stage=3.0,
+    backlog_epochs_per_stage=3.0,
     early_epoch_spacing=0.75,
     min_backlog_fraction=0.25,
     scale_down_tolerance=1.0,
@@ -98,6 +99,7 @@ class EpochPacer:
     def __init__(self) -> None:
         self.max_unread_count = 0  # for StartEpoch
         self.bounds = SizeBounds()
+        self.catch_up = CatchUpInterval()
         self._is_replaying = False  # after shrink_epochs, until the job has caught up
         self._has_unread_input = False
         self._parameters = _NARROW
@@ -109,7 +111,7 @@ class EpochPacer:
         self._min_length_s = 0.1
         self._epochs_per_checkpoint = 1
         self._last_start_s = 0.0
-        self._next_checkpoint_s = 0.0
+        self._next_checkpoint_s = self._last_checkpoint_s = 0.0
         self._utilization = 0.0  # of the busiest worker
         self._queued_work_s = 0.0  # an estimate for the busiest worker
         self._is_near_record_limit = False  # the latest completed epoch read over half of what bounds allows
@@ -127,15 +129,17 @@ class EpochPacer:
         reader_counts: Mapping[str, int],
         worker_count: int,
         subtasks_per_worker: float = 1.0,
+        node_count: int = 1,
     ) -> None:
         """Adopt a new attempt or generation. Earlier measurements keep their ratio but lose most of their weight."""
         self._interval_s, self._reader_counts = interval_s, reader_counts
         # Stages that share a worker each take only a part of an epoch's length, so longer epochs, with fewer in
         # flight, have the same latency.
-        max_length_s = min(_SHARED_WORKER_EPOCH_LENGTH_S, _WIDE_EPOCH_LENGTH_S * max(1.0, subtasks_per_worker / 2))
-        self._min_length_s = min(max_length_s, max(_MIN_EPOCH_LENGTH_S, _EPOCH_LENGTH_PER_WORKER_S * worker_count))
-        self._parameters = _WIDE if self._min_length_s >= _WIDE_EPOCH_LENGTH_S else _NARROW
-        self._depth = math.ceil(depth * min(1.0, _WIDE_EPOCH_LENGTH_S / self._min_length_s))
+        length_s = _EPOCH_LENGTH_PER_SUBTASK_S * subtasks_per_worker if worker_count >= _MIN_WIDE_WORKER_COUNT else 0.0
+        length_s = max(_MIN_EPOCH_LENGTH_S, min(_SHARED_WORKER_EPOCH_LENGTH_S, length_s))
+        self._depth = math.ceil(depth * (_MIN_EPOCH_LENGTH_S / length_s))
+        self._min_length_s = max(length_s, _EPOCH_LENGTH_PER_NODE_S * node_count)
+        self._parameters = _WIDE if worker_count >= _MIN_WIDE_WORKER_COUNT else _NARROW
         # After a large scale-down the old rate would fill every epoch in flight with several lengths of work.
         rate_factor = min(1.0, self._parameters.scale_down_tolerance * worker_count / self._worker_count)
         for cost in self._costs.values():
@@ -158,7 +162,7 @@ class EpochPacer:
     def max_work_s(self) -> float:
         """For StartEpoch."""
         planned_s = self._get_max_epoch_count() * self._get_work_length_s()
-        return _OVERRUN_FACTOR * max(_STALL_ALLOWANCE_S, planned_s) if self.bounds.can_shrink else 0.0
+        return self.bounds.overrun_factor * max(_STALL_ALLOWANCE_S, planned_s)
 
     @property
     def is_backlogged(self) -> bool:
@@ -173,7 +177,8 @@ class EpochPacer:
         if not self._is_measured() and running_epoch_count > 1:
             return False
         max_epoch_count = self._get_max_epoch_count()
-        max_checkpoint_count = _MAX_UNDURABLE_CHECKPOINT_COUNT + max_epoch_count // self._epochs_per_checkpoint
+        running_checkpoint_count = int(max_epoch_count * self.epoch_length_s / self._get_interval_s() + 1e-9)
+        max_checkpoint_count = _MAX_UNDURABLE_CHECKPOINT_COUNT + running_checkpoint_count
         return running_epoch_count < max_epoch_count and uncommitted_checkpoint_count < max_checkpoint_count
 
     def get_next_start_s(self, running_epoch_count: int) -> float:
@@ -185,8 +190,11 @@ class EpochPacer:
             return min(scheduled_s, self._last_start_s + (0 if self._is_near_record_limit else spacing_s))
         return scheduled_s
 
-    def start_epoch(self, now_s: float) -> bool:
-        """Record the start of an epoch, and return whether a checkpoint is due."""
+    def start_epoch(self, now_s: float, undurable_epoch_count: int = 0) -> bool:
+        """Record the start of an epoch, and return whether a checkpoint is due.
+
+        undurable_epoch_count is the number of processed epochs after the last durable checkpoint.
+        """
         self._last_start_s = now_s
         is_ramping, self._ramp_factors = bool(self._ramp_factors), self._ramp_factors[1:]
         self._uncheckpointed_epoch_count += 1
@@ -196,10 +204,13 @@ class EpochPacer:
             epoch_count = self._uncheckpointed_epoch_count
             is_early |= epoch_count * self._min_length_s > self._interval_s + _TIME_TOLERANCE_S
             is_scheduled &= not self.is_backlogged or epoch_count >= self._epochs_per_checkpoint
+        is_store_slow = undurable_epoch_count * self._min_length_s > self._interval_s
+        if not is_store_slow and (interval_s := self._get_interval_s()) < self._interval_s:
+            is_scheduled = now_s >= self._last_checkpoint_s + interval_s - _TIME_TOLERANCE_S
         is_scheduled |= self._is_first_epoch
         if not (is_early or is_scheduled):
             return False
-        self._uncheckpointed_epoch_count = 0
+        self._uncheckpointed_epoch_count, self._last_checkpoint_s = 0, now_s
         self.bounds.record_checkpoint_start()
         if is_scheduled:
             self._is_replaying &= self.bounds.is_retrying or self.is_backlogged
@@ -239,6 +250,7 @@ class EpochPacer:
             for name, each in origins.items()
         )
         self.bounds.record_epoch(total, span_s)
+        self.catch_up.record_work(total.checkpoint_s)
         self._queued_work_s = min(max(0.0, self._queued_work_s + work_s - span_s), self.epoch_length_s)
         weight = min(1.0, max(span_s, work_s) / 2.0)
         utilization = min(1.0, work_s / max(span_s, 1e-3))
@@ -260,6 +272,9 @@ class EpochPacer:
 
     def _is_measured(self) -> bool:
         return any(cost.is_measured for cost in self._costs.values())
+
+    def _get_interval_s(self) -> float:
+        return self.catch_up.get_interval_s(self._interval_s) if self.is_backlogged else self._interval_s
 
     def _get_max_epoch_count(self) -> int:
         transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)

@@ -286,6 +286,7 @@ class Attempt:
         if epoch.unprocessed_count == 0:
             for each in epoch.plan.operators.values() if self._publishing_s else ():
                 epoch.add_work(self._publishing_s.get(each.name, 0.0), each.origin_shares)
+            epoch.done.checkpoint_s += sum(self._publishing_s.values())
             self._publishing_s.clear()
             self._executor.finish_epoch(epoch)
 

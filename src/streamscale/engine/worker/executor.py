@@ -133,12 +133,14 @@ class Executor:
             output = concatenate_ordered([output, fired])
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
+            start_s = time.monotonic()
             if isinstance(operator, StatefulOperator):
                 upload_compaction = partial(self._uploader.upload_compaction, epoch.done.attempt)
                 for info, content in operator.store.checkpoint(epoch.command.allow_new_bases, upload_compaction):
                     self._uploader.add_segment(epoch.done, info, content)
             elif isinstance(operator, SinkOperator) and (batch := operator.take_output()) is not None:
                 self._write_output(plan.name, batch, epoch)
+            epoch.done.checkpoint_s += time.monotonic() - start_s
         return step
 
     def finish_calls(self, task: FinishCallsTask) -> None:

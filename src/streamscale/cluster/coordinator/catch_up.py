@@ -1,0 +1,45 @@
+"""Shortens the checkpoint interval while that keeps a job with a backlog within its freshness target. No I/O.
+
+Output is oldest just before a commit: by the lag of the previous commit plus the interval. See journal/epoch-cost.md.
+"""
+
+import math
+
+_MIN_INTERVAL_FRACTION = 0.25
+_LAG_ERROR_FRACTION = 0.1  # of the target
+_MAX_CHECKPOINT_TIME_FRACTION = 0.08  # of a worker's time, which it needs to catch up
+_DECAY = 0.9  # per checkpoint
+
+
+class CatchUpInterval:
+    def __init__(self) -> None:
+        self._target_s = math.inf
+        self._covered_until_s = -math.inf
+        self._unread_s = 0.0  # the age of the oldest input that the latest checkpoint did not cover, at its cut
+        self._transit_s = 0.0  # the recent maximum of the time from a cut to its commit
+        # Decayed sums.
+        self._checkpoint_sum_s = 0.0
+        self._checkpoint_count = 0.0
+
+    def record_work(self, checkpoint_s: float) -> None:
+        """Add an epoch's EpochDone.checkpoint_s."""
+        self._checkpoint_sum_s += checkpoint_s
+
+    def record_commit(self, covered_until_s: float, cut_time_s: float, now_s: float, target_s: float) -> None:
+        # After a rollback the coverage stands still while sources read input whose arrival time they do not know.
+        if covered_until_s > self._covered_until_s:
+            self._covered_until_s, self._unread_s = covered_until_s, cut_time_s - covered_until_s
+        self._transit_s, self._target_s = max(now_s - cut_time_s, _DECAY * self._transit_s), target_s
+        self._checkpoint_sum_s *= _DECAY
+        self._checkpoint_count = _DECAY * (self._checkpoint_count + 1)
+
+    def record_rollback(self, freshness_s: float) -> None:
+        self._unread_s = freshness_s
+
+    def get_interval_s(self, regular_s: float) -> float:
+        """Return the interval for a job with a backlog, at most regular_s."""
+        slack_s, error_s = self._target_s - self._unread_s - self._transit_s, _LAG_ERROR_FRACTION * self._target_s
+        if not self._checkpoint_count or regular_s >= self._target_s or slack_s < -error_s:
+            return regular_s
+        affordable_s = self._checkpoint_sum_s / self._checkpoint_count / _MAX_CHECKPOINT_TIME_FRACTION
+        return min(regular_s, max(slack_s - error_s, _MIN_INTERVAL_FRACTION * regular_s, affordable_s))
