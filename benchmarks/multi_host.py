@@ -32,9 +32,9 @@ COORDINATOR_COUNT = 2
 
 
 def build_environment(arguments, credentials):
-    # Consecutively numbered hosts use different servers. A random choice overloads some and leaves others idle.
-    host_number = int("0" + "".join(filter(str.isdigit, arguments.host)))
-    store_host = arguments.store_hosts[host_number % len(arguments.store_hosts)]
+    endpoints = [f"http://{host}:{arguments.base_port + 3}" for host in arguments.store_hosts]
+    search_paths = [str(Path(__file__).resolve().with_name("store_sharding")), os.environ.get("PYTHONPATH")]
+    sharding = {"STORE_ENDPOINTS": " ".join(endpoints), "PYTHONPATH": os.pathsep.join(filter(None, search_paths))}
     return {
         "STREAMSCALE_CONTROLLER": f"https://{arguments.control_host}:{arguments.base_port}",
         "STREAMSCALE_METADATA": f"etcds://{arguments.control_host}:{arguments.base_port + 1}",
@@ -42,10 +42,11 @@ def build_environment(arguments, credentials):
         "STREAMSCALE_CREDENTIALS": str(arguments.credentials.resolve()),
         "STREAMSCALE_BIND_HOST": arguments.bind_host or arguments.host,
         "STREAMSCALE_ADVERTISE_HOST": arguments.host,
-        "AWS_ENDPOINT_URL": f"http://{store_host}:{arguments.base_port + 3}",
+        "AWS_ENDPOINT_URL": endpoints[0],
         "AWS_ACCESS_KEY_ID": "streamscale",
         "AWS_SECRET_ACCESS_KEY": hashlib.sha256(credentials.token.encode()).hexdigest()[:32],
         "AWS_REGION": "us-east-1",
+        **(sharding if len(endpoints) > 1 else {}),
     }
 
 
@@ -59,12 +60,7 @@ def run_store(arguments, _credentials, _role_arguments):
         MINIO_CALLHOME_ENABLE="off",
     )
     directory = arguments.directory / "minio"
-    drives = [directory]
-    if len(arguments.store_hosts) > 1:
-        # Each object is striped over one pair of servers, without parity. MINIO_CI_CD allows the root disk.
-        os.environ.update(MINIO_ERASURE_SET_DRIVE_COUNT="2", MINIO_STORAGE_CLASS_STANDARD="EC:0", MINIO_CI_CD="on")
-        drives = [f"http://{host}:{arguments.base_port + 3}{directory.resolve()}" for host in arguments.store_hosts]
-    server = ServerProcess(["minio", "server", f"--address={address}", *drives], arguments.directory / "minio.log")
+    server = ServerProcess(["minio", "server", f"--address={address}", directory], arguments.directory / "minio.log")
     while not (directory / ".minio.sys" / "format.json").exists():
         server.verify_running()
         time.sleep(0.1)
@@ -176,9 +172,7 @@ def main():
     parser.add_argument("--host", required=True, help="the name under which the other hosts reach this one")
     parser.add_argument("--bind-host", help="the IP address to listen on; --host by default")
     parser.add_argument("--control-host", required=True)
-    parser.add_argument(
-        "--store-host", dest="store_hosts", action="append", required=True, help="once, or an even number of times"
-    )
+    parser.add_argument("--store-host", dest="store_hosts", action="append", required=True, help="one or more times")
     parser.add_argument("--base-port", type=int, default=DEFAULT_API_PORT, help="the first of four consecutive ports")
     parser.add_argument("--credentials", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True, help="for this role's data and logs")
