@@ -184,7 +184,8 @@ def measure_steady_period(cluster, client, etcd, roles, duration_s):
     for role, processes in roles.items():
         core_count = sum(process.cpu_percent() for process in processes) / 100
         memory_bytes = sum(process.memory_info().rss for process in processes)
-        print(f"{role}: {core_count:.2f} cores, {memory_bytes >> 20} MiB", flush=True)
+        cpu_time = f"{core_count * elapsed_s:.1f} s of CPU time in {elapsed_s:.0f} s"
+        print(f"{role}: {core_count:.2f} cores ({cpu_time}), {memory_bytes >> 20} MiB", flush=True)
 
 
 def kill_and_wait(process):
