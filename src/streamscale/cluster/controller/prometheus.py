@@ -33,7 +33,7 @@ JOB_METRICS: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "late_records_ratio": ("Share of recent records that a window dropped.", lambda job: job.late_record_share),
     "dead_letters_total": ("Rejected records.", lambda job: job.dead_letter_count),
     "source_records_per_second": ("Arrival rate at the job's sources.", lambda job: job.source_rate),
-    "backlog_records": ("Unread source records.", lambda job: job.backlog),
+    "backlog_records": ("Source records that are unread or in flight.", lambda job: job.backlog),
     "subtasks": ("The job's subtasks.", lambda job: job.subtask_count),
     "reserved_slots": ("Slots reserved for the job.", lambda job: job.reserved_slots),
 }

@@ -60,7 +60,7 @@ def describe_lag_cause(job: JobDetail, provisioning_error: str) -> str:
         cause += f", and bound by {row.constraint.replace('_', ' ')}" + (f" ({row.detail})" if row.detail else "")
     cause += "."
     if job.status.backlog:
-        cause += f" {job.status.backlog:,} records are unread."
+        cause += f" {job.status.backlog:,} records are not processed yet."
     if job.status.autoscaling != "on":
         cause += f" Autoscaling is {job.status.autoscaling}."
     return f"{cause} New nodes do not start: {provisioning_error}" if provisioning_error else cause
