@@ -390,6 +390,33 @@ async def test_job_that_the_operator_sizes_is_not_rescaled(attach_job, config):
     assert cluster.restarts == []
 
 
+def build_operator_config(generation):
+    """The operator removes every `job.autoscaler` setting from what it deploys."""
+    return {"kubernetes.jobmanager.annotations": f"flinkdeployment.flink.apache.org/generation:{generation}"}
+
+
+@pytest.mark.parametrize("scales_in_place", [False, True])
+async def test_operator_autoscaler_is_recognized_by_its_effects_until_it_is_disabled(attach_job, scales_in_place):
+    cluster = build_cluster(parallelism=4 if scales_in_place else 12)
+    cluster.config, work_id = build_operator_config(1), cluster.vertices[1].id
+    if not scales_in_place:
+        overrides = ",".join(f"{vertex.id}:{vertex.parallelism}" for vertex in cluster.vertices)
+        cluster.config["pipeline.jobvertex-parallelism-overrides"] = overrides
+    async with attach_job(cluster, time_scale=240) as job:
+        await job.run_for(20)
+        cluster.bounds[work_id] = (1, 12)
+        cluster.requests.clear()
+        report = await job.run_for(400)
+        assert {method for method, _ in cluster.requests} == {"GET"}
+        assert "Advice only" in report.messages[0] and "`job.autoscaler.enabled: false`" in report.messages[0]
+        assert report.recommended_slot_count < 12
+
+        cluster.config = build_operator_config(2)
+        cluster.start_execution(5)
+        await job.run_for(600)
+    assert cluster.bounds[work_id][1] < 12
+
+
 async def test_source_without_records_does_not_make_the_job_advisory(attach_job):
     cluster = build_cluster(rate=0)
     cluster.has_backlog_metric = False

@@ -13,7 +13,7 @@ from streamscale.flink.diagnostics import Diagnosis, diagnose_job
 from streamscale.flink.fitting import Limits, fit_decision
 from streamscale.flink.metrics import MetricsConverter
 from streamscale.flink.options import FlinkOptions
-from streamscale.flink.overrides import parse_overrides, pin_overrides
+from streamscale.flink.overrides import find_autoscaler_evidence, parse_overrides, pin_overrides
 from streamscale.flink.snapshot import JobSnapshot
 from streamscale.flink.topology import Topology
 from streamscale.graph.spec import JobGraph
@@ -47,9 +47,7 @@ class JobAdvisor:
         options: FlinkOptions,
         slots_per_taskmanager: int,
         saved_state: bytes | None,
-        flink_config: Mapping[str, str],
     ) -> None:
-        self._flink_config = flink_config
         self.topology = topology
         self.settings = _restrict_settings(settings, topology.graph)
         self.diagnosis = Diagnosis()
@@ -70,13 +68,21 @@ class JobAdvisor:
         return {name: bounds[0] for name, bounds in get_group_bounds(self.topology.graph, self.settings).items()}
 
     def observe_snapshot(
-        self, snapshot: JobSnapshot, topology: Topology, settings: JobSettings, overrides: dict[str, int], now_s: float
+        self,
+        snapshot: JobSnapshot,
+        topology: Topology,
+        settings: JobSettings,
+        flink_config: Mapping[str, str],
+        overrides: dict[str, int],
+        now_s: float,
     ) -> None:
-        overrides = parse_overrides(self._flink_config) | overrides
+        evidence = find_autoscaler_evidence(flink_config, topology, has_foreign_request=bool(overrides))
+        # Another autoscaler's choices do not constrain the advice.
+        overrides = {} if evidence else parse_overrides(flink_config) | overrides
         self.topology, self.settings, self.backlog = topology, _restrict_settings(settings, topology.graph), None
         self.settings = pin_overrides(self.settings, topology, overrides)
         if snapshot.is_running:
-            self.diagnosis = diagnose_job(snapshot, topology, settings, self._flink_config, overrides)
+            self.diagnosis = diagnose_job(snapshot, topology, settings, flink_config, overrides, evidence)
         rules = compress_flink_rules(self.settings.flink_rules, self._time_scale)
         self.autoscaler.update_settings(replace(self.settings, advisory=self.is_advisory, flink_rules=rules))
         if snapshot.is_running:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.flink.metrics import BACKPRESSURE_THRESHOLD, lacks_busy_time
-from streamscale.flink.overrides import has_operator_autoscaler
+from streamscale.flink.overrides import is_operator_managed
 from streamscale.flink.snapshot import BACKLOG, BACKPRESSURED_TIME, RECORDS_OUT, JobSnapshot
 from streamscale.flink.topology import Topology
 
@@ -25,12 +25,18 @@ def diagnose_job(
     settings: JobSettings,
     config: Mapping[str, str],
     overrides: Mapping[str, int],
+    autoscaler_evidence: str,
 ) -> Diagnosis:
     diagnosis = Diagnosis()
-    if has_operator_autoscaler(config):
+    if autoscaler_evidence:
         diagnosis.is_advisory = True
         diagnosis.messages.append(
-            "Advice only: the operator's autoscaler rescales this job; set `job.autoscaler.scaling.enabled: false`."
+            f"Advice only: the Kubernetes operator's autoscaler appears to size this job, since {autoscaler_evidence}. "
+            "Set `job.autoscaler.enabled: false`, which also clears its overrides, and remove any of your own."
+        )
+    elif is_operator_managed(config):
+        diagnosis.messages.append(
+            "The Kubernetes operator manages this job, and hides its settings: keep `job.autoscaler.enabled: false`."
         )
     if names := [name for name, vertex in topology.vertices.items() if vertex.id in overrides]:
         diagnosis.messages.append(f"Another client overrides the parallelism of {', '.join(names)}, so it is kept.")

@@ -11,6 +11,7 @@ from streamscale.cluster.api import ExternalJobControls
 from streamscale.cluster.decision_history import create_entry, describe_decision
 from streamscale.flink.advisor import JobAdvisor
 from streamscale.flink.options import FlinkOptions
+from streamscale.flink.overrides import parse_operator_generation
 from streamscale.flink.report import JobReport, build_job_detail
 from streamscale.flink.rescaler import Rescaler, is_settled
 from streamscale.flink.responses import ClusterOverview, ConfigEntry, JobSummary
@@ -43,6 +44,8 @@ class JobController:
         self._advisor: JobAdvisor | None = None
         self._manual_parallelism: Parallelism | None = None
         self._measured_execution: tuple[object, object] = ((), ())
+        self._config: dict[str, str] = {}
+        self._config_execution: object = None
         self._restart_pause_s = 0.0
         self._recorded_decision: object = None
         self._save_time_s = 0.0
@@ -65,13 +68,10 @@ class JobController:
         if self._advisor is None or self._advisor.topology.graph != topology.graph:
             # What was learned about one set of forward groups does not apply to another.
             state = None if self._advisor else self._store.saved.autoscaler_state
-            entries = await self._client.get_optional("/jobmanager/config", list[ConfigEntry])
-            config = {entry.key: entry.value for entry in entries or ()}
-            self._advisor = JobAdvisor(
-                topology, self._settings, self._options, overview.slots_per_taskmanager, state, config
-            )
-        advisor = self._advisor
-        advisor.observe_snapshot(snapshot, topology, self._settings, self._rescaler.track_overrides(snapshot), now_s)
+            self._advisor = JobAdvisor(topology, self._settings, self._options, overview.slots_per_taskmanager, state)
+        advisor, config = self._advisor, await self._load_config(snapshot)
+        overrides = self._rescaler.track_overrides(snapshot, parse_operator_generation(config))
+        advisor.observe_snapshot(snapshot, topology, self._settings, config, overrides, now_s)
         await self._measure_restart(snapshot, advisor, now_s)
 
         can_write = self._options.apply and snapshot.requirements is not None and snapshot.has_checkpoint
@@ -114,6 +114,14 @@ class JobController:
             messages=advisor.diagnosis.messages,
             history=self._store.take_new_entries(),
         )
+
+    async def _load_config(self, snapshot: JobSnapshot) -> dict[str, str]:
+        """Read the JobManager's configuration once for each execution: an upgrade can keep the job's ID."""
+        if snapshot.execution_key != self._config_execution:
+            entries = await self._client.get_optional("/jobmanager/config", list[ConfigEntry])
+            self._config = {entry.key: entry.value for entry in entries or ()}
+            self._config_execution = snapshot.execution_key
+        return self._config
 
     def _update_topology(self, snapshot: JobSnapshot) -> Topology | None:
         """Return the topology that the job was last deployed with."""

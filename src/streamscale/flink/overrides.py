@@ -9,6 +9,7 @@ from streamscale.autoscaler.settings import Bounds, JobSettings, get_group_bound
 from streamscale.flink.topology import Topology
 
 OVERRIDES_KEY = "pipeline.jobvertex-parallelism-overrides"
+_GENERATION_ANNOTATION = re.compile(r"flinkdeployment\.flink\.apache\.org/generation\W+(\d+)")
 
 
 def parse_overrides(config: Mapping[str, str]) -> dict[str, int]:
@@ -16,12 +17,30 @@ def parse_overrides(config: Mapping[str, str]) -> dict[str, int]:
     return {key: int(value) for key, value in re.findall(r"([0-9a-f]{32})\W+(\d+)", config.get(OVERRIDES_KEY, ""))}
 
 
-def has_operator_autoscaler(config: Mapping[str, str]) -> bool:
-    return any(
-        config.get(f"{prefix}.enabled", "").lower() == "true"
-        and config.get(f"{prefix}.scaling.enabled", "true").lower() == "true"
-        for prefix in ("job.autoscaler", "kubernetes.operator.job.autoscaler")
-    )
+def parse_operator_generation(config: Mapping[str, str]) -> str:
+    """Return the generation of the FlinkDeployment from which the operator started the cluster, if it did."""
+    match = _GENERATION_ANNOTATION.search(config.get("kubernetes.jobmanager.annotations", ""))
+    return match[1] if match else ""
+
+
+def is_operator_managed(config: Mapping[str, str]) -> bool:
+    return "$internal.flink.version" in config or bool(parse_operator_generation(config))
+
+
+def find_autoscaler_evidence(config: Mapping[str, str], topology: Topology, has_foreign_request: bool) -> str:
+    """Return what shows that the operator's autoscaler sizes the job, or an empty string.
+
+    The operator removes its own settings from the configuration, so mostly only the autoscaler's effects are visible.
+    """
+    if parse_overrides(config).keys() >= {vertex.id for vertex in topology.vertices.values()}:
+        return f"`{OVERRIDES_KEY}` fixes every vertex"
+    if has_foreign_request and is_operator_managed(config):
+        return "another client has changed its resource requirements"
+    for prefix in ("job.autoscaler", "kubernetes.operator.job.autoscaler"):
+        values = config.get(f"{prefix}.enabled", ""), config.get(f"{prefix}.scaling.enabled", "true")
+        if all(value.lower() == "true" for value in values):
+            return f"`{prefix}.enabled` is true"
+    return ""
 
 
 def pin_overrides(settings: JobSettings, topology: Topology, overrides: Mapping[str, int]) -> JobSettings:

@@ -33,9 +33,12 @@ class Rescaler:
         self._checkpoint_time_s = -math.inf
         self.retry_time_s = -math.inf  # after a failure, no new rescale is requested before this time
 
-    def track_overrides(self, snapshot: JobSnapshot) -> dict[str, int]:
-        """Return the upper bounds that another client has changed while this job ID was followed, by vertex ID."""
+    def track_overrides(self, snapshot: JobSnapshot, operator_generation: str) -> dict[str, int]:
+        """Return the upper bounds that another client has changed in this deployment of the job, by vertex ID."""
         saved, upper_bounds = self._store.saved, get_upper_bounds(snapshot.requirements)
+        if operator_generation != saved.operator_generation and saved.operator_generation:
+            saved.upper_bounds, saved.overrides = {}, {}
+        saved.operator_generation = operator_generation
         requested = self.pending.upper_bounds if self.pending else {}
         for key, bound in upper_bounds.items() - saved.upper_bounds.items():
             if bound == requested.get(key):

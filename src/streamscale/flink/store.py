@@ -34,6 +34,7 @@ class SavedJob(msgspec.Struct):
     # By vertex ID: Flink's upper bounds as last read, and those that another client has changed.
     upper_bounds: dict[str, int] = {}
     overrides: dict[str, int] = {}
+    operator_generation: str = ""  # of the deployment to which upper_bounds and overrides apply
 
 
 def name_job(directory: Path, url: str, summary: JobSummary, is_name_shared: bool) -> str:

@@ -2,24 +2,44 @@
 
 import re
 import time
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from string import Template
+from typing import NamedTuple
 
 import msgspec
 
 from streamscale.errors import InvalidInputError
 from streamscale.flink.report import JobReport
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
+from streamscale.flink_report.deployments import DEPLOYMENT_LABELS, select_deployment
 from streamscale.scenario.curve import Curve
-from streamscale.scenario.curve_file import parse_prometheus_curve, read_curve
+from streamscale.scenario.curve_file import (
+    build_prometheus_curve,
+    parse_prometheus_curve,
+    parse_prometheus_series,
+    read_curve,
+)
 
 DEFAULT_QUERY = (
-    "sum(rate(flink_taskmanager_job_task_operator_numRecordsOut"
+    f"sum by (job_id, {', '.join(DEPLOYMENT_LABELS)}) (rate(flink_taskmanager_job_task_operator_numRecordsOut"
     '{job_name="$job_name",task_id="$vertex_id",operator_name=~"Source.*"}[$step]))'
 )
 # Prometheus refuses a range query of more than 11,000 points.
 MAX_POINT_COUNT = 10_000
+# Of history_s. A job with less history than the first is skipped, and one with less than the second gets a warning.
+_MIN_HISTORY_FRACTION = 0.01
+_COMPLETE_HISTORY_FRACTION = 0.9
+
+
+class Traffic(NamedTuple):
+    curves: dict[str, Curve]  # by source
+    warnings: list[str]
+
+
+class _PrometheusError(msgspec.Struct):
+    error: str
 
 
 @dataclass(frozen=True)
@@ -29,22 +49,37 @@ class PrometheusTraffic:
     history_s: float
     step_s: float
 
-    async def load_curves(self, report: JobReport) -> dict[str, Curve]:
-        return {name: await self._load_curve(report, name) for name in _get_source_rates(report)}
+    async def load_traffic(self, report: JobReport) -> Traffic:
+        warnings: list[str] = []
+        rates = _get_source_rates(report)
+        curves = {source: await self._load_curve(report, source, rate, warnings) for source, rate in rates.items()}
+        span_s = min(curve.period_s for curve in curves.values())
+        shortfall = (
+            f"Prometheus has only {format_span(span_s)} of the requested {format_span(self.history_s)} of history"
+        )
+        if span_s < _MIN_HISTORY_FRACTION * self.history_s:
+            raise InvalidInputError(f"{shortfall}; lower --history-s to replay it")
+        if span_s < _COMPLETE_HISTORY_FRACTION * self.history_s:
+            warnings.append(shortfall)
+        return Traffic(curves, list(dict.fromkeys(warnings)))
 
-    async def _load_curve(self, report: JobReport, source: str) -> Curve:
-        step, end_s = f"{round(1000 * max(self.step_s, self.history_s / MAX_POINT_COUNT))}ms", time.time()
+    async def _load_curve(self, report: JobReport, source: str, rate: float, warnings: list[str]) -> Curve:
+        step_s, end_s = max(self.step_s, self.history_s / MAX_POINT_COUNT), time.time()
+        step = f"{round(1000 * step_s)}ms"
         # Flink's Prometheus reporter replaces the same characters in label values.
         job_name = re.sub(r"[^a-zA-Z0-9:_]", "_", report.job_name)
         vertex_id = re.sub(r"\W", "_", report.vertex_ids[source])
         query = Template(self.query).safe_substitute(job_name=job_name, vertex_id=vertex_id, step=step)
         parameters = {"query": query, "start": f"{end_s - self.history_s:.3f}", "end": f"{end_s:.3f}", "step": step}
         try:
-            return parse_prometheus_curve(
-                bytes(await self.client.get("/api/v1/query_range", msgspec.Raw, **parameters))
-            )
+            response = bytes(await self.client.get("/api/v1/query_range", msgspec.Raw, **parameters))
+            if self.query != DEFAULT_QUERY:
+                return parse_prometheus_curve(response)
+            samples, warning = select_deployment(parse_prometheus_series(response), report.job_id, rate, step_s)
+            warnings += [warning] if warning else []
+            return build_prometheus_curve(samples)
         except (FlinkRequestError, ValueError, msgspec.DecodeError) as error:
-            raise InvalidInputError(f"Prometheus query {query}: {error}") from error
+            raise InvalidInputError(f"Prometheus query {query}: {_describe_error(error)}") from error
 
 
 @dataclass(frozen=True)
@@ -54,13 +89,25 @@ class FileTraffic:
     path: Path
     has_column_per_job: bool
 
-    async def load_curves(self, report: JobReport) -> dict[str, Curve]:
+    async def load_traffic(self, report: JobReport) -> Traffic:
         curve = read_curve(self.path, report.job_name if self.has_column_per_job else None)
         rates = _get_source_rates(report)
-        return {
+        curves = {
             name: replace(curve, peak_value=curve.peak_value * rate / sum(rates.values()))
             for name, rate in rates.items()
         }
+        return Traffic(curves, [])
+
+
+def format_span(span_s: float) -> str:
+    return f"{span_s / 3600:.1f} h" if span_s >= 3600 else f"{span_s / 60:.1f} min"
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, FlinkRequestError):
+        with suppress(msgspec.DecodeError):
+            return f"{error}: {msgspec.json.decode(error.body, type=_PrometheusError).error:.500}"
+    return str(error)
 
 
 def _get_source_rates(report: JobReport) -> dict[str, float]:

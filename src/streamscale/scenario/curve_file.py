@@ -18,12 +18,13 @@ TIME_COLUMNS = ("time_s", "timestamp", "datetime", "date_time", "time", "date")
 DELIMITERS = ",;\t|"
 
 
-class _PrometheusSeries(msgspec.Struct):
+class PrometheusSeries(msgspec.Struct):
     values: list[tuple[float, str]]
+    metric: dict[str, str] = {}
 
 
 class _PrometheusData(msgspec.Struct):
-    result: list[_PrometheusSeries]
+    result: list[PrometheusSeries]
 
 
 class _PrometheusResponse(msgspec.Struct):
@@ -53,13 +54,21 @@ def read_curve(path: Path, value_column: str | None = None) -> Curve:
         raise InvalidInputError(f"{path}: {error}") from None
 
 
+def parse_prometheus_series(text: str | bytes) -> list[PrometheusSeries]:
+    return msgspec.json.decode(text, type=_PrometheusResponse).data.result
+
+
 def parse_prometheus_curve(text: str | bytes) -> Curve:
-    series = msgspec.json.decode(text, type=_PrometheusResponse).data.result
+    series = parse_prometheus_series(text)
     if len(series) != 1:
         raise ValueError(f"the response has {len(series)} series; expected 1, such as that of sum(rate(...))")
+    return build_prometheus_curve(series[0].values)
+
+
+def build_prometheus_curve(values: list[tuple[float, str]]) -> Curve:
     samples = [
         (Cell(f"sample {index}", repr(time_s)), Cell(f"sample {index}", value))
-        for index, (time_s, value) in enumerate(series[0].values)
+        for index, (time_s, value) in enumerate(values)
     ]
     return _build_curve(samples, "timestamp", has_decimal_commas=False)
 

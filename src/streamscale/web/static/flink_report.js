@@ -17,10 +17,11 @@ function showFleetReport(report) {
     { title: "Slots saved", class: "number", render: (job) => `${job.saved_slot_count.toFixed(1)} (${formatPercent(job.saving)})` },
     { title: "Over target a day", class: "number", render: (job) => formatDuration(job.over_target_s_per_day) },
     { title: "Rescales a day", class: "number", render: (job) => job.rescales_per_day.toFixed(0) },
+    { title: "Traffic replayed", class: "number", render: (job) => formatDuration(job.duration_s) },
     { title: "Restart", class: "number",
       render: (job) => formatDuration(job.restart_pause_s) + (job.is_restart_pause_assumed ? " (assumed)" : "") },
   ];
-  const skippedColumns = ["Job", "Reason"].map((title, index) => ({ title, class: "wrap", render: (row) => row[index] }));
+  const reasonColumns = ["Job", "Reason"].map((title, index) => ({ title, class: "wrap", render: (row) => row[index] }));
   const createTableCard = (title, ...tableArguments) =>
     createCard(title, null, createElement("div", { class: "scroll limited stacked" }, createTable(...tableArguments)));
   document.title = "Flink fleet · streamscale";
@@ -32,8 +33,9 @@ function showFleetReport(report) {
       createTile("Jobs replayed", formatCount(report.jobs.length), `${report.skipped_jobs.length} skipped`,
         report.skipped_jobs.length ? "warning" : "")),
     createTableCard("Jobs", columns, report.jobs, "No job could be replayed"),
+    report.warnings.length > 0 && createTableCard("Warnings", reasonColumns, report.warnings),
     report.jobs.length > 0 && [selectedTitle, charts.element],
-    report.skipped_jobs.length > 0 && createTableCard("Skipped jobs", skippedColumns, report.skipped_jobs),
+    report.skipped_jobs.length > 0 && createTableCard("Skipped jobs", reasonColumns, report.skipped_jobs),
   ]);
   if (report.jobs.length) selectJob(report.jobs[0]);
 }
