@@ -19,7 +19,7 @@ class SourceJob:
     def __init__(self, create_source, names=(), offsets=(), worker_count=1):
         self.names, self.offsets, self.states = list(names), dict(offsets), {}
         self.dead_letters, self.batches, self.reached_times_ms = [], [], []
-        self.idle_rule = IdleRule()
+        self.idle_rule, self.discovery_interval_s = IdleRule(), 0
         self._create_source, self._worker_count, self.epoch = create_source, worker_count, 0
         self.restart()
 
@@ -40,7 +40,6 @@ class SourceJob:
         for index, reader in enumerate(self.readers):
             reader.accept_handover(chunks[index - 1])
 
-    @mock.patch.object(source, "DISCOVERY_INTERVAL_S", 0)
     def run_epoch(self, record_limit=1000, admits_partitions=True):
         """Return the epoch's records in the order in which a keyed operator receives them."""
         self.epoch += 1
@@ -52,7 +51,8 @@ class SourceJob:
             if added:
                 reader.add_partitions(added, self._owners == index, self.epoch)
             reader.start_epoch(self.epoch, record_limit, self.idle_rule)
-            self._discovered += reader.discover_partitions(self._owners[0] == index)
+            with mock.patch.object(source, "DISCOVERY_INTERVAL_S", self.discovery_interval_s):
+                self._discovered += reader.discover_partitions(self._owners[0] == index)
         proposals = [reader.propose_cut(admits_partitions) for reader in self.readers if self._merges]
         for reader in self.readers:
             cut = reader.cut_epoch(combine_proposals(proposals) if proposals else None)
@@ -78,6 +78,10 @@ class SourceJob:
 
         wait_until(run_next_epoch, interval_s=0)
         return records
+
+    def get_unread_since_s(self):
+        times_s = [reader.get_unread_since_s() for reader in self.readers]
+        return min([time_s for time_s in times_s if time_s is not None], default=None)
 
     def get_watermark_ms(self):
         """Return the lowest watermark of the partitions that are not idle."""

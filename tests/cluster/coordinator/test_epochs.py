@@ -107,3 +107,11 @@ def test_next_attempt_reaches_the_committed_watermark_without_input(committed):
     tracker = EpochTracker(GRAPH, committed, 0.0)
     run_epoch(tracker, build_times(Watermark().time_ms), {})
     assert get_planned_time_ms(tracker) == 40
+
+
+def test_watermark_advances_although_every_epoch_discovers_a_partition():
+    tracker, watermarks_ms = EpochTracker(GRAPH, CommittedJob(), 0.0), []
+    for time_ms in (10, 20, 30):
+        run_epoch(tracker, build_times(time_ms), {"discovered_partitions": {"events": [str(time_ms)]}})
+        watermarks_ms.append(get_planned_time_ms(tracker))
+    assert watermarks_ms == [Watermark().time_ms, 10, 20]

@@ -1,12 +1,12 @@
 """The watermarks of one attempt. An operator's follows only its own inputs, and never decreases. No I/O."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.firing import FiringSchedule
 from streamscale.cluster.coordinator.idleness import SourceActivity
-from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, OriginReport, StartEpoch
+from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, OriginReport, SourceTime, StartEpoch
 from streamscale.graph.spec import JobGraph
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
 
@@ -16,6 +16,20 @@ _MIN_REPORTED_DELAY_S = 5.0
 class _OutputTime(NamedTuple):
     time_ms: int
     is_idle: bool  # it then does not hold back an operator that has an active input
+
+
+class _SourceWatermark:
+    """A partition that is not read yet may have earlier events. It holds the watermark where that was before it."""
+
+    def __init__(self, time_ms: int) -> None:
+        self.time_ms = time_ms
+        self._reported_ms = NO_WATERMARK_MS
+        self._limits_ms: dict[str, int] = {}  # by discovered partition
+
+    def add_report(self, report: SourceTime, discovered: Iterable[str]) -> None:
+        self._limits_ms = {name: self._limits_ms.get(name, self._reported_ms) for name in discovered}
+        self._reported_ms = report.latest_ms if report.active_ms is None else report.active_ms
+        self.time_ms = max(self.time_ms, min([self._reported_ms, *self._limits_ms.values()]))
 
 
 class WatermarkTracker:
@@ -30,8 +44,9 @@ class WatermarkTracker:
             upstream = {source for edge in operator.inputs for source in self._upstream_sources[edge.upstream]}
             self._upstream_sources[operator.name] = upstream or {operator.name}
         # As of the latest epoch passed to close_epoch, and as of the latest passed to add_report, which can be later.
-        self._closed_times_ms = {name: restored.get(name, Watermark()).time_ms for name in graph.sources}
-        self._source_times = {name: _OutputTime(time_ms, False) for name, time_ms in self._closed_times_ms.items()}
+        self._closed = {name: _SourceWatermark(restored.get(name, Watermark()).time_ms) for name in graph.sources}
+        self._latest = {name: _SourceWatermark(each.time_ms) for name, each in self._closed.items()}
+        self._source_times = {name: _OutputTime(each.time_ms, False) for name, each in self._closed.items()}
         self._activities = {name: SourceActivity() for name in graph.sources}
         self._backlogged_origins: set[str] = set()
         # The first report removes the keyed operators that have no timers.
@@ -90,17 +105,18 @@ class WatermarkTracker:
         if not self._schedules:
             return
         self._backlogged_origins = {name for name, origin in total.origins.items() if origin.backlog_count}
+        self._backlogged_origins.update(total.discovered_partitions)
         for source, report in total.source_times.items():
             self._activities[source].add_report(start.epoch, started_at_s, report)
+            self._latest[source].add_report(report, total.discovered_partitions.get(source, ()))
         for source in total.source_times:
             groups = (self._upstream_sources[name] for name in self._schedules)
             related = {source}.union(*(group for group in groups if source in group))
             (activity := self._activities[source]).compare_with(
                 [self._activities[each] for each in related], started_at_s
             )
-            time_ms = max(self._source_times[source].time_ms, _get_source_time_ms(total, source))
             is_idle = activity.is_idle and not total.discovered_partitions.get(source)
-            self._source_times[source] = _OutputTime(time_ms, is_idle)
+            self._source_times[source] = _OutputTime(self._latest[source].time_ms, is_idle)
         for name, schedule in self._schedules.items():
             origin = total.origins.get(name, OriginReport())
             schedule.add_report(
@@ -109,12 +125,12 @@ class WatermarkTracker:
 
     def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
         """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
-        for source, time_ms in self._closed_times_ms.items():
-            self._closed_times_ms[source] = max(time_ms, _get_source_time_ms(total, source))
+        for source, report in total.source_times.items():
+            self._closed[source].add_report(report, total.discovered_partitions.get(source, ()))
         watermarks, due_times_s = {}, []
         for name, ranges in total.due_ranges.items():
             watermarks[name] = start.watermarks[name].current
-            watermarks |= {source: Watermark(self._closed_times_ms[source]) for source in self._upstream_sources[name]}
+            watermarks |= {source: Watermark(self._closed[source].time_ms) for source in self._upstream_sources[name]}
             if (due_since_s := self._schedules[name].take_due_since_s(start.watermarks[name], ranges)) is not None:
                 due_times_s.append(due_since_s)
         return watermarks, min(due_times_s, default=None)
@@ -123,9 +139,3 @@ class WatermarkTracker:
         """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
         times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
         return now_s - min(times_ms) / 1000 if times_ms else None
-
-
-def _get_source_time_ms(total: EpochDone, source: str) -> int:
-    if total.discovered_partitions.get(source) or not (report := total.source_times.get(source)):
-        return NO_WATERMARK_MS  # A partition that has not been read yet may hold earlier events.
-    return report.latest_ms if report.active_ms is None else report.active_ms

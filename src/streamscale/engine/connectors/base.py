@@ -50,7 +50,7 @@ class SourceBatch:
     record_counts: Sequence[int] | Array  # of each range
     next_offsets: Sequence[int]  # of each range: where its partition's next read starts
     dead_letters: Sequence[DeadLetter] = ()
-    dead_letter_counts: Sequence[int] = ()  # of each range; required if the source merges by event time
+    dead_letter_counts: Sequence[int] = ()  # of each range; by default, counted by DeadLetter.partition
     # Of each record: a time at which it was already stored. An event time far beyond it is implausible.
     append_times_ms: Array | None = None
     # Of each range: the offsets without records that the read passed in addition to the range's length.
@@ -66,7 +66,7 @@ class Source(ABC):
     idle_timeout_s: float = 30.0
     # False stops the job when a partition is deleted before it is known to be read to its end.
     skips_deleted_input: bool = False
-    # True orders the records of different partitions by event time, instead of by partition index in each epoch.
+    # True orders the records by event time, with those of related sources, so that a replay equals the live run.
     merges_by_event_time: bool = False
     # The field name or function that gives each record its key, if it is an option. A deployment detects its change.
     key_selector: object = None
@@ -82,6 +82,10 @@ class Source(ABC):
     def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
         """Return the partitions to add to the job. Every worker calls it, and is_primary is true for one of them."""
         return self.select_new_partitions(self.list_partitions(), known) if is_primary else []
+
+    def may_have_new_partitions(self) -> bool | None:
+        """Return whether discover_partitions could find more than it last did, or None if that is costly to tell."""
+        return None
 
     def describe_partition(self, partition: str) -> str:
         """Return the name under which errors, warnings and dead letters show the partition."""

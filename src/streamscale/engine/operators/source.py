@@ -1,5 +1,6 @@
 """Cuts the partitions that a worker owns into epochs, and tracks their backlog."""
 
+import math
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -33,6 +34,7 @@ from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
 DISCOVERY_INTERVAL_S = 1.5
+_MAX_DISCOVERY_CPU_FRACTION = 0.02  # for the discoveries that a change causes before the interval has ended
 BLOCKED_WARNING_DELAY_S = 10.0
 # A new owner may see an older end offset than the previous one did. For this long that is not a truncation.
 _HANDOVER_LAG_S = 2.0
@@ -83,7 +85,8 @@ class SourceReader:
         self._discovery = _Discovery()
         self._admitted: dict[str, tuple[int, _Discovery]] = {}  # former entries of it, until their first epochs
         self._latest = START_POSITION  # of the related sources, as of the last epoch in which they had records
-        self._discovery_due_s = self._may_lag_until_s = 0.0
+        self._discovery_due_s = self._discovery_allowed_s = self._may_lag_until_s = 0.0
+        self._is_discovery_delayed = False
         # Of the current epoch.
         self._epoch = self._record_limit = 0
         self._offsets: dict[int, int] = {}
@@ -101,14 +104,21 @@ class SourceReader:
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""
-        if time.monotonic() >= self._discovery_due_s:
-            previous, self._discovery = self._discovery, _Discovery(time.time(), self._latest)
+        current, start_s = _Discovery(time.time(), self._latest), time.monotonic()
+        has_changed = self._source.may_have_new_partitions()
+        is_due = start_s >= min(self._discovery_due_s, self._discovery_allowed_s if has_changed else math.inf)
+        self._is_discovery_delayed = bool(has_changed) and not is_due
+        if is_due:
+            previous, self._discovery, start_cpu_s = self._discovery, current, time.thread_time()
             names = self._source.discover_partitions(self._names, is_primary)
             self._discovered = {name: self._discovered.get(name, previous) for name in names}
             self._poll_partitions(self._tombstones)
             if not all(partition.is_deleted for partition in self._tombstones):
                 self._set_partitions(self.partitions + self._tombstones)
             self._discovery_due_s = time.monotonic() + DISCOVERY_INTERVAL_S
+            self._discovery_allowed_s = start_s + (time.thread_time() - start_cpu_s) / _MAX_DISCOVERY_CPU_FRACTION
+        elif has_changed is not None and not has_changed:
+            self._discovery = current
         return [*self._admitted, *self._discovered]
 
     def add_partitions(self, names: list[str], owned: KeyGroupMask, first_epoch: int) -> None:
@@ -192,6 +202,7 @@ class SourceReader:
     def get_unread_since_s(self) -> float | None:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
         discoveries = [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
+        discoveries += [self._discovery] if self._is_discovery_delayed else []
         unread_times_s = [
             each.covered_at_s
             for each in self.partitions
@@ -210,7 +221,7 @@ class SourceReader:
             else:
                 continue
             return f"partition {self.describe_partition(partition.name)!r}: {problem}"
-        return ""
+        return self._source.get_warning()
 
     def describe_partition(self, name: str) -> str:
         return self._source.describe_partition(name)
