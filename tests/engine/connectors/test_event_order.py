@@ -13,6 +13,7 @@ from streamscale.engine.connectors import event_clock
 from streamscale.engine.operators import series_times
 from streamscale.engine.protocol import IdleRule
 from tests.support.source_job import SourceJob
+from tests.support.waiting import wait_until
 
 START_S = 1_700_000_000
 
@@ -261,3 +262,20 @@ def test_backlog_does_not_overtake_a_file_that_was_created_while_the_job_was_sto
     append_times(tmp_path / "b.jsonl", [START_S + 2])
     job.restart()
     assert [record["at"] - START_S for record in job.read_records()] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("starts_empty", [False, True])
+def test_record_after_a_rotation_counts_as_unread_from_its_arrival_also_after_a_handover(tmp_path, starts_empty):
+    append_times(path := tmp_path / "a.jsonl", [START_S])
+    job = start_job(tmp_path, worker_count=2)
+    job.discovery_interval_s = 3600
+    job.read_records()
+    path.rename(tmp_path / "a.jsonl.1")
+    if starts_empty:
+        path.touch()
+        wait_until(lambda: job.run_epoch() or job.get_unread_since_s() is None)
+    arrival_s, expected = time.time(), append_times(path, [START_S + 1])
+    for _ in range(3):
+        assert job.run_epoch(admits_partitions=False) == [] and job.get_unread_since_s() <= arrival_s
+        job.rescale()
+    assert job.read_records() == expected

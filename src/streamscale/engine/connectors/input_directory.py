@@ -1,6 +1,7 @@
 """Matches the files of a directory to the partitions of one worker. See journal/source-identity.md."""
 
 import os
+import time
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
@@ -21,6 +22,8 @@ from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.line_files import Prefix, has_prefix, open_descriptor, read_fingerprint, read_prefix
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
+
+_TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
 
 
 class InputDirectory:
@@ -44,6 +47,14 @@ class InputDirectory:
         self._proposed: dict[str, FollowedFile] = {}  # discovered, but not registered yet
         self._admitted: dict[str, FollowedFile] = {}  # they stay open if this worker also acquires them
         self._fingerprints: dict[tuple[int, int, int], tuple[str, Prefix]] = {}  # by inode, change time and size
+        # By path, as of the last discovery: the directory, and the input files that had no first line yet.
+        self._watched_versions: dict[str, tuple[int, int, int] | None] = {}
+
+    def has_changed(self) -> bool:
+        """Return whether a file may have become a partition since the last discovery."""
+        return any(
+            version is None or version != _read_version(path) for path, version in self._watched_versions.items()
+        )
 
     def register_partition(self, partition: str) -> str:
         """Return its series."""
@@ -169,6 +180,7 @@ class InputDirectory:
 
         Only the owner of a related partition has the proof that tells whether a file is new.
         """
+        self._watched_versions = {self.path: _read_version(self.path)}
         identified = self._identify_entries(self.locate_files())
         rotated_names = self._list_numbered_inputs([name for _, name in identified])
         found: dict[tuple[int, int], tuple[Entry, PartitionName]] = {}
@@ -245,6 +257,8 @@ class InputDirectory:
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
                 if fingerprint:
                     identified.append((entry, PartitionName(input_name, fingerprint, attributes.st_ino, 0, prefix)))
+                else:
+                    self._watched_versions[entry.path] = version
         return identified
 
     def _is_responsible(self, entry: Entry, name: PartitionName, is_primary: bool) -> bool:
@@ -294,6 +308,15 @@ def _list_relation_keys(name: PartitionName) -> list[Hashable]:
     """Return what a file shares with the partitions that it may belong to, the most specific first."""
     series = get_series(name.file_name)
     return [(name.fingerprint, name.inode), (name.fingerprint, series), (name.fingerprint,), series]
+
+
+def _read_version(path: str) -> tuple[int, int, int] | None:
+    """Return the inode, change time and size, or None if the next change could have the same timestamp."""
+    with suppress(OSError):
+        attributes = os.stat(path)
+        if abs(time.time_ns() - attributes.st_ctime_ns) > _TIMESTAMP_RESOLUTION_NS:
+            return attributes.st_ino, attributes.st_ctime_ns, attributes.st_size
+    return None
 
 
 def _get_identity(entry: Entry) -> tuple[int, int]:

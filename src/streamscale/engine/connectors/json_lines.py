@@ -54,6 +54,9 @@ class JsonLinesSource(JsonSource):
     def get_warning(self) -> str:
         return "" if self.skips_deleted_input else self._warnings.get_warning()
 
+    def may_have_new_partitions(self) -> bool:
+        return self._directory.has_changed()
+
     def register_partitions(self, partitions: Sequence[str]) -> list[str]:
         return list(map(self._directory.register_partition, partitions))
 
