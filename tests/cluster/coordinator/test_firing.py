@@ -26,7 +26,8 @@ def list_fired_counts(due_times_ms, in_flight_count, period_ms=None):
             fired_counts[-1] += int(is_covered.sum())
             due_times_ms[is_covered] += period_ms or 2**60
         announced_ms = due_times_ms[due_times_ms <= INPUT_MS + TIMER_LOOKAHEAD_MS]
-        ranges = build_due_ranges(*np.unique(announced_ms, return_counts=True))
+        times_ms, counts = np.unique(announced_ms, return_counts=True)
+        ranges = build_due_ranges((times_ms, times_ms, counts))
         reports.append((watermark, ranges, fired_counts[-1], int((due_times_ms <= INPUT_MS).sum())))
         if len(reports) >= in_flight_count:
             schedule.add_report(*reports.popleft())

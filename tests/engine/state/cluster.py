@@ -12,6 +12,7 @@ from streamscale.checkpoint.references import ObjectRange, SegmentRef
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.store import StateStore
 from streamscale.graph.key_groups import get_key_groups, hash_keys
+from streamscale.graph.watermark import Watermark
 from streamscale.storage.directory import DirectoryStore
 
 SCHEMA = {"key": "int64", "due": "int64", "payload": "bytes", "name": "bytes"}
@@ -191,7 +192,9 @@ class StoreCluster:
 
     def verify_state(self, due_limit=1000):
         for store, keys in self.route_keys(list(self.expected)):
-            rows = store.find_due_rows("due", due_limit).rows
+            firsts_ms, _, counts = store.open_due_index("due").count_rows(due_limit, due_limit + 5)
+            rows = store.open_due_index("due").find_rows(Watermark(due_limit))
+            assert counts[firsts_ms <= due_limit].sum() == len(rows)
             actual = dict(zip(store.read("key", rows).tolist(), self.read_states(store, rows), strict=True))
             expected = {key: self.expected[key] for key in keys.tolist()}
             assert len(actual) == len(rows)

@@ -8,6 +8,7 @@ import pytest
 from streamscale.engine.state import arrays, checkpoints, loading, values
 from streamscale.engine.state.value_files import LocalFile
 from streamscale.errors import InvalidInputError
+from streamscale.graph.watermark import Watermark
 from streamscale.storage.base import CorruptObjectError, StoreUnavailableError
 from streamscale.storage.disk_usage import measure_disk_bytes
 from tests.engine.state.cluster import KEY_GROUP_COUNT, WORKER_COUNT
@@ -133,7 +134,7 @@ def test_rows_of_deleted_keys_are_reused(cluster):
     for start in range(0, 6000, 100):
         cluster.run_checkpoint(range(start, start + 100), delete_fraction=1)
     cluster.run_checkpoint(range(100))
-    assert max(store.find_due_rows("due", 1000).rows.max() for store in cluster.stores) < 300
+    assert max(store.open_due_index("due").find_rows(Watermark(1000)).max() for store in cluster.stores) < 300
     assert sum(segment.info.row_count for segment in cluster.catalog.list_segments()) < 500
 
 

@@ -17,6 +17,7 @@ from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
 from streamscale.engine.protocol import TIMER_LOOKAHEAD_MS
+from streamscale.engine.state.due_index import DueCounts
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 
@@ -143,9 +144,9 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         call_indexes, emitted = _flatten_outputs(outputs)
         return order_emitted(timers, call_indexes.tolist(), emitted, step)
 
-    def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
-        times_ms = self.store.find_due_rows(DUE_COLUMN, input_watermark_ms + TIMER_LOOKAHEAD_MS).times_ms
-        return np.unique(times_ms, return_counts=True) if len(times_ms) else (times_ms, times_ms)
+    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+        index = self.store.open_due_index(DUE_COLUMN)
+        return index.count_rows(input_watermark_ms, input_watermark_ms + TIMER_LOOKAHEAD_MS)
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
         return calls.call_timer(self.on_timer, key_index)

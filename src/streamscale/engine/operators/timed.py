@@ -11,6 +11,7 @@ from streamscale.engine.operators.batch_state import DUE_COLUMN, BatchState, ope
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.ordering import OrderedBatch, concatenate_ordered
 from streamscale.engine.protocol import DueRange
+from streamscale.engine.state.due_index import DueCounts
 from streamscale.engine.state.values import split_by_size
 
 # A DueRange of several times holds at most this fraction of the total count, or _MIN_RANGE_COUNT if that is more.
@@ -33,8 +34,8 @@ class TimedOperator(StatefulOperator):
         return concatenate_ordered(outputs)
 
     @abstractmethod
-    def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
-        """Return the ascending due times that EpochDone.due_ranges must include, and the number of entries at each."""
+    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+        """Count the entries that EpochDone.due_ranges must include. No range spans input_watermark_ms."""
 
     def reset_counts(self) -> None:
         """Called when the store's key groups have been restored or moved."""
@@ -44,22 +45,21 @@ class TimedOperator(StatefulOperator):
         """Emit the results of due entries, and add their number to step.fired_count."""
 
     def _find_due_rows(self, step: OperatorStep) -> Array:
-        watermark, start_s = step.watermark.current, time.monotonic()
-        rows, times_ms, hashes = self.store.find_due_rows(DUE_COLUMN, watermark.time_ms)
-        if len(rows) and watermark.complete_time_ms < watermark.time_ms:
-            rows = rows[watermark.select_covered(times_ms, hashes)]
+        start_s = time.monotonic()
+        rows = self.store.open_due_index(DUE_COLUMN).find_rows(step.watermark.current)
         step.search_s += time.monotonic() - start_s
         return rows
 
 
-def build_due_ranges(times_ms: Array, counts: Array) -> list[DueRange]:
-    """Merge consecutive times with small counts. A time with a large count has its own range."""
-    if len(times_ms) <= 2:
-        return list(map(DueRange, times_ms.tolist(), times_ms.tolist(), counts.tolist()))
+def build_due_ranges(due_counts: DueCounts) -> list[DueRange]:
+    """Merge consecutive ranges with small counts."""
+    firsts_ms, lasts_ms, counts = due_counts
+    if len(counts) <= 2:
+        return list(map(DueRange, firsts_ms.tolist(), lasts_ms.tolist(), counts.tolist()))
     ends = counts.cumsum()
     range_count = max(_MIN_RANGE_COUNT, int(ends[-1] * _MAX_RANGE_FRACTION))
     crosses_quantile = ends // range_count != (ends - counts) // range_count
     firsts = np.flatnonzero(crosses_quantile | np.append(True, crosses_quantile[:-1]))
-    lasts = np.append(firsts[1:], len(times_ms)) - 1
+    lasts = np.append(firsts[1:], len(counts)) - 1
     totals = np.add.reduceat(counts, firsts)
-    return list(map(DueRange, times_ms[firsts].tolist(), times_ms[lasts].tolist(), totals.tolist()))
+    return list(map(DueRange, firsts_ms[firsts].tolist(), lasts_ms[lasts].tolist(), totals.tolist()))

@@ -1,7 +1,6 @@
 """Tumbling event-time windows."""
 
 from abc import abstractmethod
-from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
@@ -17,6 +16,7 @@ from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
+from streamscale.engine.state.due_index import DueCounts
 
 AddBatchFunction = Callable[[Batch, BatchState], None]
 # Receives the state of the closing windows and their end times in ms; returns one row for each.
@@ -35,7 +35,7 @@ class WindowOperator(TimedOperator):
     def __init__(self, size_ms: int, schema: dict[str, str]) -> None:
         self.schema = schema | TIMER_SCHEMA
         self.size_ms = size_ms
-        self._open_counts = Counter[int]()  # by window end
+        self._open_ends_ms = self._open_counts = np.zeros(0, np.int64)  # ascending, with the windows at each
 
     def compute_window_ends_ms(self, batch: Batch) -> Array:
         ends_ms: Array = (batch.times_ms // self.size_ms + 1) * self.size_ms
@@ -58,7 +58,7 @@ class WindowOperator(TimedOperator):
                 self._update_counts(ends_ms[state.first_indexes[state.is_deleted]], -1)
 
     def _find_due_rows(self, step: OperatorStep) -> Array:
-        if not self._open_counts or min(self._open_counts) > step.watermark.current.time_ms:
+        if not len(self._open_ends_ms) or self._open_ends_ms[0] > step.watermark.current.time_ms:
             return np.zeros(0, np.int64)
         return super()._find_due_rows(step)
 
@@ -73,13 +73,13 @@ class WindowOperator(TimedOperator):
         step.fired_count += len(state)
         return results
 
-    def count_by_due_time(self, input_watermark_ms: int) -> tuple[Array, Array]:
-        ends_ms, counts = np.array(sorted(self._open_counts.items()), np.int64).reshape(-1, 2).T
-        return ends_ms, counts
+    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+        return DueCounts(self._open_ends_ms, self._open_ends_ms, self._open_counts)
 
     def reset_counts(self) -> None:
-        self._open_counts.clear()
-        self._update_counts(self.store.find_due_rows(DUE_COLUMN, 2**63 - 2).times_ms, 1)
+        self._open_ends_ms = self._open_counts = np.zeros(0, np.int64)
+        for ends_ms in self.store.scan_column(DUE_COLUMN):
+            self._update_counts(ends_ms[ends_ms < np.iinfo(np.int64).max], 1)
 
     @abstractmethod
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None: ...
@@ -92,10 +92,16 @@ class WindowOperator(TimedOperator):
     def _update_counts(self, ends_ms: Array, sign: int) -> None:
         if len(ends_ms):
             distinct_ms, counts = np.unique(ends_ms, return_counts=True)
-            for end_ms, count in zip(distinct_ms.tolist(), counts.tolist(), strict=True):
-                self._open_counts[end_ms] += sign * count
-                if not self._open_counts[end_ms]:
-                    del self._open_counts[end_ms]
+            indexes = self._open_ends_ms.searchsorted(distinct_ms)
+            is_new = indexes == self._open_ends_ms.searchsorted(distinct_ms, "right")
+            if np.count_nonzero(is_new):
+                self._open_ends_ms = np.insert(self._open_ends_ms, indexes[is_new], distinct_ms[is_new])
+                self._open_counts = np.insert(self._open_counts, indexes[is_new], 0)
+                indexes = self._open_ends_ms.searchsorted(distinct_ms)
+            self._open_counts[indexes] += sign * counts
+            if sign < 0:
+                is_open = self._open_counts > 0
+                self._open_ends_ms, self._open_counts = self._open_ends_ms[is_open], self._open_counts[is_open]
 
 
 class BatchWindowOperator(WindowOperator):

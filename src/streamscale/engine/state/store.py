@@ -18,6 +18,7 @@ from streamscale.checkpoint.references import SegmentRef
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.checkpoints import CheckpointWriter, Upload, WrittenSegment, create_local_reference
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.state.due_index import DueIndex
 from streamscale.engine.state.exports import copy_rows, plan_handover_exports
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import LIVE, TOMBSTONE, RowLayout, Rows, get_field_name
@@ -25,7 +26,7 @@ from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
 from streamscale.engine.state.patched_values import MIN_PATCHED_BYTES, PatchedValues, find_patch_rows
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
-from streamscale.engine.state.table import DueRows, RowTable
+from streamscale.engine.state.table import RowTable
 from streamscale.engine.state.undo import UndoLog
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
@@ -131,7 +132,7 @@ class StateStore:
         return rows, is_new
 
     def find_auxiliary_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
-        """Like find_rows, for identities that are not keys. find_due_rows never returns these rows."""
+        """Like find_rows, for identities that are not keys. A DueIndex never returns these rows."""
         rows, is_new = self.find_rows(hashes, tags)
         for column in self._int64_columns:
             self.write(column, rows[is_new], _NEVER)
@@ -174,10 +175,15 @@ class StateStore:
         hashes, tags = self._table.read_field("hash", rows), self._table.read_field("tag", rows)
         self._table.reset_rows(rows, hashes, tags, self._epoch, TOMBSTONE)
 
-    def find_due_rows(self, column: str, limit: int) -> DueRows:
-        """Return the owned live rows whose int64 column is at most limit."""
+    def open_due_index(self, column: str) -> DueIndex:
+        """Return an index of the owned live rows by an int64 column. Do not keep it."""
         self._finish_restore()
-        return self._table.find_due_rows(get_field_name(column), limit, self._owned)
+        return self._table.open_due_index(get_field_name(column), self._owned)
+
+    def scan_column(self, column: str) -> Iterator[NDArray[Any]]:
+        """Yield a numeric column of the owned live rows, in chunks."""
+        self._finish_restore()
+        return self._table.scan_field(get_field_name(column), self._owned)
 
     def get_key_group_bytes(self) -> NDArray[np.int64]:
         """Return the live bytes of each key group, or 0 if it is not owned."""

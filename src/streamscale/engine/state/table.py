@@ -1,7 +1,8 @@
 """The rows of one operator on one worker, with their index, values and size accounting."""
 
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,23 +10,13 @@ from numpy.typing import NDArray
 from streamscale.engine.state.arrays import RecordArray, SpillingArray
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.state.due_index import BLOCK_ROW_COUNT, DueIndex
 from streamscale.engine.state.index import HashIndex
 from streamscale.engine.state.layout import LIVE, TOMBSTONE, Records, RowLayout, Rows, view_opaque
 from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.values import ValueLog
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
-
-_BLOCK_ROW_COUNT = 32
-# A search gathers and verifies each row once, in chunks that stay in the CPU cache.
-_SEARCH_BLOCK_COUNT = 256
-_INT64 = np.iinfo(np.int64)
-
-
-class DueRows(NamedTuple):
-    rows: Rows
-    times_ms: NDArray[np.int64]
-    hashes: Hashes
 
 
 class RowTable:
@@ -37,9 +28,9 @@ class RowTable:
         self.row_count = 0  # live rows and tombstones
         self.key_group_row_counts = np.zeros(layout.key_group_count, np.int64)
         self.live_row_count = 0
-        self._records = RecordArray(layout.dtype, _BLOCK_ROW_COUNT, directory / "rows")
+        self._records = RecordArray(layout.dtype, BLOCK_ROW_COUNT, directory / "rows")
         # Each row's key group plus 1, or 0 if it is free. A selection scans these instead of the rows.
-        self._row_labels = SpillingArray(np.uint16, _BLOCK_ROW_COUNT, directory / "key-groups")
+        self._row_labels = SpillingArray(np.uint16, BLOCK_ROW_COUNT, directory / "key-groups")
         self.index = HashIndex(self._records, directory)
         self.value_logs = {
             name: ValueLog(self._records, name, directory / f"values-{index}", background, quota)
@@ -51,8 +42,7 @@ class RowTable:
         self._records.put(np.zeros(1, np.int64), self._free_record)
         self._end_row = 1
         self._free_rows: list[Rows] = []
-        # Field -> a lower bound of its values in each block of rows, for the fields that find_due_rows has searched.
-        self._block_minima: dict[str, NDArray[np.int64]] = {}
+        self._due_index: DueIndex | None = None
 
     def find_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
         """Return the row of each identity, or NO_ROW. Accesses to exactly these rows are then sequential."""
@@ -120,8 +110,8 @@ class RowTable:
         for name, value_log in self.value_logs.items():
             value_log.update_references(rows, previous[name], records[name])
         self._records.put(rows, records)
-        for minima in self._block_minima.values():
-            minima[rows // _BLOCK_ROW_COUNT] = _INT64.min
+        if self._due_index:
+            self._due_index.record_change(rows, previous, records)
 
     def reset_rows(self, rows: Rows, hashes: Hashes, tags: Hashes, epoch: int, status: int) -> None:
         """Set the identity and status of rows, with zeros and empty values in all columns."""
@@ -140,9 +130,10 @@ class RowTable:
         self._records.put(rows, records)
 
     def write_field(self, name: str, rows: Rows, values: Any) -> None:
+        previous = self.get_records(rows) if self._due_index and self._due_index.name == name else None
         self._records.write_field(name, rows, values)
-        if name in self._block_minima:
-            np.minimum.at(self._block_minima[name], rows // _BLOCK_ROW_COUNT, self.read_field(name, rows))
+        if self._due_index and previous is not None:
+            self._due_index.record_change(rows, previous, self.get_records(rows))
 
     def select_rows(self, key_groups: KeyGroupMask, after_epoch: int = 0) -> Rows:
         """Return the live rows and tombstones of key_groups that changed after after_epoch."""
@@ -173,26 +164,19 @@ class RowTable:
             rows = np.concatenate([start + (records["status"] == TOMBSTONE).nonzero()[0] for start, records in chunks])
             self.free_rows(rows[self.read_field("epoch", rows) <= epochs[self.read_field("key_group", rows)]])
 
-    def find_due_rows(self, name: str, limit: int, key_groups: KeyGroupMask) -> DueRows:
-        """Return the live rows of key_groups whose int64 field is at most limit. Other blocks are not read."""
-        if name not in self._block_minima:
-            self._block_minima[name] = np.full(len(self._records) // _BLOCK_ROW_COUNT, _INT64.min)
-        (due_blocks,) = (self._block_minima[name] <= limit).nonzero()
-        parts = [DueRows(due_blocks[:0], np.zeros(0, np.int64), np.zeros(0, np.uint64))]
-        for start in range(0, len(due_blocks), _SEARCH_BLOCK_COUNT):
-            blocks = due_blocks[start : start + _SEARCH_BLOCK_COUNT]
-            rows: Rows = (blocks[:, None] * _BLOCK_ROW_COUNT + np.arange(_BLOCK_ROW_COUNT)).reshape(-1)
-            records = self.get_records(rows)
-            is_live = records["status"] == LIVE
-            values = np.where(is_live, records[name], _INT64.max)
-            self._block_minima[name][blocks] = values.reshape(-1, _BLOCK_ROW_COUNT).min(axis=1)
-            is_due = is_live & (values <= limit) & key_groups.take(records["key_group"])
-            parts.append(DueRows(rows[is_due], values[is_due], records["hash"][is_due]))
-        return parts[-1] if len(parts) <= 2 else DueRows(*map(np.concatenate, zip(*parts, strict=True)))
+    def open_due_index(self, name: str, key_groups: KeyGroupMask) -> DueIndex:
+        """Return an index of the int64 field name. It follows the table until one of other arguments is opened."""
+        index = self._due_index
+        if index is None or index.name != name or np.count_nonzero(index.key_groups != key_groups):
+            index = self._due_index = DueIndex(self._records, name, key_groups)
+        return index
+
+    def scan_field(self, name: str, key_groups: KeyGroupMask) -> Iterator[NDArray[Any]]:
+        """Yield a field of the live rows of key_groups, in chunks."""
+        for _, records in self._records.scan_chunks(self._end_row):
+            yield records[name][(records["status"] == LIVE) & key_groups.take(records["key_group"], mode="clip")]
 
     def _grow_records(self, row_count: int) -> None:
-        block_count = int(1.125 * row_count) // _BLOCK_ROW_COUNT + 1
-        self._records.grow(block_count * _BLOCK_ROW_COUNT)
-        self._row_labels.grow(block_count * _BLOCK_ROW_COUNT)
-        for name, minima in self._block_minima.items():
-            self._block_minima[name] = np.append(minima, np.full(block_count - len(minima), _INT64.max))
+        block_count = int(1.125 * row_count) // BLOCK_ROW_COUNT + 1
+        self._records.grow(block_count * BLOCK_ROW_COUNT)
+        self._row_labels.grow(block_count * BLOCK_ROW_COUNT)
