@@ -42,11 +42,12 @@ def test_retries_shrink_to_one_record_which_is_never_abandoned():
     assert attempts == [(8, True), (1, False), (1, False)]
 
 
-def test_retry_commits_every_second_despite_a_long_interval():
+def test_retry_commits_its_backlog_often_despite_a_long_interval():
     pacer = create_pacer(interval_s=600)
     pacer.shrink_epochs()
     pacer.start_attempt()
-    assert all(pacer.start_epoch(time_s) for time_s in range(1, 10))
+    pacer.record_backlog(1, 0)
+    assert [time_s for time_s in range(1, 20) if pacer.start_epoch(time_s)] == [1, 9, 17]
 
 
 def test_backlog_drains_near_capacity_while_a_retry_grows():

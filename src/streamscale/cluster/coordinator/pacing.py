@@ -44,8 +44,8 @@ _MAX_UNDURABLE_CHECKPOINT_COUNT = 8
 # During a lazy restore, epochs shrink until they wait this long for reads. A shorter wait is mostly the store's
 # latency, which a smaller epoch would pay as well.
 _MAX_DOWNLOAD_WAIT_S = 0.5
-# A retry commits at this interval or sooner, so that the next one starts closer to the records that fail.
-_RETRY_CHECKPOINT_INTERVAL_S = 0.5
+# Until it has caught up, a retry commits after this many epochs, so that the next starts near the records that fail.
+_RETRY_CHECKPOINT_EPOCH_COUNT = 8
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -207,15 +207,16 @@ class EpochPacer:
         is_store_slow = undurable_epoch_count * self._min_length_s > self._interval_s
         if not is_store_slow and (interval_s := self._get_interval_s()) < self._interval_s:
             is_scheduled = now_s >= self._last_checkpoint_s + interval_s - _TIME_TOLERANCE_S
+        self._is_replaying &= self.bounds.is_retrying or self.is_backlogged
+        if self._is_replaying and self.is_backlogged and now_s >= self._last_checkpoint_s + self._min_length_s:
+            is_early |= self._uncheckpointed_epoch_count >= _RETRY_CHECKPOINT_EPOCH_COUNT
         is_scheduled |= self._is_first_epoch
         if not (is_early or is_scheduled):
             return False
         self._uncheckpointed_epoch_count, self._last_checkpoint_s = 0, now_s
         self.bounds.record_checkpoint_start()
         if is_scheduled:
-            self._is_replaying &= self.bounds.is_retrying or self.is_backlogged
-            interval_s = min(self._interval_s, _RETRY_CHECKPOINT_INTERVAL_S if self._is_replaying else math.inf)
-            self._next_checkpoint_s = _get_next_multiple(now_s, interval_s / (2 if self._is_first_epoch else 1))
+            self._next_checkpoint_s = _get_next_multiple(now_s, self._interval_s / (2 if self._is_first_epoch else 1))
             self._is_first_epoch = False
             self._adapt_epoch_length()
         return True
