@@ -4,7 +4,7 @@ See journal/transfer-model.md.
 """
 
 # The busy fraction that a worker reaches under backlog. Its I/O threads, its agent and the kernel take the rest.
-MAX_BUSY_FRACTION = 0.92
+MAX_BUSY_FRACTION = 0.95
 # The rate of one node's link, or of the checkpoint store, until it has been measured.
 DEFAULT_LINK_BYTES_PER_S = 100e6
 # If a worker would send and receive more, new owners read from the checkpoint store. This bounds the copies that a

@@ -7,10 +7,11 @@ REWRITTEN_BYTE_COST_US = 0.011  # for each byte of state_update_bytes
 # The coordinator shortens epochs until one passes through all stages in this time.
 PIPELINE_LATENCY_S = 0.5
 MAX_EPOCH_S = 1.0
-# The shortest epoch grows with a job's workers, within MIN_EPOCH_RANGE_S.
-EPOCH_S_PER_WORKER = 0.005
-MIN_EPOCH_RANGE_S = (0.1, 0.2)
+MIN_EPOCH_S = 0.1
+EPOCH_S_PER_NODE = 0.00015  # the coordinator's messages lengthen the epochs of the widest jobs
 EXCHANGE_S_PER_SUBTASK = 0.0001  # a sender serves the subtasks of the next stage in turn
+# A job with a backlog shortens its checkpoint interval, to at least this fraction, if that keeps it within its target.
+MIN_INTERVAL_FRACTION = 0.25
 COMMIT_LATENCY_S = 0.05
 # In multiples of store_latency_s: the slowest node's upload, the manifest, and a reader's requests.
 COMMIT_STORE_LATENCIES = 5

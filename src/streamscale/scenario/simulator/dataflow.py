@@ -156,10 +156,10 @@ class Dataflow:
 
         ages_after_pause_s = self._ages_s + paused_s
         self._update_ages(step, arrivals)
-        freshness_s = np.maximum(self._ages_s, ages_after_pause_s * (paused_s > 0))
+        ages_s = np.maximum(self._ages_s, ages_after_pause_s * (paused_s > 0))
         worker_busy_s = worker_work_s * fractions[layout.worker_jobs] + overhead_s
         self._latency.update_latencies(worker_busy_s / step_s, self.input_rates)
-        freshness_s += self._latency.max_latencies_s * (layout.get_job_maximums(worker_work_s) > 0)
+        freshness_s = self._latency.get_freshness_s(ages_s) * (layout.get_job_maximums(worker_work_s) > 0)
         if len(topology.windows):
             freshness_s += self._close_windows(step, costs_s, shares)
         self.freshness_s = freshness_s

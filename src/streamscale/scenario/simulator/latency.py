@@ -15,7 +15,8 @@ class LatencyModel:
 
     def __init__(self, table: ScenarioTable, topology: Topology, layout: Layout) -> None:
         self._topology, self._layout = topology, layout
-        self._interval_s = table.checkpoint_interval_s
+        self._interval_s, self._target_s = table.checkpoint_interval_s, table.freshness_target_s
+        self._slots_per_node = table.cluster.slots_per_node
         self._commit_s = constants.COMMIT_LATENCY_S + constants.COMMIT_STORE_LATENCIES * table.cluster.store_latency_s
         self.epoch_rates = np.full(len(topology.jobs), 1 / self._interval_s)
         self.max_latencies_s = np.full(len(topology.jobs), self._interval_s)  # of an event just after a checkpoint
@@ -29,6 +30,15 @@ class LatencyModel:
         """Return the mean span of the events that have been read but not committed."""
         return float(self.max_latencies_s[job_index]) - self._interval_s / 2
 
+    def get_freshness_s(self, ages_s: Floats) -> Floats:
+        """Return the age of the output just before a commit. ages_s are those of the oldest unread events."""
+        freshness_s: Floats = ages_s + self.max_latencies_s
+        if ages_s.any():
+            shortened_s = freshness_s - (1 - constants.MIN_INTERVAL_FRACTION) * self._interval_s * (ages_s > 0)
+            is_shortened = (shortened_s <= self._target_s) & (freshness_s > self._target_s)
+            freshness_s[is_shortened] = shortened_s[is_shortened]
+        return freshness_s
+
     def update_latencies(self, worker_loads: Floats, input_rates: Floats) -> None:
         """worker_loads are busy fractions, and input_rates are records per second by operator."""
         topology, layout, interval_s = self._topology, self._layout, self._interval_s
@@ -38,7 +48,8 @@ class LatencyModel:
         group_loads = layout.get_group_maximums(worker_loads[layout.subtask_workers]) * skews / MAX_BUSY_FRACTION
         pipeline_loads = self._sum_over_stages(group_loads)
         exchange_s = self._sum_over_stages(layout.parallelism * constants.EXCHANGE_S_PER_SUBTASK)
-        min_lengths_s = np.clip(layout.worker_counts * constants.EPOCH_S_PER_WORKER, *constants.MIN_EPOCH_RANGE_S)
+        node_counts = layout.worker_counts / self._slots_per_node
+        min_lengths_s = np.maximum(node_counts * constants.EPOCH_S_PER_NODE, constants.MIN_EPOCH_S)
         rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
         self.epoch_rates = np.maximum(np.minimum(rates, 1 / min_lengths_s), 1 / min(interval_s, constants.MAX_EPOCH_S))
         self.max_latencies_s = interval_s + pipeline_loads / self.epoch_rates + exchange_s + self._commit_s
