@@ -16,11 +16,12 @@ def download_part(tmp_path, monkeypatch):
     monkeypatch.setattr(core_pacer, "time", SimpleNamespace(monotonic=lambda: sum(totals_s)))
     pacer = CorePacer()
 
-    def download_part(cpu_s, wait_s, sleep_s):
+    def download_part(cpu_s, wait_s, sleep_s, copy_cpu_s=0):
         totals_s[:] = totals_s[0] + cpu_s, totals_s[1] + wait_s, totals_s[2] + sleep_s
         path.write_text(f"{totals_s[0] * 1e9:.0f} {totals_s[1] * 1e9:.0f} 1\n")
-        return pacer.compute_pause_s(PART_BYTES, 0)
+        return pacer.compute_pause_s(PART_BYTES, copy_cpu_s)
 
+    download_part.pacer = pacer
     return download_part
 
 
@@ -43,3 +44,15 @@ def test_wait_before_a_download_hardly_delays_it(download_part):
 def test_download_is_not_paced_without_schedstat(tmp_path, monkeypatch):
     monkeypatch.setattr(core_pacer, "Path", lambda _: tmp_path / "absent")
     assert CorePacer().compute_pause_s(PART_BYTES, 0) == 0
+
+
+def test_wait_for_the_gil_lowers_the_rate_on_a_core_of_its_own(download_part):
+    pauses_s = [download_part(0.05, 0, 0.03, copy_cpu_s=0.05) for _ in range(200)]
+    assert pauses_s[-1] == pytest.approx(PART_BYTES / MIN_BYTES_PER_S)
+
+
+def test_restore_starts_at_the_minimum_rate_and_gains_speed_with_idle_time(download_part):
+    download_part(0, 0, 100)
+    download_part.pacer.lower_rate()
+    assert download_part(0.1, 0.01, 0) == pytest.approx(PART_BYTES / MIN_BYTES_PER_S)
+    assert download_part(0, 0, 2) == 0
