@@ -131,7 +131,9 @@ def _update_shortfalls(estimate: Estimate, observation: Observation) -> dict[str
     shortfalls = {} if observation.is_new_execution else dict(estimate.shortfalls)
     for name in estimate.sources:
         if interval := observation.intervals.get(name):
-            shortfalls[name] = shortfalls.get(name, Shortfall()).add_interval(interval)
+            shortfalls[name] = shortfalls.get(name, Shortfall()).add_interval(
+                interval, observation.latest[name].subtask_count
+            )
     return {name: shortfall for name, shortfall in shortfalls.items() if shortfall.duration_s}
 
 
@@ -159,18 +161,15 @@ def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation
     is_backlogged = any(each.is_significant for each in shortfalls) or estimate.get_lag_s() > config.slack_s
     # A limit just above the arrival rate saturates the group without a backlog. A hot key saturates only one subtask.
     is_saturated = mean > SATURATED_BUSY_FRACTION and count > 1
-    is_bottleneck = is_saturated or (is_backlogged and busiest >= max(MIN_BOTTLENECK_BUSY_FRACTION, 2 * hottest))
+    # The more subtasks take turns at a lock, the less busy they are.
+    min_fraction = 0.0 if estimate.groups[group].detector.limit else MIN_BOTTLENECK_BUSY_FRACTION
+    is_bottleneck = is_saturated or (is_backlogged and busiest > max(min_fraction, 2 * hottest))
     bottleneck = group if is_bottleneck else None
     lagging_sources = [name for name, shortfall in estimate.shortfalls.items() if shortfall.is_confirmed]
     if not lagging_sources or any(max(each) >= SATURATED_BUSY_FRACTION for each in gauges.values()):
         return _Limits(bottleneck)
-    waiting_sources = []
-    for name in lagging_sources:
-        if interval := observation.intervals.get(name):
-            blocked_fraction = interval.backpressured_s / interval.duration_s / observation.latest[name].subtask_count
-            if blocked_fraction < 1 - SATURATED_BUSY_FRACTION:
-                waiting_sources.append(name)
-    return _Limits(bottleneck, not waiting_sources, tuple(waiting_sources))
+    waiting_sources = tuple(name for name in lagging_sources if not estimate.shortfalls[name].is_backpressured)
+    return _Limits(bottleneck, not waiting_sources, waiting_sources)
 
 
 def _update_fetch_waits(

@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from streamscale.autoscaler.external_limit import CONFIRMATION_S, limit_evidence_s
+from streamscale.autoscaler.external_limit import CONFIRMATION_S, SATURATED_BUSY_FRACTION, limit_evidence_s
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.timing import Timing
 from streamscale.autoscaler.trend import OUTLIER_DEVIATIONS
@@ -16,28 +16,43 @@ MAX_READER_RATIO = 2.0
 
 
 class Shortfall(msgspec.Struct, frozen=True, gc=False):
-    """The consecutive intervals in which a source has fallen behind without being stalled."""
+    """A time in which a source falls behind. Long epochs make reads uneven, so one good interval does not end it."""
 
-    duration_s: float = 0.0
+    duration_s: float = 0.0  # of the intervals in which too few records were read, but some
+    is_growing: bool = False  # the last interval was one of those
+    # Sums that decay with CONFIRMATION_S.
     arrived_count: float = 0.0
     unread_count: float = 0.0
+    elapsed_s: float = 0.0
+    backpressured_s: float = 0.0
 
     @property
     def is_significant(self) -> bool:
-        """Whether it exceeds the noise of counting random arrivals."""
-        return self.unread_count > OUTLIER_DEVIATIONS * math.sqrt(self.arrived_count)
+        """Whether it grows, and exceeds the noise of counting random arrivals."""
+        return self.is_growing and self.unread_count > OUTLIER_DEVIATIONS * math.sqrt(self.arrived_count)
 
     @property
     def is_confirmed(self) -> bool:
         return self.duration_s >= CONFIRMATION_S and self.is_significant
 
-    def add_interval(self, interval: Interval) -> "Shortfall":
-        if not 0 < interval.records_in < SHORTFALL_SHARE * interval.records_arrived:
+    @property
+    def is_backpressured(self) -> bool:
+        return self.backpressured_s >= (1 - SATURATED_BUSY_FRACTION) * self.elapsed_s
+
+    def add_interval(self, interval: Interval, parallelism: int) -> "Shortfall":
+        decay = CONFIRMATION_S / (CONFIRMATION_S + interval.duration_s)
+        arrived_count = decay * self.arrived_count + interval.records_arrived
+        unread_count = decay * self.unread_count + interval.records_arrived - interval.records_in
+        if unread_count <= (1 - SHORTFALL_SHARE) * arrived_count:
             return Shortfall()
+        is_growing = 0 < interval.records_in < SHORTFALL_SHARE * interval.records_arrived
         return Shortfall(
-            self.duration_s + limit_evidence_s(interval.duration_s),
-            self.arrived_count + interval.records_arrived,
-            self.unread_count + interval.records_arrived - interval.records_in,
+            self.duration_s + limit_evidence_s(interval.duration_s) * is_growing,
+            is_growing,
+            arrived_count,
+            unread_count,
+            decay * self.elapsed_s + interval.duration_s * parallelism,
+            decay * self.backpressured_s + interval.backpressured_s,
         )
 
 
