@@ -5,7 +5,7 @@ import threading
 import numpy as np
 import pytest
 
-from streamscale.engine.state import arrays, checkpoints, loading, values
+from streamscale.engine.state import arrays, checkpoints, loading, sources, values
 from streamscale.engine.state.value_files import LocalFile
 from streamscale.errors import InvalidInputError
 from streamscale.graph.watermark import Watermark
@@ -218,6 +218,8 @@ def test_checkpoints_commit_while_a_compaction_is_uploading(cluster, monkeypatch
 
 
 def test_batches_during_a_lazy_restore_download_each_value_at_most_twice(cluster, monkeypatch):
+    for name in ("MAX_GAP_BYTES", "_MAX_UNSPLIT_BYTES"):
+        monkeypatch.setattr(sources, name, 300)  # at most the cost of a request, which the fixture lowers
     segments = cluster.run_checkpoint(range(300), payload_bytes=100)
     cluster.replace_all_stores()
     lengths = record_reads(cluster, monkeypatch)

@@ -6,6 +6,7 @@ It starts with _HEADER if it is tagged, or if any of the operator's fields had b
 
 import struct
 from typing import Any
+from zlib import adler32
 
 import msgspec
 from msgspec import inspect
@@ -42,7 +43,14 @@ class ValueCodec:
         return self.decode_values(read_patched_values(state, VALUE_COLUMN))
 
     def write_values(self, state: BatchState, values: list[Any]) -> None:
-        write_patched_values(state, VALUE_COLUMN, self.encode_values(values))
+        contents = self.encode_values(values)
+        if not self._scalar_types:
+            for index, (old, new) in enumerate(zip(read_patched_values(state, VALUE_COLUMN), contents, strict=True)):
+                # Decoding a set can permute its elements. The lower half of adler32 is the sum of the bytes.
+                may_be_permuted = len(old) == len(new) and old != new and not (adler32(old) ^ adler32(new)) & 0xFFFF
+                if may_be_permuted and self.encode_values(self.decode_values([old])) == [new]:
+                    contents[index] = old
+        write_patched_values(state, VALUE_COLUMN, contents)
 
     def decode_values(self, contents: list[bytes]) -> list[Any]:
         decode, prefix = self._decode, self._prefix
