@@ -23,7 +23,7 @@ def read_all_ids(log):
 
 
 def get_warnings(log):
-    return "".join(reader._source.get_warning() for reader in log.readers)
+    return "".join(reader.describe_warning() for reader in log.readers)
 
 
 @pytest.mark.parametrize("interrupt", INTERRUPTIONS)

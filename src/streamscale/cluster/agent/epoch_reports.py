@@ -27,10 +27,6 @@ class EpochReportCollector:
         self._unread_counts: dict[int, int] = {}  # by slot index, for the workers that SourceBacklog counts
         self._sent_backlog = (0, 0)
 
-    def get_oldest_epoch(self) -> tuple[int, int] | None:
-        """Return the oldest (attempt, epoch) that a worker has yet to report."""
-        return next(iter(self._open), None)
-
     def expect_reports(self, command: StartEpoch, slot_indexes: list[int]) -> None:
         """slot_indexes must include workers that have exited: the epoch is incomplete without their reports."""
         if command.is_leaving:

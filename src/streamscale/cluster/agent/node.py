@@ -78,7 +78,6 @@ class Node:
         self._is_released = False
         self._is_terminating = False
         self._store_monitor = StoreMonitor(store)
-        self._oldest_epochs: set[tuple[str, int, int]] = set()  # (job, attempt, epoch), at the last check_store call
 
     def list_workers(self) -> list[Worker]:
         return [worker for job in self._jobs.values() for worker in job.workers.values()]
@@ -110,9 +109,7 @@ class Node:
 
     def check_store(self) -> None:
         """Call it once per heartbeat."""
-        epochs = {(name, *epoch) for name, job in self._jobs.items() if (epoch := job.epoch_reports.get_oldest_epoch())}
-        self._store_monitor.run_tick(is_blocked=not epochs.isdisjoint(self._oldest_epochs))
-        self._oldest_epochs = epochs
+        self._store_monitor.run_tick(is_blocked=bool(self._jobs))
 
     def handle_command(self, link: CoordinatorLink, command: NodeCommand) -> None:
         if command.attempt < self._latest_attempts.get(command.job, 0):

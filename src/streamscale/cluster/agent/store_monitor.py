@@ -39,7 +39,7 @@ class StoreMonitor:
             self._start_probes(1)
 
     def run_tick(self, is_blocked: bool) -> None:
-        """Call it once per heartbeat. is_blocked is True if an epoch may be waiting for the store."""
+        """Call it once per heartbeat. is_blocked is True if a fault would block jobs on the node."""
         self._tick_count += 1
         errors = {request: request.exception() for request in self._requests if request.done()}
         # A store that throttles the node is reachable, and moving the node's subtasks would add to its load.
