@@ -35,6 +35,8 @@ def build_environment(arguments, credentials):
     endpoints = [f"http://{host}:{arguments.base_port + 3}" for host in arguments.store_hosts]
     search_paths = [str(Path(__file__).resolve().with_name("store_sharding")), os.environ.get("PYTHONPATH")]
     sharding = {"STORE_ENDPOINTS": " ".join(endpoints), "PYTHONPATH": os.pathsep.join(filter(None, search_paths))}
+    # The client of each server would load the system's certificate authorities, in every new worker.
+    sharding |= {"SSL_CERT_FILE": credentials.tls.ca_file, "SSL_CERT_DIR": ""}
     return {
         "STREAMSCALE_CONTROLLER": f"https://{arguments.control_host}:{arguments.base_port}",
         "STREAMSCALE_METADATA": f"etcds://{arguments.control_host}:{arguments.base_port + 1}",

@@ -16,6 +16,7 @@ from streamscale.engine import protocol
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.exchange.messages import PeerMessage, Relayed
 from streamscale.engine.exchange.relay import Relay
+from streamscale.engine.exchange.shared_reads import SharedSegmentReader
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.cycle_collection import resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
@@ -212,6 +213,7 @@ class WorkerHarness:
                 self.graph,
                 slot,
                 self.store,
+                SharedSegmentReader(self.store, connect=None, loop=None),
                 self.directory / "state",
                 DiskQuota(self.directory / "state", 1 << 40),
                 self.memory_budget,

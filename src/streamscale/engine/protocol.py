@@ -77,6 +77,7 @@ class Deploy(Message):
     partition_states: PartitionStates = {}
     # With it, assignment is empty, and addresses omits the workers that have run the base.
     delta: DeployDelta | None = None
+    shares_reads: bool = False  # see exchange/shared_reads.py
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):

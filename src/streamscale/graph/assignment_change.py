@@ -19,6 +19,10 @@ class AssignmentChange(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     groups: dict[str, GroupChange]  # by forward group, for those that change
 
+    def count_receivers(self) -> int:
+        """Return the number of subtasks that gain key groups."""
+        return sum(len(np.unique(np.frombuffer(change.owners, "<u2"))) for change in self.groups.values())
+
     def apply_to(self, current: Assignment) -> Assignment:
         placement, all_owners = dict(current.placement), dict(current.owners)
         shares = {group: each for group, each in current.shares.items() if group not in self.groups}

@@ -26,6 +26,10 @@ MIN_LOAD_LIMIT = 0.7
 _ROLLBACK_LAG_S = 2.0
 # Each receiver reads about 20 segments of a lost subtask, and S3 allows 5,500 reads per second and prefix.
 _READ_TIME_PER_RECEIVER_S = 20 / 5500
+# More receivers than this share their reads, which then take about as long as those of this many.
+MAX_DIRECT_READER_COUNT = 64
+# Workers that start together on one node compete for it.
+_START_TIME_PER_WORKER_S = 0.06
 # Until a controller has moved absorbed subtasks to idle slots or to a new node, without the transfer itself.
 _MIGRATION_DELAY_S = 10.0
 _NEW_NODE_DELAY_S = 70.0
@@ -112,17 +116,20 @@ def _select_absorbing_groups(losses: list[_Loss], load: float, migration_delay_s
 
     def estimate_restart_s(restarted: list[_Loss]) -> float:
         slot_count = max(1, sum(loss.lost_count for loss in restarted if loss.state_bytes))
-        return estimate_transfer_s(sum(loss.state_bytes for loss in restarted), load, slot_count)
+        start_s = _START_TIME_PER_WORKER_S * sum(loss.lost_count for loss in restarted)
+        return start_s + estimate_transfer_s(sum(loss.state_bytes for loss in restarted), load, slot_count)
 
     def estimate_lag_s(absorbed: list[_Loss]) -> float:
-        restore_s = estimate_restart_s([loss for loss in losses if loss not in absorbed])
+        restarted = [loss for loss in losses if loss not in absorbed]
+        restore_s = estimate_restart_s(restarted)
         for loss in absorbed:
             restore_s = max(restore_s, estimate_transfer_s(loss.state_bytes / loss.receiver_count, load))
-        reads_s = _READ_TIME_PER_RECEIVER_S * sum(loss.receiver_count - loss.lost_count for loss in absorbed)
+        reader_count = sum(loss.receiver_count - loss.lost_count for loss in absorbed if loss.state_bytes)
+        reads_s = _READ_TIME_PER_RECEIVER_S * min(reader_count, MAX_DIRECT_READER_COUNT)
         lost_fraction = max([loss.fraction for loss in absorbed], default=0.0)
         return restore_s + reads_s + lost_fraction * (migration_delay_s + estimate_restart_s(absorbed))
 
-    candidates = [loss for loss in losses if loss.demand.is_divisible and loss.state_bytes and loss.survivor_count]
+    candidates = [loss for loss in losses if loss.demand.is_divisible and loss.survivor_count]
     candidates.sort(key=lambda loss: loss.fraction)
     best = min((candidates[:count] for count in range(len(candidates) + 1)), key=estimate_lag_s)
     return [loss.name for loss in best]

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
-from typing import Self, TypeVar
+from typing import Protocol, Self, TypeVar
 
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
@@ -36,6 +36,14 @@ class ObjectInfo:
     path: str
     size_bytes: int
     modified_s: float = field(default=0.0, compare=False)  # Unix time, by the store's clock
+
+
+class RangeReader(Protocol):
+    """The part of ObjectStore that restores state."""
+
+    read_thread_count: int
+
+    def get_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]: ...
 
 
 class ObjectStore(ABC):

@@ -7,7 +7,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -52,16 +52,23 @@ class S3Store(ObjectStore):
         if url.split("/")[2].endswith("--x-s3"):
             raise InvalidInputError(f"checkpoint store {url} is a directory bucket, whose listings are not sorted")
         self._client = _create_client(url, _TRANSFER_TIMEOUT, _MAX_RETRY_COUNT)
-        # The client's own retries would bypass the WriteThrottle.
-        self._put_client = _create_client(url, _TRANSFER_TIMEOUT, max_retries=0)
-        # An automatic retry of a conditional write would report the caller's own object as another writer's.
-        self._conditional_client = _create_client(url, _CREATE_TIMEOUT, max_retries=0)
         self._write_hedger = RequestHedger()
         self._read_hedger = RequestHedger()
         self._list_hedger = RequestHedger()
         self._throttle = WriteThrottle()
         endpoint = urlsplit(os.environ.get("AWS_ENDPOINT_URL") or os.environ.get("AWS_ENDPOINT", ""))
         self.remote_port = endpoint.port or (80 if endpoint.scheme == "http" else 443)
+
+    # Creating a client takes 10 ms, and most workers never write.
+    @cached_property
+    def _put_client(self) -> obstore.store.S3Store:
+        """The client's own retries would bypass the WriteThrottle."""
+        return _create_client(self.url, _TRANSFER_TIMEOUT, max_retries=0)
+
+    @cached_property
+    def _conditional_client(self) -> obstore.store.S3Store:
+        """An automatic retry of a conditional write would report the caller's own object as another writer's."""
+        return _create_client(self.url, _CREATE_TIMEOUT, max_retries=0)
 
     def is_throttling(self) -> bool:
         return bool(_THROTTLING_REPLY.search(self._throttle.get_reason()))

@@ -10,6 +10,7 @@ from streamscale.cluster.coordinator.segment_distribution import distribute_segm
 from streamscale.engine.protocol import Deploy, DeployDelta, PartitionNames
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change
+from streamscale.scheduler.recovery import MAX_DIRECT_READER_COUNT
 
 
 class PreviousAttempt(NamedTuple):
@@ -56,6 +57,7 @@ class Deployer:
                 assignment=Assignment(deploy.assignment.generation, {}, {}),
                 addresses=[(slot, address) for slot, address in deploy.addresses if slot not in survivors],
                 delta=DeployDelta(previous.number, previous.assignment.generation, change),
+                shares_reads=change.count_receivers() > MAX_DIRECT_READER_COUNT,
             )
             self._send_deploy(delta, survivors)
 

@@ -25,7 +25,7 @@ from streamscale.engine.exchange.messages import (
 )
 from streamscale.engine.exchange.relay import Relay
 from streamscale.transport.addresses import format_address
-from streamscale.transport.connection import Connection
+from streamscale.transport.connection import Connection, ConnectionHandler, FrameHandler
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import connect, listen
 from streamscale.transport.reachability import is_reachable, is_retransmitting
@@ -39,6 +39,8 @@ _LOSS_REPORT_DELAY_S = 0.5
 # 0.2 s, or after twice that if it has sent a tail loss probe.
 _CHECK_INTERVAL_S = 0.25
 _CHECK_COUNT = 3
+# After the ID, it marks a connection for requests and replies.
+_REQUESTS_SUFFIX = b"/requests"
 
 _decode_message: Callable[[bytearray], PeerMessage] = msgspec.msgpack.Decoder(PeerMessage).decode
 
@@ -71,6 +73,7 @@ class PeerNetwork:
         report_unreachable: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.address = ""
+        self.on_request: FrameHandler = lambda connection, _: connection.abort("the worker serves no requests")
         self._id = secrets.token_hex(8)
         self._credentials = credentials
         self._deliver = deliver
@@ -103,6 +106,15 @@ class PeerNetwork:
                 await connect_task
 
         await asyncio.gather(*map(open_link, set(addresses) - self._links.keys() - {self.address}))
+
+    async def connect_for_requests(
+        self, address: str, on_reply: FrameHandler, on_close: ConnectionHandler
+    ) -> Connection:
+        """Open a connection to a peer's on_request. Its loss does not affect the attempt."""
+        endpoint, _, worker_id = address.rpartition("/")
+        connection = await connect(endpoint, self._credentials, on_reply, on_close)
+        connection.send([worker_id.encode(), _REQUESTS_SUFFIX])
+        return connection
 
     def close_idle_links(self, committed: tuple[int, int]) -> None:
         """Close the connections that have carried no message of the committed (attempt, epoch) or a later one."""
@@ -179,6 +191,8 @@ class PeerNetwork:
     def _verify_id(self, connection: Connection, frame: bytearray) -> None:
         if frame == self._id.encode():
             connection.on_frame = partial(self._receive_fragment, [])
+        elif frame == self._id.encode() + _REQUESTS_SUFFIX:
+            connection.on_frame = self.on_request
         else:
             connection.abort("the peer addressed another worker")
 

@@ -14,7 +14,7 @@ from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange
 from streamscale.engine.state.core_pacer import CorePacer
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.sources import MAX_GAP_BYTES
-from streamscale.storage.base import ObjectStore, StoreUnavailableError
+from streamscale.storage.base import RangeReader, StoreUnavailableError
 
 Result = TypeVar("Result")
 
@@ -35,7 +35,7 @@ _UNCACHED_HORIZON_S = 10.0
 class BackgroundIo:
     """Threads start on first use. Reads for which the compute thread may wait never queue behind copies."""
 
-    def __init__(self, object_store: ObjectStore, wake: Callable[[], None]) -> None:
+    def __init__(self, object_store: RangeReader, wake: Callable[[], None]) -> None:
         self.stall_reason = ""
         # False while the compute thread waits for the copies, so that there is no processing to protect.
         self.is_throttled = True

@@ -30,7 +30,7 @@ from streamscale.engine.state.table import RowTable
 from streamscale.engine.state.undo import UndoLog
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
-from streamscale.storage.base import ObjectStore
+from streamscale.storage.base import RangeReader
 
 _POLL_DURATION_S = 0.008
 _NEVER = np.iinfo(np.int64).max
@@ -50,7 +50,7 @@ class StateStore:
         key_group_count: int,
         directory: Path,
         quota: DiskQuota,
-        object_store: ObjectStore,
+        object_store: RangeReader,
         wake: Callable[[], None],
     ) -> None:
         self.prefetched_epoch: int | None = None

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from streamscale.engine.api import Job
 from streamscale.engine.exchange.messages import PeerMessage
+from streamscale.engine.exchange.shared_reads import SharedSegmentReader
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.state.disk_quota import DiskQuota
@@ -27,6 +28,7 @@ class WorkerEnvironment:
     graph: JobGraph
     slot: Slot
     object_store: ObjectStore
+    segment_reader: SharedSegmentReader
     state_directory: Path
     disk_quota: DiskQuota
     memory_budget: MemoryBudget
@@ -54,7 +56,7 @@ class WorkerEnvironment:
                 self.graph.key_group_count,
                 self.state_directory,
                 self.disk_quota,
-                self.object_store,
+                self.segment_reader,
                 self.wake,
             )
         return operator.store

@@ -16,6 +16,7 @@ import msgspec
 import uvloop
 
 from streamscale.engine.exchange.peers import PeerNetwork
+from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmentReader
 from streamscale.engine.output_capture import capture_output
 from streamscale.engine.program import load_job
 from streamscale.engine.protocol import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
@@ -80,11 +81,13 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         while True:
             if isinstance(message := inbox.get(), Deploy):
                 emit(Failed(message.attempt, f"the worker cannot load the job: {error}", is_persistent=True))
+    peers.on_request = SegmentServer(object_store).handle_request
     environment = WorkerEnvironment(
         job,
         graph,
         config.slot,
         object_store,
+        SharedSegmentReader(object_store, peers.connect_for_requests, loop),
         state_directory,
         disk_quota,
         MemoryBudget(config.slot_memory_bytes),
