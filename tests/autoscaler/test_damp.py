@@ -4,7 +4,7 @@ from tests.autoscaler.fluid_job import FluidJob
 
 def measure_scale_down_delays_s(low_duration_s):
     """Lower the rate by 30% three times, and restore it low_duration_s after each scale-down."""
-    job, delays_s = FluidJob(environment=Environment(), step_s=20).run_for(1000), []
+    job, delays_s = FluidJob(environment=Environment(node_startup_s=15), step_s=20).run_for(1000), []
     for _ in range(3):
         job.rates, start_s = {"events": 7000}, job.time_s
         while job.run_for(20).parallelism["sessions"] >= 10:

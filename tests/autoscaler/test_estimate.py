@@ -109,3 +109,9 @@ def test_growing_state_is_split_before_it_fills_a_disk():
 def test_hot_key_is_named_while_a_scale_down_is_pending():
     row = create_job(hot_key_shares={"sessions": 1.0}).run_for(5).get_explanations()["sessions"]
     assert (row.recommended_parallelism, row.detail) == (10, "key viewer-7 alone fills a subtask")
+
+
+def test_waits_for_a_core_that_have_ended_do_not_count_as_load():
+    job = create_job(core_shares={"sessions": 0.55}).run_for(8)
+    job.core_shares = {"sessions": 0.85}
+    assert list_loads(job, 60)[-1] == pytest.approx(7)

@@ -195,8 +195,9 @@ def _find_scale_down_delay(
     confirmation_s = MIN_MEASURED_S if config.settings.advisory else confirmation_s
     if any(trend.duration_s < confirmation_s and trend.rate >= min_rate for trend in trends):
         return "A scale-down waits for the arrival rate to settle."
-    cost_s = 0.0 if config.settings.advisory else config.timing.rescale_cost_s + get_pause_cost_s(config, estimate)
-    if saving_fraction <= 0 or saving_s < cost_s:
+    # A scale-down that can be undone within seconds risks no more than those seconds.
+    cost_s = min(config.timing.rescale_cost_s, estimate.get_lead_s(config)) + get_pause_cost_s(config, estimate)
+    if saving_fraction <= 0 or (saving_s < cost_s and not config.settings.advisory):
         return "A scale-down does not outweigh the cost of a rescale yet, or would undo a recent scale-up."
     return ""
 

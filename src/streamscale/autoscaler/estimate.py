@@ -197,6 +197,9 @@ def _update_groups(
     time_s, lead_s, groups = observation.time_s, estimate.get_lead_s(config), {}
     for name, previous in estimate.groups.items():
         if (interval := observation.intervals.get(name)) is None:
+            if observation.is_new_execution:  # the rebalance that was needed has been applied
+                skew = previous.skew.add_gauges(config, headroom, previous.skew.gauges, MIN_MEASURED_S, True, False)
+                groups[name] = replace(previous, skew=skew)
             continue
         count, duration_s, busiest = observation.parallelism[name], interval.duration_s, gauges[name].busiest
         mean = min(gauges[name].mean, 1.0)
@@ -217,10 +220,11 @@ def _update_groups(
             saturation = Saturation(
                 max(busiest, detector.current.busiest_fraction), time_s + config.timing.reversal_window_s
             )
-        elif saturation.busy_fraction < 1:
-            reached = max(saturation.busy_fraction, busiest) if time_s < saturation.expiry_time_s else 1.0
-            saturation = Saturation(reached, saturation.expiry_time_s)
+        else:
+            saturation = saturation.add_busy_fraction(time_s, busiest)
         is_reassigned = observation.is_new_execution or interval.starts_generation or measured_s == duration_s
-        skew = previous.skew.add_gauges(config, headroom, gauges[name], duration_s, is_reassigned)
+        skew = previous.skew.add_gauges(
+            config, headroom, gauges[name], duration_s, is_reassigned, name == limits.bottleneck
+        )
         groups[name] = GroupEstimate(count, measured_s, contention, skew, saturation, detector)
     return groups

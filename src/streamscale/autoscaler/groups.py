@@ -8,7 +8,12 @@ import msgspec
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.costs import COST_STEP_BUSY_FRACTION
 from streamscale.autoscaler.decision import Headroom
-from streamscale.autoscaler.external_limit import CONFIRMATION_S, LimitDetector, limit_evidence_s
+from streamscale.autoscaler.external_limit import (
+    CONFIRMATION_S,
+    SATURATED_BUSY_FRACTION,
+    LimitDetector,
+    limit_evidence_s,
+)
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MAX_COST_EXPONENT = 0.6  # a larger one means an external limit or a change of the cost
@@ -66,7 +71,13 @@ class Skew(msgspec.Struct, frozen=True):
         return self.overloaded_s >= CONFIRMATION_S
 
     def add_gauges(
-        self, config: JobConfig, headroom: Headroom, sample: Gauges, duration_s: float, is_reassigned: bool
+        self,
+        config: JobConfig,
+        headroom: Headroom,
+        sample: Gauges,
+        duration_s: float,
+        is_reassigned: bool,
+        is_bottleneck: bool,
     ) -> "Skew":
         weight, (mean, busiest, hottest) = duration_s / (duration_s + MIN_MEASURED_S * (not is_reassigned)), self.gauges
         mean += weight * (sample.mean - mean)
@@ -80,9 +91,9 @@ class Skew(msgspec.Struct, frozen=True):
             accepted_share = duration_s / (duration_s + config.timing.reversal_window_s)
         residual = min(self.residual + accepted_share * (skew - self.residual), skew)
         limit = headroom.max_busiest_utilization
-        is_overloaded = (
-            busiest > limit and skew * min(headroom.target_utilization, headroom.max_utilization / residual) > limit
-        )
+        is_overloaded = (busiest > limit or is_bottleneck) and skew * min(
+            headroom.target_utilization, headroom.max_utilization / residual
+        ) > limit
         overloaded_s = self.overloaded_s + limit_evidence_s(duration_s) if is_overloaded and not is_reassigned else 0.0
         return Skew(Gauges(mean, busiest, hottest), residual, overloaded_s)
 
@@ -92,6 +103,11 @@ class Saturation(msgspec.Struct, frozen=True, gc=False):
 
     busy_fraction: float = 1.0
     expiry_time_s: float = 0.0
+
+    def add_busy_fraction(self, time_s: float, busiest_fraction: float) -> "Saturation":
+        """A subtask that is clearly busier shows that the waits have ended, as after a move to a core of its own."""
+        has_ended = time_s >= self.expiry_time_s or busiest_fraction > self.busy_fraction + COST_STEP_BUSY_FRACTION
+        return Saturation() if has_ended or busiest_fraction >= SATURATED_BUSY_FRACTION else self
 
 
 class GroupEstimate(msgspec.Struct, frozen=True):

@@ -34,7 +34,8 @@ class SourceEstimate(msgspec.Struct, frozen=True):
         # A backlog absorbs variation within the slack, so a longer freshness target allows longer samples.
         sample_s = min(config.slack_s - STEADY_LAG_S, config.timing.smoothing_s / 2)
         timing, trend = config.timing, self.trend
-        if max(count, trend.rate * duration_s) < MIN_SAMPLE_RECORD_COUNT and trend.rate:
+        expected_count = (self.stall_filter.rate or trend.rate) * duration_s
+        if expected_count and max(count, expected_count) < MIN_SAMPLE_RECORD_COUNT:
             sample_s = timing.smoothing_s / 2
         if trend.sample_count and duration_s + interval.duration_s / 2 < sample_s:
             return replace(self, unsampled=(duration_s, count))

@@ -23,7 +23,7 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
     rate: float = 0.0  # before the stall; 0 without one
     stall_s: float = 0.0
     flush_s: float = 0.0  # since the stall ended
-    excess_s: float = 0.0  # the part of flush_s with more arrivals than before the stall
+    excess_s: float = 0.0  # the part of flush_s with more arrivals than before the stall, after its first sample
     record_count: float = 0.0
 
     def filter_sample(self, sample: Sample, rate: float, timeout_s: float) -> tuple["StallFilter", list[Sample]]:
@@ -43,7 +43,7 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
             state,
             stall_s=state.stall_s + duration_s * is_stall,
             flush_s=state.flush_s + duration_s * (not is_stall),
-            excess_s=state.excess_s + duration_s * is_excess,
+            excess_s=state.excess_s + duration_s * (is_excess and state.flush_s > 0),
             record_count=state.record_count + sample_rate * duration_s,
         )
         if state._is_outage(timeout_s):

@@ -64,3 +64,9 @@ def test_loads_need_complete_metrics():
         add_metrics(measurements, "a", now_s, events=source, count=source, publish=source)
         loads = measurements.sample_loads(measurements.merge_metrics(1, 1, now_s), GRAPH, PARALLELISM)
     assert {group: load.cpu for group, load in loads.items()} == {"events": 0.25}
+
+
+def test_differences_that_chance_explains_do_not_count_as_load():
+    measurements = JobMeasurements({}, None)
+    measurements.add_loads(build_loads(range(6), [1, 3, 2, 0, 4, 2]), 6)
+    assert measurements.get_key_group_stats(GRAPH, {})["count"].loads.tolist() == [2] * 6

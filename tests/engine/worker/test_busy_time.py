@@ -52,3 +52,23 @@ def test_work_time_includes_the_time_between_consecutive_tasks(start_workers, mo
     harness.checkpoint()
     (report,) = harness.get_events(EpochDone, epoch=2)
     assert report.work_s == len(harness.graph.operators) - 1
+
+
+def test_few_keyed_records_do_not_make_a_rebalanced_group_look_skewed(start_workers, monkeypatch):
+    def build_filter_job():
+        job = Job("job", key_groups=16)
+        source = ListSource({"p": [(key, 0, {"value": key}) for key in range(100)]}, read_count=100)
+        job.source("events", source).rebalance().filter("select", lambda record: record["value"] == 0).sink("output")
+        return job
+
+    monkeypatch.setattr(runtime, "_METRICS_INTERVAL_S", 0.05)
+    harness = start_workers(build_filter_job, parallelism=1)
+    harness.checkpoint()
+
+    def list_metrics():
+        reports = [report.operators for report in harness.get_events(MetricsReport)]
+        return [operators["select"] for operators in reports if operators["output"].records_in]
+
+    harness.run_until(list_metrics)
+    metrics = list_metrics()[0]
+    assert metrics.max_key_group_busy_fraction <= metrics.max_busy_fraction / 10

@@ -20,6 +20,8 @@ LOAD_REPORT_INTERVAL_S = 3.0
 _METRICS_ROUND_S = 0.5
 # Applied at each report, so loads average about the last 20 s, across rescales too.
 _LOAD_DECAY = 0.85
+# Below this share of the variance, noise is ignored, so that key groups without keys keep a load of 0.
+_MIN_NOISE_SHARE = 0.1
 
 
 class JobMeasurements:
@@ -78,7 +80,8 @@ class JobMeasurements:
                     loads[get_partition_key_group(index, count)] += _IDLE_PARTITION_LOAD
             sizes: NDArray[Any] = np.full(count, self.state_bytes.get(name, 0) // count)
             if name in self._key_groups:
-                loads, sizes = loads + self._key_groups[name].loads, self._key_groups[name].state_bytes
+                counts, sizes = self._key_groups[name].loads, self._key_groups[name].state_bytes
+                loads = loads + counts if loads.any() else _remove_sampling_noise(counts)
             result[name] = KeyGroupStats(loads, sizes)
         return result
 
@@ -122,3 +125,13 @@ class JobMeasurements:
 
     def record_store_prefetch(self, size_bytes: int, duration_s: float) -> None:
         self.store_bytes_per_s = size_bytes / duration_s if duration_s else None
+
+
+def _remove_sampling_noise(record_counts: NDArray[Any]) -> NDArray[Any]:
+    """Shrink record_counts towards their mean as far as chance explains their variance.
+
+    Balancing 11 subtasks by the counts of a job's first 1,000 records leaves one with 25% more load than the mean.
+    """
+    mean, variance = float(record_counts.mean()), float(record_counts.var())
+    noise_share = mean / max(variance, mean) if mean else 0.0
+    return record_counts if noise_share < _MIN_NOISE_SHARE else record_counts + noise_share * (mean - record_counts)

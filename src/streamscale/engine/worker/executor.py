@@ -188,6 +188,8 @@ class Executor:
         records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks, index)])
         if records and plan.is_routed_by_key:
             epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
+        elif records and plan.is_routed_evenly:
+            epoch.meter.count_evenly(plan.group, len(records.batch), epoch.unreported_counts)
         if records and len(plan.origin_shares) > 1:
             for origin in plan.origin_shares:
                 if origin in graph.sources:

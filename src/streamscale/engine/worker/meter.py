@@ -44,6 +44,12 @@ class Meter:
         for counts in (self._recent_counts[group], unreported_counts[group]):
             np.add.at(counts, key_groups, len(keys) / len(sample))
 
+    def count_evenly(self, group: str, record_count: int, unreported_counts: Mapping[str, Array]) -> None:
+        """Count records that arrive by no key. Otherwise a few keyed records would stand for the group's whole load."""
+        owned = next(plan.owned for plan in self._plans.values() if plan.group == group)
+        for counts in (self._recent_counts[group], unreported_counts[group]):
+            counts[owned] += record_count / max(int(owned.sum()), 1)
+
     def end_load_interval(self, readers: Mapping[int, SourceReader]) -> None:
         """Count later epochs and arrivals towards the next report."""
         for index in self.counters.keys() & readers.keys():

@@ -36,6 +36,7 @@ class OperatorPlan:
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
     timer_delay_ms: int | None = None  # see OperatorStep
+    is_routed_evenly: bool = False
 
 
 class WorkerPlan:
@@ -70,6 +71,7 @@ class WorkerPlan:
                 shares = dict.fromkeys(input_origins[name], 1 / len(input_origins[name]))
                 weight = len(receivers) * slot_shares[group][slot] or 1.0
                 plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
+                plans[name].is_routed_evenly = "even" in routing[name]
                 plans[name].timer_delay_ms = timer_delays_ms.get(name)
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
