@@ -5,6 +5,7 @@ It starts with _HEADER if it is tagged, or if any of the operator's fields had b
 """
 
 import struct
+from collections.abc import Callable
 from typing import Any
 from zlib import adler32
 
@@ -14,6 +15,7 @@ from msgspec import inspect
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_value
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
+from streamscale.engine.operators.set_order import build_set_sorter
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import has_class_fields
@@ -31,6 +33,10 @@ class ValueCodec:
     def __init__(self, state_type: Any, operator: str = "state") -> None:
         self._decode = msgspec.msgpack.Decoder(state_type).decode
         self._type_info = inspect.type_info(state_type)
+        sort_sets = build_set_sorter(self._type_info)
+        self._encode: Callable[[Any], bytes] = (
+            (lambda value: encode_value(sort_sets(value))) if sort_sets else encode_value
+        )
         self._scalar_types = {state_type, type(None)} if state_type in tuple(SCALAR_TYPES) else set()
         self._operator = operator
         self._dropped_paths = get_context().dropped_state
@@ -65,13 +71,13 @@ class ValueCodec:
             return values
         # msgspec skips unknown fields, so a value is complete only if it encodes to the same bytes.
         return [
-            value if not content or prefix + encode_value(value) == content else self._decode_checked(content)
+            value if not content or prefix + self._encode(value) == content else self._decode_checked(content)
             for value, content in zip(values, contents, strict=True)
         ]
 
     def encode_values(self, values: list[Any]) -> list[bytes]:
         try:
-            contents = [b"" if value is None else encode_value(value) for value in values]
+            contents = [b"" if value is None else self._encode(value) for value in values]
         except OverflowError as error:
             raise TypeError("a key's state has an int of more than 64 bits") from error
         prefixed = [content and self._prefix + content for content in contents] if self._prefix else contents
