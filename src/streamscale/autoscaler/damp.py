@@ -102,7 +102,8 @@ def _track_changes(
         elif count != change.parallelism:
             direction = 1 if count > change.parallelism else -1
             is_undone |= direction > 0 > change.direction and now_s - change.time_s < undo_window_s
-            changes[name] = GroupChange(count, direction, now_s, size.groups[name].known_load)
+            group = size.groups[name]
+            changes[name] = GroupChange(count, direction, now_s, group.known_load + group.drain_load * (direction > 0))
     if not changes:
         return damping
     # Capacity for a window, a backlog or a spike is returned on purpose.

@@ -14,6 +14,7 @@ from streamscale.control.views import ClusterSettings, NodeView
 # A node request that is still pending after this many start-ups, plus the margin, is replaced.
 REQUEST_TIMEOUT_STARTUPS = 3.0
 REQUEST_TIMEOUT_MARGIN_S = 60.0
+RETENTION_STARTUPS = 0.25
 MIN_RETENTION_S = 2.0
 
 
@@ -40,8 +41,10 @@ class Provisioner:
         self._retained_until_s: dict[str, float] = {}  # by node ID
 
     def retain_node(self, node_id: str, settings: ClusterSettings, needed_at_s: float) -> None:
-        """Keep an empty node for one start-up time, so that a decision that briefly lapses does not restart it."""
-        self._retained_until_s[node_id] = needed_at_s + max(settings.node_startup_s, MIN_RETENTION_S)
+        """Keep an empty node for a while, so that a decision that briefly lapses does not restart it."""
+        self._retained_until_s[node_id] = needed_at_s + max(
+            RETENTION_STARTUPS * settings.node_startup_s, MIN_RETENTION_S
+        )
 
     def plan_nodes(self, cycle: Cycle, releasable_node_ids: Collection[str], plan: Plan) -> None:
         """Add node requests and releases to plan, and remove the cycle's pending moves from the ledger."""
