@@ -83,7 +83,7 @@ def test_accepted_writes_end_the_backoff(server, monkeypatch):
     with pytest.raises(StoreUnavailableError, match="SlowDown"):
         store.put("a", b"")
     server.reply = 200, ""
-    for _ in range(2):
+    for _ in range(3):
         store.put("a", b"")
     assert not store.is_throttling()
 

@@ -14,18 +14,18 @@ _MAX_WAIT_S = 5.0
 
 
 class WriteThrottle:
-    """Each rejected write doubles the interval between writes, and each accepted one halves it, down to zero."""
+    """Each rejected write doubles the interval between writes, and two accepted ones halve it, down to zero."""
 
     def __init__(self) -> None:
         self._condition = threading.Condition()
-        self._rejection_count = 0
+        self._rejection_count = 0.0
         self._reason = ""  # of the latest rejection
         self._written_at_s = -math.inf
 
     def get_reason(self) -> str:
         """Return the store's latest rejection while it delays writes, or else an empty string."""
         is_recent = time.monotonic() - self._written_at_s < _MAX_WAIT_S
-        return self._reason if self._rejection_count and is_recent else ""
+        return self._reason if self._get_interval_s() and is_recent else ""
 
     def acquire_write(self) -> None:
         """Block until a write may be sent. Raise OSError after _MAX_WAIT_S, so that the caller reports the stall."""
@@ -44,8 +44,8 @@ class WriteThrottle:
 
     def record_success(self) -> None:
         with self._condition:
-            self._rejection_count = max(self._rejection_count - 1, 0)
+            self._rejection_count = max(self._rejection_count - 0.5, 0)
             self._condition.notify_all()
 
     def _get_interval_s(self) -> float:
-        return compute_backoff_s(self._rejection_count, INITIAL_INTERVAL_S, _MAX_INTERVAL_S)
+        return compute_backoff_s(int(self._rejection_count), INITIAL_INTERVAL_S, _MAX_INTERVAL_S)
