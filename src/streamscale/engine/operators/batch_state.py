@@ -150,6 +150,7 @@ def open_state(operator: "StatefulOperator", keys: Array, window_ends_ms: Array 
 
 def open_rows(operator: "StatefulOperator", rows: Array) -> BatchState:
     """Return the state in live rows of an operator that has a KEY_COLUMN."""
+    operator.store.cache_rows(rows)
     keys = build_keys(map(msgspec.msgpack.decode, operator.store.read_bytes(KEY_COLUMN, rows)))
     grouping = Grouping(np.arange(len(rows)), np.arange(len(rows)), np.ones(len(rows), np.intp))
     return BatchState(operator, rows, keys, grouping, np.zeros(len(rows), bool))

@@ -65,9 +65,10 @@ class SeriesTimes:
         return int(self._merge_keys[max(self._taken_count, len(self._times_ms) - successor_count)])
 
     def append_times(self, times_ms: Array) -> None:
-        start = max(0, len(self._times_ms) - LOOKAHEAD_COUNT)
+        old_count, start = len(self._times_ms), max(0, len(self._times_ms) - LOOKAHEAD_COUNT)
         self._times_ms = np.concatenate([self._times_ms, times_ms])
-        self._read_at_s = np.concatenate([self._read_at_s, np.full(len(times_ms), time.monotonic())])
+        self._read_at_s = np.concatenate([self._read_at_s, np.empty(len(times_ms))])
+        self._read_at_s[old_count:] = time.monotonic()
         inliers_ms = self._times_ms[start:]
         if inliers_ms[-1] == IMPLAUSIBLE_TIME_MS or np.count_nonzero(inliers_ms[1:] < inliers_ms[:-1]):
             is_outlier = _select_outliers(inliers_ms)
@@ -104,9 +105,11 @@ class SeriesTimes:
         return SeriesState(int(self._merge_keys[index]), int(self._merge_times_ms[index]), unconfirmed_ms)
 
     def _retain_records(self, start: int, end: int) -> None:
-        self._times_ms, self._read_at_s = self._times_ms[start:end].copy(), self._read_at_s[start:end].copy()
-        self._merge_times_ms = self._merge_times_ms[start : end + 1].copy()
-        self._merge_keys = self._merge_keys[start : end + 1].copy()
+        self._times_ms, self._read_at_s = self._times_ms[start:end], self._read_at_s[start:end]
+        self._merge_times_ms, self._merge_keys = (
+            self._merge_times_ms[start : end + 1],
+            self._merge_keys[start : end + 1],
+        )
         self._taken_count -= start
         self._confirmed_count = max(0, min(self._confirmed_count, end) - start)
 

@@ -81,15 +81,22 @@ class EventTimeMerger:
         self._lookahead_count = 0
 
     def release_partitions(self, partitions: Sequence[Partition]) -> None:
+        """Forget what was read ahead in the series of partitions."""
         for partition in partitions:
             if series := self._series.pop(partition.series, None):
                 series.times.discard_pending()
+
+    def has_records(self, partition: Partition) -> bool:
+        chunks = self._series[partition.series].chunks if partition.series in self._series else ()
+        return any(chunk.partition is partition for chunk in chunks)
 
     def read_ahead(
         self, unread: Sequence[Partition], blocked_names: Container[str], record_limit: int
     ) -> MergePosition | None:
         """Return the last position up to which all records are read and fit record_limit, or None if all of them do."""
         behind = self._list_unread_series(unread)
+        for series in self._series.values():
+            series.stalled_at_s = series.stalled_at_s if series.unread else None
         chunk_count = max(1, math.ceil(record_limit / max(1, len(self._series))))
         self._lookahead_count = min(LOOKAHEAD_COUNT, _MIN_LOOKAHEAD_COUNT + _MAX_LOOKAHEAD_EPOCH_COUNT * chunk_count)
         if self._estimate_records(sum([each.get_unread_offsets() for each in unread])) <= record_limit:

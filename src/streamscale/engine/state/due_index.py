@@ -109,12 +109,13 @@ class DueIndex:
     def find_rows(self, watermark: Watermark) -> Rows:
         """Return the rows that watermark covers, in ascending order."""
         unsorted = self._advance_horizon(watermark.time_ms)
-        self._removed.remove_covered(watermark)
-        rows: Rows = np.append(self._added.remove_covered(watermark).rows, unsorted.rows).astype(np.int64)
-        if not len(rows):
-            return rows
-        rows.sort()
-        records = self._records.take(rows := rows[np.append(True, rows[1:] != rows[:-1])])
+        added, removed = (runs.remove_covered(watermark).rows for runs in (self._added, self._removed))
+        if not len(added) + len(unsorted.rows):
+            return np.zeros(0, np.int64)
+        distinct, added_counts = np.unique(np.append(added, unsorted.rows), return_counts=True)
+        removed_counts = np.bincount(distinct.searchsorted(np.sort(removed)), minlength=len(distinct))
+        rows: Rows = distinct[added_counts > removed_counts].astype(np.int64)
+        records = self._records.take(rows)
         times_ms = self._get_times_ms(records)
         is_due = watermark.select_covered(times_ms, records["hash"])
         self._added.add_entries(self._build_entries(rows, records).select(is_due & self._select_sorted(times_ms)))

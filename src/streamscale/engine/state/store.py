@@ -145,6 +145,10 @@ class StateStore:
         """Return the stored bytes of each key, without creating a row. Patches change them by half at most."""
         return self.measure_rows(self._table.find_rows(hashes, tags))
 
+    def cache_rows(self, rows: Rows) -> None:
+        """Make the next accesses to exactly these rows sequential, as find_rows does."""
+        self._table.cache_rows(rows)
+
     def measure_rows(self, rows: Rows) -> NDArray[np.int64]:
         return self._layout.compute_sizes(self._table.get_records(rows))
 
