@@ -20,7 +20,7 @@ from tests.cluster.coordinator.simulation.worker import GRAPH
 KEY_GROUP_BYTES = 100
 
 
-def recover_job(slots, node_ids, node_speeds=None, disk_bytes=1000):
+def recover_job(slots, node_ids, node_speeds=None, disk_bytes=1000, busy_slots=None):
     """Node x is lost. Return the node of each key group, or None."""
     nodes = NodeTable(0.0)
     for node_id in node_ids:
@@ -32,6 +32,7 @@ def recover_job(slots, node_ids, node_speeds=None, disk_bytes=1000):
     context.deployment = build_deployment(GRAPH, replace(assignment, node_speeds=node_speeds or {}), {})
     context.update_loads({"count": SubtaskLoad(0.6)})
     context.measurements.state_bytes = {"count": KEY_GROUP_BYTES * GRAPH.key_group_count}
+    context.measurements.busy_slots = busy_slots or {}
     recovered = recovery.plan_recovery(context, Counter(), set(), 0.0)
     return recovered and "".join(recovered.placement["count"][owner].node_id for owner in recovered.get_owners("count"))
 
@@ -51,6 +52,10 @@ def test_spare_slot_and_survivors_divide_two_lost_subtasks():
 
 def test_slow_survivor_gets_no_lost_key_group():
     assert recover_job("x0 a0 b0", "ab", node_speeds={"a": 0.5}) == "babbab"
+
+
+def test_measured_load_of_another_group_keeps_lost_key_groups_off_its_worker():
+    assert recover_job("x0 a0 b0", "ab", busy_slots={"events": 0.5, "count": 1.2}) == "babbab"
 
 
 def test_recovery_waits_if_the_state_fits_on_no_disk():

@@ -27,6 +27,7 @@ _MIN_NOISE_SHARE = 0.1
 class JobMeasurements:
     def __init__(self, state_bytes: dict[str, int], last_commit_time_s: float | None) -> None:
         self.state_bytes = state_bytes  # by forward group; replaced, never modified
+        self.busy_slots: dict[str, float] = {}  # by forward group, as of the latest sample_loads call
         self.last_commit_time_s = last_commit_time_s
         self._new_report_times_s: dict[Slot, float] = {}  # oldest first
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
@@ -115,6 +116,7 @@ class JobMeasurements:
                 continue
             if group in busy_fractions:
                 busy_fractions[group] += (new.busy_s - old.busy_s) / (new.elapsed_s - old.elapsed_s)
+        self.busy_slots |= {group: fraction * parallelism[group] for group, fraction in busy_fractions.items()}
         return {
             group: SubtaskLoad(busy_fraction, self.state_bytes.get(group, 0) // parallelism[group])
             for group, busy_fraction in busy_fractions.items()

@@ -56,6 +56,10 @@ class NodeTable:
         """Return the nodes that last reported workers of job."""
         return self._hosts[job]
 
+    def get_reserved_slots(self, node_id: str, job: str) -> float:
+        hosted = self._nodes[node_id].status.jobs.get(job)
+        return sum(each.cpu for each in hosted.reservations.values()) if hosted else 0.0
+
     def get_min_disk_bytes(self) -> int:
         return min((node.status.capacity.disk_bytes for node in self._nodes.values()), default=0)
 

@@ -9,7 +9,7 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.planning import get_balancing_stats
 from streamscale.graph.assignment import Assignment, get_node_ids
 from streamscale.graph.balancing import KeyGroupStats, build_recovery_assignment
-from streamscale.scheduler.demand import GroupDemand, WeightedPlacement
+from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_footprints
 from streamscale.scheduler.recovery import place_lost_subtasks
 
 
@@ -42,7 +42,12 @@ def plan_recovery(
         headrooms[node_id] = replace(headrooms[node_id], free_disk_bytes=0, is_accepting=False)
     stats = get_balancing_stats(context, {})
     demand = {name: _build_demand(context, name, len(slots), stats[name]) for name, slots in current.placement.items()}
-    target = place_lost_subtasks(WeightedPlacement(current.placement, current.shares), lost_slots, demand, headrooms)
+    weighted = WeightedPlacement(current.placement, current.shares)
+    # Reservations follow the measured load only roughly, and the difference is not another job's load.
+    for node_id, footprint in get_footprints(weighted, weighted, demand).items():
+        if node_id in headrooms:
+            headrooms[node_id].free_slots += nodes.get_reserved_slots(node_id, context.name) - footprint.reserved_slots
+    target = place_lost_subtasks(weighted, lost_slots, demand, headrooms)
     if target is None:
         return None
     stats = get_balancing_stats(context, target.placement)
@@ -56,6 +61,6 @@ def plan_recovery(
 
 
 def _build_demand(context: JobContext, group: str, parallelism: int, stats: KeyGroupStats) -> GroupDemand:
-    busy_slots = parallelism * context.loads.get(group, SubtaskLoad()).cpu
+    busy_slots = context.measurements.busy_slots.get(group, parallelism * context.loads.get(group, SubtaskLoad()).cpu)
     is_divisible = stats.is_divisible(busy_slots, parallelism)
     return GroupDemand(parallelism, busy_slots, context.measurements.state_bytes.get(group, 0), is_divisible)
