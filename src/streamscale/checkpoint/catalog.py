@@ -57,7 +57,8 @@ class SegmentCatalog:
     def __init__(self, segments: Iterable[SegmentRef] = ()) -> None:
         # Operator -> since_epoch -> buckets. A plain delta supersedes nothing and visits no bucket.
         self._buckets: dict[str, dict[int, list[_Bucket]]] = {}
-        self._additions_before_pruning = 0.0
+        self.entry_count = 0  # includes superseded segments that are not pruned yet
+        self._pruned_entry_count = 0
         self.add_segments(segments)
 
     def add_segments(self, segments: Iterable[SegmentRef]) -> None:
@@ -69,7 +70,7 @@ class SegmentCatalog:
             entries = defaultdict[int, list[_Entry]](list)  # by since_epoch
             for segment in checkpoint_segments:
                 entries[segment.info.since_epoch].append(_Entry(segment, _pack_key_groups(segment.info.key_groups)))
-            self._additions_before_pruning -= sum(map(len, entries.values()))
+            self.entry_count += sum(map(len, entries.values()))
             added = {
                 since_epoch: _Bucket(epoch, each, reduce(or_, [entry.key_group_bits for entry in each]))
                 for since_epoch, each in entries.items()
@@ -79,7 +80,7 @@ class SegmentCatalog:
             for since_epoch, bucket in added.items():
                 if bucket.live_bits:
                     buckets.setdefault(since_epoch, []).append(bucket)
-        if self._additions_before_pruning < 0:
+        if self.entry_count > _PRUNE_GROWTH_FACTOR * self._pruned_entry_count:
             self._prune_entries()
 
     def list_segments(self) -> list[SegmentRef]:
@@ -135,7 +136,7 @@ class SegmentCatalog:
         for bucket in chain.from_iterable(map(self._iterate_buckets, self._buckets)):
             bucket.entries, bucket.is_pruned = bucket.select_entries(bucket.live_bits), True
             segments += [entry.segment for entry in bucket.entries]
-        self._additions_before_pruning = (_PRUNE_GROWTH_FACTOR - 1) * len(segments)
+        self.entry_count = self._pruned_entry_count = len(segments)
         return segments
 
 

@@ -90,6 +90,9 @@ class ChainReader:
             return tail.entries
         return [entry for entry in tail.entries if entry.manifest.sequence <= tail.acknowledged_sequence]
 
+    def discard_cached_entries(self, first_sequence: int) -> None:
+        self._entries = {key: entry for key, entry in self._entries.items() if key.sequence < first_sequence}
+
     def list_intact_entries(self) -> list[Manifest]:
         """Return what the latest read found, including entries outside the chain or after damage."""
         return [entry.manifest for entry in self._entries.values()]

@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
 
-from streamscale.checkpoint.chain import ChainReader, LogTail
+from streamscale.checkpoint.chain import LogTail
 from streamscale.checkpoint.history import History, encode_history, fold_entries
 from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, EntryKey, ShardObjects
 from streamscale.checkpoint.legacy_entries import SEAL
@@ -26,7 +26,7 @@ from streamscale.checkpoint.manifest import (
     Manifest,
     Term,
 )
-from streamscale.checkpoint.shard_state import ShardState
+from streamscale.checkpoint.replica import LogReplica
 from streamscale.checkpoint.versioning import decode_header, encode_versioned
 
 
@@ -52,16 +52,17 @@ class ManifestLog:
     another is created. write_entry and write_folds block and do not touch state, so they can run in other threads.
     """
 
-    def __init__(self, objects: ShardObjects, term_number: int, state: ShardState, tail: LogTail) -> None:
+    def __init__(self, objects: ShardObjects, term_number: int, replica: LogReplica, tail: LogTail) -> None:
         self.objects = objects
-        self.state = state
-        self._unfolded: list[Manifest] = []
-        self._checksums = [state.position.checksum]  # of the latest fold, and of each unfolded entry
+        self.state = state = replica.state
+        self._unfolded = [entry.manifest for entry in replica.applied_entries]
+        # Of the latest fold, and of each unfolded entry.
+        self._checksums = [replica.snapshot_position.checksum, *(entry.checksum for entry in replica.applied_entries)]
         self._folds: deque[_Fold] = deque()
-        self._snapshot_position = state.position
+        self._snapshot_position = replica.snapshot_position
         self._truncated_position = LogPosition()
         self._pending: dict[int, _PendingEntry] = {}
-        for entry in tail.entries:
+        for entry in tail.entries[len(replica.applied_entries) :]:
             self._advance_state(*entry)
         self._last_position = state.position  # of the latest entry that was created
         self._term = Term(term_number, generate_id(), state.sequence + 1, state.position.term_number)
@@ -74,29 +75,33 @@ class ManifestLog:
         return log
 
     @classmethod
-    def claim_term(cls, objects: ShardObjects, discards_damage: bool = False) -> Self:
+    def claim_term(
+        cls, objects: ShardObjects, discards_damage: bool = False, replica: LogReplica | None = None
+    ) -> Self:
         """Fence every earlier writer, and read the log.
 
         A damaged entry raises LogDamagedError. With discards_damage, the term continues from the entry before it.
+        The result owns the state of replica.
         """
-        reader = ChainReader(objects)
+        replica = replica or LogReplica(objects)
         while True:
             # The first read keeps a log that cannot be continued from being claimed, and shortens the second.
-            state, first_tail = reader.read_snapshot_and_tail()
+            first_tail = replica.read_tail()
+            reader, base = replica.reader, replica.snapshot_position
             if first_tail.damage and not discards_damage:
                 raise first_tail.damage
             term_numbers = [entry.term.number for entry in reader.list_intact_entries()]
-            last_term_number = max([state.position.term_number, *term_numbers])
-            if last_term_number == LEGACY_TERM.number and not _seal_legacy_log(objects, state, first_tail):
+            last_term_number = max([base.term_number, *term_numbers])
+            if last_term_number == LEGACY_TERM.number and not _seal_legacy_log(objects, replica, first_tail):
                 continue
             term_number = _claim_term_number(objects, last_term_number)
-            if tail := reader.read_untruncated_tail(state.position):
+            if (tail := reader.read_untruncated_tail(base)) and replica.is_prefix_of(tail):
                 # A term's parent must be an earlier term, or the chain could have a cycle.
                 if any(entry.term.number > term_number for entry in reader.list_intact_entries()):
                     raise FencedError(f"another coordinator ended term {term_number} of shard {objects.shard}")
                 if tail.damage and not discards_damage:
                     raise tail.damage
-                return cls(objects, term_number, state, tail)
+                return cls(objects, term_number, replica, tail)
 
     @property
     def last_sequence(self) -> int:
@@ -197,12 +202,13 @@ def _claim_term_number(objects: ShardObjects, used_number: int) -> int:
     return number
 
 
-def _seal_legacy_log(objects: ShardObjects, state: ShardState, tail: LogTail) -> bool:
+def _seal_legacy_log(objects: ShardObjects, replica: LogReplica, tail: LogTail) -> bool:
     """Prepare an empty log, or one in format version 1, for its first term. Return False if it has grown."""
     objects.store.create(SHARD_MARKER_PREFIX + objects.shard, b"")
     commits = (commit for entry in tail.entries for commit in entry.manifest.commits)
-    _write_job_markers(objects, {*state.jobs, *(commit.job for commit in commits)})
-    path = objects.get_entry_path(EntryKey(LEGACY_TERM.number, state.sequence + len(tail.entries) + 1))
+    _write_job_markers(objects, {*replica.state.jobs, *(commit.job for commit in commits)})
+    sequence = replica.snapshot_position.sequence + len(tail.entries) + 1
+    path = objects.get_entry_path(EntryKey(LEGACY_TERM.number, sequence))
     return bool(tail.damage) or objects.store.create(path, SEAL) or objects.read_if_exists(path) == SEAL
 
 

@@ -163,6 +163,12 @@ Hello = AgentHello | SubscriberHello | PeerHello
 class PeerStatus(msgspec.Struct):
     coordinator_id: str
     shards: list[str]  # those that it runs, sorted
+    large_shards: list[str] = []  # those whose logs a standby follows
+
+    def select_adopted_shards(self, adopter_id: str, live_ids: set[str]) -> list[str]:
+        """Return the shards that adopter_id takes if this peer fails, and the others of live_ids do not."""
+        members = sorted({adopter_id, *(live_ids - {self.coordinator_id})})
+        return self.shards[members.index(adopter_id) :: len(members)]
 
 
 class SummaryBatch(msgspec.Struct):

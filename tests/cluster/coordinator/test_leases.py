@@ -87,7 +87,7 @@ async def test_adopted_shards_are_kept_while_the_failed_peer_is_still_registered
     ):
         await wait_until_async(lambda: len(failed[-1]) == 2 and first[-1] == SHARDS - failed[-1])
         first.clear()
-        members[0].adopt_shards("failed", sorted(failed[-1]), set())
+        members[0].adopt_shards("failed", sorted(failed[-1]))
         await asyncio.sleep(5 * leases.REBALANCE_INTERVAL_S)
         assert first and all(shards == SHARDS for shards in first)
 
@@ -97,6 +97,6 @@ async def test_adopted_shard_is_kept_when_its_old_lease_is_seen_only_later(tmp_p
         await metadata.put(SHARD_PREFIX + "s0", encode_record(ShardLease("failed")))
     members = []
     async with run_member(tmp_path, "first", members=members) as (_, first):
-        members[0].adopt_shards("failed", ["s0"], set())  # before its mirror has started
+        members[0].adopt_shards("failed", ["s0"])  # before its mirror has started
         await wait_until_async(lambda: "s3" in first[-1])
         assert all("s0" in shards for shards in first[1:])

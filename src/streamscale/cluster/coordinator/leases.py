@@ -71,12 +71,11 @@ class ShardLeases:
         records = (decode_record(entry.value, CoordinatorRecord) for entry in self._coordinators.entries.values())
         return [record.address for record in records if record.coordinator_id != self._coordinator_id]
 
-    def adopt_shards(self, failed_peer_id: str, orphaned_shards: list[str], live_peer_ids: set[str]) -> None:
-        """Run this coordinator's share of a failed peer's shards now, and replace their leases when possible."""
+    def adopt_shards(self, failed_peer_id: str, shards: list[str]) -> None:
+        """Run a failed peer's shards now, and replace their leases when possible."""
         # Until the peer's registration expires, the fair share is too low to keep them.
         self._rebalance_at_s = time.monotonic() + LEASE_TTL_S + REBALANCE_INTERVAL_S
-        members = sorted({self._coordinator_id, *live_peer_ids})
-        for shard in orphaned_shards[members.index(self._coordinator_id) :: len(members)]:
+        for shard in shards:
             # The mirror may lag, and show the failed peer's lease only later.
             self._overridden_values[shard] = {encode_record(ShardLease(failed_peer_id))}
             if entry := self._leases.entries.get(SHARD_PREFIX + shard):

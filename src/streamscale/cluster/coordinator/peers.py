@@ -11,8 +11,11 @@ from streamscale.cluster.reconnection import keep_connected
 from streamscale.transport.connection import Connection
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import connect
+from streamscale.transport.reachability import is_reachable
 
-_SILENCE_TIMEOUT_S = 3.0
+SILENCE_TIMEOUT_S = 3.0
+# A peer that is only busy still has a kernel that answers, so a lost host is detected before the timeout.
+_HOST_PROBE_DELAY_S = 0.4
 _DIAL_INTERVAL_S = 0.25
 _CHECK_INTERVAL_S = 0.1
 
@@ -27,6 +30,15 @@ class PeerMonitor:
 
     def is_run_by_peer(self, shard: str) -> bool:
         return any(shard in status.shards for status in self._statuses.values())
+
+    def list_standby_shards(self, own_id: str) -> set[str]:
+        peer_ids = {status.coordinator_id for status in self._statuses.values()}
+        return {
+            shard
+            for status in self._statuses.values()
+            for shard in status.select_adopted_shards(own_id, peer_ids)
+            if shard in status.large_shards
+        }
 
     async def run(self, list_addresses: Callable[[], Iterable[str]]) -> None:
         await keep_connected(list_addresses, self._watch_peer, _DIAL_INTERVAL_S)
@@ -44,8 +56,16 @@ class PeerMonitor:
         ):
             peer.send([msgspec.msgpack.encode(PeerHello())])
             # Counting sleeps instead of reading a clock leaves out this process's own stalls.
-            while not peer.is_closed and silence_s < _SILENCE_TIMEOUT_S:
+            while not peer.is_closed and silence_s < SILENCE_TIMEOUT_S:
                 await asyncio.sleep(_CHECK_INTERVAL_S)
                 silence_s += _CHECK_INTERVAL_S
+                if silence_s >= _HOST_PROBE_DELAY_S and await _is_host_lost(address) and silence_s:
+                    break
         if status := self._statuses.pop(address, None):
             await self._on_failure(status, {each.coordinator_id for each in self._statuses.values()})
+
+
+async def _is_host_lost(address: str) -> bool:
+    with suppress(OSError):
+        return not await is_reachable(address)
+    return False

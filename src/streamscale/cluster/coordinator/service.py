@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import structlog
@@ -102,6 +103,8 @@ class _Service:
                 tasks.create_task(self._run_ticks())
                 tasks.create_task(self._confirm_store_faults())
                 tasks.create_task(self._peers.run(self._leases.list_peer_addresses))
+                list_standby_shards = partial(self._peers.list_standby_shards, self._config.coordinator_id)
+                tasks.create_task(self._environment.standby.run(list_standby_shards))
                 tasks.create_task(supervise_collector(access.store_url, self._owns_first_shard))
                 await self._drive_core()
         finally:
@@ -127,7 +130,8 @@ class _Service:
         except (StoreUnavailableError, TimeoutError):
             return
         logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
-        self._leases.adopt_shards(failed_peer.coordinator_id, failed_peer.shards, live_peer_ids)
+        shards = failed_peer.select_adopted_shards(self._config.coordinator_id, live_peer_ids)
+        self._leases.adopt_shards(failed_peer.coordinator_id, shards)
 
     def _set_shards(self, shards: set[str]) -> None:
         for shard in self._runners.keys() - shards:
@@ -205,6 +209,9 @@ class _Service:
                 self._connections.send_keepalives()
             # Silence makes the other coordinators take over, if they can do better.
             if self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()) and not self._core.store_errors:
-                self._connections.send_status(PeerStatus(self._config.coordinator_id, sorted(self._runners)))
+                large_shards = [shard for shard, (runner, _) in self._runners.items() if runner.needs_standby]
+                self._connections.send_status(
+                    PeerStatus(self._config.coordinator_id, sorted(self._runners), large_shards)
+                )
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
             self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])

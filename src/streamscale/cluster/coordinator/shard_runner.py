@@ -18,6 +18,7 @@ from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.entry_builder import EntryBuilder
 from streamscale.cluster.coordinator.job_records import JobRecords
+from streamscale.cluster.coordinator.standby import Standby, needs_standby
 from streamscale.cluster.records import JobRecord
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.storage.hedging import RequestHedger
@@ -48,10 +49,14 @@ class ShardEnvironment:
     on_event: Callable[[], None]
     hedger: RequestHedger = field(default_factory=RequestHedger)
 
+    def __post_init__(self) -> None:
+        self.standby = Standby(self.store)
+
 
 class ShardRunner:
     def __init__(self, environment: ShardEnvironment, shard: str) -> None:
         self.has_commits = asyncio.Event()
+        self.needs_standby = False
         self._environment = environment
         self._core = environment.core
         self._shard = shard
@@ -81,9 +86,10 @@ class ShardRunner:
             self._executor.shutdown(wait=False)
 
     async def _take_over(self) -> ManifestLog:
+        replica = await self._environment.standby.take_replica(self._shard)
         while True:
             try:
-                log = await self._retry_request(partial(ManifestLog.claim_term, self._objects))
+                log = await self._retry_request(partial(ManifestLog.claim_term, self._objects, replica=replica))
                 break
             except StoredFormatError as error:
                 if self._shard not in self._core.log_errors:
@@ -182,6 +188,7 @@ class ShardRunner:
     async def _write_folds(self, log: ManifestLog) -> None:
         while True:
             self._has_folds.clear()
+            self.needs_standby = needs_standby(log.state)
             try:
                 await asyncio.get_running_loop().run_in_executor(self._executor, log.write_folds)
             except StoreError as error:
