@@ -93,7 +93,8 @@ class Driver:
             case node_protocol.SetWorkers(request_id=request_id) if request_id:
                 self.totals["reservation_count"] += 1
                 addresses = {index: f"10.0.0.1:40000/{np.random.bytes(8).hex()}" for index in command.workers}
-                yield node_protocol.WorkersSet("job", command.attempt, request_id, addresses)
+                attempts = dict.fromkeys(command.workers, command.attempt - 1)
+                yield node_protocol.WorkersSet("job", command.attempt, request_id, addresses, "", attempts)
             case node_protocol.Relay(command=StartEpoch(epoch=epoch)):
                 done = EpochDone(command.attempt, epoch, offsets={"0": {0: epoch}})
                 yield node_protocol.RelayedEvent("job", node_protocol.ALL_SLOTS, done)
