@@ -44,10 +44,9 @@ def measure_spike(config: JobConfig, risk: Risk, estimate: Estimate, headroom: H
     """
     ready_load, start_times_s = 0.0, []
     for name, source in risk.sources.items():
-        trend, rise = estimate.sources[name].trend, source.rise
-        rate = trend.rate
+        rate, rise = estimate.sources[name].trend.rate, source.rise
         # A job's first traffic has no normal rate.
-        if rise and rise.normal_rate and trend.samples[0][0] - rise.start_time_s <= estimate.get_lead_s(config):
+        if rise and rise.normal_rate:
             rate = max(rise.base_rate, source.held.rate if source.held else 0.0)
             start_times_s.append(rise.start_time_s)
         ready_load += rate * _compute_cost_s(config, estimate, name)

@@ -75,6 +75,8 @@ class SourceRisk(msgspec.Struct, frozen=True):
         ]
         high_rate = trend.predict_rate(lead_s) + trend.margin
         forecast_rate = min(high_rate, self.forecast_rate + abs(high_rate - self.forecast_rate) * duration_s / lead_s)
+        if rise and time_s - rise.start_time_s > lead_s:
+            rise, forecast_rate = None, high_rate  # nodes that were requested for it are ready
         outage = self._track_outage(config, source, lateness_s)
         if outage and time_s < outage.expiry_time_s:
             held.append(outage)
@@ -90,9 +92,8 @@ class SourceRisk(msgspec.Struct, frozen=True):
             absorbed_rate = max(absorbed_rate, self.forecast_rate + (1 - utilization) / cost_s)
         time_s, rise = trend.samples[0][0], self.rise
         if low_rate <= absorbed_rate * (1 + config.slack_s / lead_s):
-            # A spike ends when the rate has fallen halfway back, or when the forecast has covered it for a lead time.
-            has_ended = rise and (2 * trend.rate < rise.base_rate + rise.peak_rate or time_s - rise.time_s > lead_s)
-            return None if has_ended else rise
+            # Noise can interrupt a spike, so it ends only when the rate has fallen halfway back.
+            return rise if rise and 2 * trend.rate > rise.base_rate + rise.peak_rate else None
         rise = rise or Rise(time_s, self.forecast_rate, self.normal_rate.value)
         return rise._replace(time_s=time_s, peak_rate=max(rise.peak_rate, low_rate))
 

@@ -104,6 +104,7 @@ def _fit_line(samples: tuple[Sample, ...], variance: float) -> tuple[float, floa
     now_s = samples[0][0]
     total_s = mean_time_s = mean_rate = time_moment = joint_moment = slope = 0.0
     count, model_variance, threshold = 0, MODEL_ERROR**2, OUTLIER_DEVIATIONS**2
+    min_rate, rising_fit = -math.inf, (0.0,) * 6  # the highest lower bound of the current rate, and its regression
     for end_s, duration_s, rate in samples:
         offset_s = end_s - duration_s / 2 - now_s - mean_time_s
         if time_moment:
@@ -121,6 +122,15 @@ def _fit_line(samples: tuple[Sample, ...], variance: float) -> tuple[float, floa
         total_s += duration_s
         count += 1
         slope = joint_moment / time_moment if time_moment else 0.0
+        if count >= 2 * MIN_LINE_SAMPLE_COUNT and time_moment:
+            # A gradual rise has no outlier, but a line that includes the time before it misses the current rate.
+            if (current_rate := mean_rate - slope * mean_time_s) < min_rate:
+                total_s, mean_time_s, mean_rate, time_moment, joint_moment, slope = rising_fit
+                break
+            leverage = 1 / total_s + mean_time_s * mean_time_s / time_moment
+            low_rate = current_rate - mean_rate * math.sqrt(threshold * (variance * leverage + model_variance))
+            if low_rate > min_rate:
+                min_rate, rising_fit = low_rate, (total_s, mean_time_s, mean_rate, time_moment, joint_moment, slope)
     if count < MIN_LINE_SAMPLE_COUNT or not time_moment:
         return None
     scale = CONFIDENCE_DEVIATIONS * mean_rate * math.sqrt(variance)

@@ -76,7 +76,7 @@ class Provisioner:
             # node is retained beyond that.
             other_slots = spare_slots[True] + spare_slots[False] * (not node.is_ready) - node.spare_slots
             if node.spare_slots and other_slots < pool.target_slots:
-                self.retain_node(node_id, settings, now_s)
+                self._retained_until_s[node_id] = now_s + max(settings.node_startup_s, MIN_RETENTION_S)
             is_surplus = surplus_count > 0 and node_id in releasable_node_ids and node_id not in self._retained_until_s
             if is_surplus or not node.accepts_subtasks:
                 plan.released_node_ids.append(node_id)
