@@ -66,9 +66,23 @@ async def test_report_replays_a_traffic_file_and_only_reads(tmp_path):
     assert job["slot_count"] == 12
     assert 3.6 < job["mean_slot_count"] < 9
     assert job["rescales_per_day"] * 10 <= job["over_target_s_per_day"]
+    assert (report["saved_slot_count"], len(job["exclusion_reasons"])) == (0, 1)
     (scenario_path,) = (tmp_path / "report").glob("*.toml")
     assert main(["simulate", str(scenario_path), "--output", str(tmp_path / "replay")]) == 0
     assert json.loads((tmp_path / "replay/report.json").read_text()) == report
+
+
+@pytest.mark.parametrize("is_adaptive", [True, False])
+async def test_report_counts_only_a_job_that_can_be_rescaled(tmp_path, is_adaptive):
+    cluster = build_cluster()
+    cluster.scheduler_type = "Adaptive" if is_adaptive else "Default"
+    (tmp_path / "traffic.csv").write_text("time_s,value\n0,500\n3600,500\n")
+    async with serve_cluster(cluster) as url:
+        arguments = [url, "--duration-s", 8, "--interval-s", 1, "--directory", tmp_path, "--freshness-target-s", 60]
+        arguments += ["--report", tmp_path, "--traffic", tmp_path / "traffic.csv"]
+        result = await asyncio.to_thread(run_command, "flink", *arguments)
+    assert ("not counted: Advice only" in result.stdout) != is_adaptive, result
+    assert (json.loads((tmp_path / "report.json").read_text())["saved_slot_count"] > 0) == is_adaptive
 
 
 async def test_mutual_tls_and_authorization_header(tmp_path):

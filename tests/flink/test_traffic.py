@@ -34,7 +34,7 @@ async def load_traffic(*series, error=None):
     async with TestServer(application) as server:
         client = FlinkClient(str(server.make_url("")), FlinkAccess())
         try:
-            curves, warnings = await PrometheusTraffic(client, DEFAULT_QUERY, DAY_S, STEP_S).load_traffic(report)
+            curves, warnings, _ = await PrometheusTraffic(client, DEFAULT_QUERY, DAY_S, STEP_S).load_traffic(report)
         finally:
             await client.close()
     return curves["events"], warnings

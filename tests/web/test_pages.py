@@ -13,6 +13,7 @@ from playwright.sync_api import expect, sync_playwright
 from streamscale.autoscaler.decision import Headroom, Hold
 from streamscale.cluster.api import SavingBasis
 from streamscale.cluster.viewer_token import format_dashboard_url
+from streamscale.flink_report.fleet import FleetReport, write_fleet_report
 from streamscale.redaction import mark_private
 from tests.support.cluster import run_command, start_cluster
 from tests.support.reported_jobs import build_report
@@ -171,6 +172,19 @@ def test_flink_report_lists_the_job_with_its_saving(page, tmp_path):
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.get_by_role("button", name=MARKUP)).to_be_visible()
     expect(page.get_by_role("cell", name="3.0 (75%)")).to_be_visible()
+
+    job = msgspec.json.decode((tmp_path / "report.json").read_bytes(), type=FleetReport).jobs[0]
+    jobs = [replace(job, job=f"job-{index}", peak_slot_count=index) for index in range(60)]
+    write_fleet_report(
+        [*jobs, replace(job, job="late", within_target=0.4)], tmp_path, [("idle", "no records")], {"idle": 6}
+    )
+    page.reload()
+    expect(page.locator(".tile").first).to_contain_text("180.0 of all 250")
+    counted = page.get_by_role("region", name="can be autoscaled")
+    counted.get_by_role("button", name="Peak slots").click()
+    expect(counted.locator("td button")).to_have_text([each.job for each in reversed(jobs)])
+    expect(page.get_by_role("region", name="not counted")).to_contain_text("freshness target 40.00% of the time")
+    expect(page.get_by_role("region", name="Skipped jobs").locator("td")).to_have_text(["idle", "6", "no records"])
 
 
 def test_dashboard_explains_the_saving_holds_and_an_overspent_budget_on_a_phone(page, tmp_path):

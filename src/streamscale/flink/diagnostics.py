@@ -9,6 +9,8 @@ from streamscale.flink.overrides import is_operator_managed
 from streamscale.flink.snapshot import BACKLOG, BACKPRESSURED_TIME, RECORDS_OUT, JobSnapshot
 from streamscale.flink.topology import Topology
 
+ADVICE_ONLY = "Advice only"  # starts each message that says why the job cannot be rescaled
+
 
 @dataclass
 class Diagnosis:
@@ -31,8 +33,9 @@ def diagnose_job(
     if autoscaler_evidence:
         diagnosis.is_advisory = True
         diagnosis.messages.append(
-            f"Advice only: the Kubernetes operator's autoscaler appears to size this job, since {autoscaler_evidence}. "
-            "Set `job.autoscaler.enabled: false`, which also clears its overrides, and remove any of your own."
+            f"{ADVICE_ONLY}: the Kubernetes operator's autoscaler appears to size this job, since "
+            f"{autoscaler_evidence}. Set `job.autoscaler.enabled: false`, which also clears its overrides, "
+            "and remove any of your own."
         )
     elif is_operator_managed(config):
         diagnosis.messages.append(
@@ -45,12 +48,12 @@ def diagnose_job(
     if snapshot.requirements is None:
         diagnosis.is_advisory = True
         diagnosis.messages.append(
-            "Advice only: the job does not use the adaptive scheduler; set `jobmanager.scheduler: adaptive`."
+            f"{ADVICE_ONLY}: the job does not use the adaptive scheduler; set `jobmanager.scheduler: adaptive`."
         )
     if not snapshot.has_checkpoint:
         diagnosis.is_advisory = True
         diagnosis.messages.append(
-            "Advice only: the job has no completed checkpoint, so a restart would lose its state; "
+            f"{ADVICE_ONLY}: the job has no completed checkpoint, so a restart would lose its state; "
             "check `execution.checkpointing.interval`."
         )
     for name, vertex in topology.vertices.items():
@@ -74,7 +77,7 @@ def diagnose_job(
             if backpressured.avg > BACKPRESSURE_THRESHOLD * (snapshot.now_ms - vertex.start_ms):
                 diagnosis.is_demand_known = False
             diagnosis.messages.append(
-                f"Advice only: {name} has no `{BACKLOG}` metric, so its consumption rate stands in for its demand, "
+                f"{ADVICE_ONLY}: {name} has no `{BACKLOG}` metric, so its consumption rate stands in for its demand, "
                 "which is too low under backpressure."
             )
     unknown_names = [name for name in settings.bounds if name not in topology.vertices]

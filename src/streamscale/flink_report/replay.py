@@ -38,6 +38,7 @@ class JobPrediction(msgspec.Struct, kw_only=True):
     is_restart_pause_assumed: bool
     duration_s: float
     timeline: list[dict[str, float]]
+    exclusion_reasons: list[str] = []  # why its saving cannot be had, and is not in the fleet's total
 
 
 class FlinkReplay:

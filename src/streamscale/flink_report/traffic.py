@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from streamscale.autoscaler.settings import DAY_S
 from streamscale.errors import InvalidInputError
 from streamscale.flink.report import JobReport
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
@@ -36,6 +37,7 @@ _COMPLETE_HISTORY_FRACTION = 0.9
 class Traffic(NamedTuple):
     curves: dict[str, Curve]  # by source
     warnings: list[str]
+    is_complete: bool = True  # it covers the requested span, or a day of it
 
 
 class _PrometheusError(msgspec.Struct):
@@ -61,7 +63,8 @@ class PrometheusTraffic:
             raise InvalidInputError(f"{shortfall}; lower --history-s to replay it")
         if span_s < _COMPLETE_HISTORY_FRACTION * self.history_s:
             warnings.append(shortfall)
-        return Traffic(curves, list(dict.fromkeys(warnings)))
+        is_complete = span_s >= _COMPLETE_HISTORY_FRACTION * min(self.history_s, DAY_S)
+        return Traffic(curves, list(dict.fromkeys(warnings)), is_complete)
 
     async def _load_curve(self, report: JobReport, source: str, rate: float, warnings: list[str]) -> Curve:
         step_s, end_s = max(self.step_s, self.history_s / MAX_POINT_COUNT), time.time()

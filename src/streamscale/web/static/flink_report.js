@@ -10,32 +10,50 @@ function showFleetReport(report) {
     selectedTitle.textContent = job.job;
     charts.setPoints(job.timeline, { slot_count: { value: job.slot_count, label: "today" } });
   };
+  const showJob = (job) => {
+    selectJob(job);
+    charts.element.scrollIntoView({ block: "nearest" });
+  };
+  const createColumn = (title, sortKey, render) => ({ title, sortKey, class: "number", render: (job) => render(job[sortKey], job) });
+  const nameColumn = { title: "Job", sortKey: "job", class: "wrap", render: (row) => row.job };
+  const slotColumn = createColumn("Slots today", "slot_count", formatCount);
+  const reasonColumn = { title: "Reason", class: "wrap", render: (row) => row.reason };
   const columns = [
-    { title: "Job", class: "wrap", render: (job) => createElement("button", { onclick: () => selectJob(job) }, job.job) },
-    { title: "Slots today", class: "number", render: (job) => formatCount(job.slot_count) },
-    { title: "Mean slots", class: "number", render: (job) => job.mean_slot_count.toFixed(1) },
-    { title: "Slots saved", class: "number", render: (job) => `${job.saved_slot_count.toFixed(1)} (${formatPercent(job.saving)})` },
-    { title: "Over target a day", class: "number", render: (job) => formatDuration(job.over_target_s_per_day) },
-    { title: "Rescales a day", class: "number", render: (job) => job.rescales_per_day.toFixed(0) },
-    { title: "Traffic replayed", class: "number", render: (job) => formatDuration(job.duration_s) },
-    { title: "Restart", class: "number",
-      render: (job) => formatDuration(job.restart_pause_s) + (job.is_restart_pause_assumed ? " (assumed)" : "") },
+    { ...nameColumn, render: (job) => [
+      createElement("button", { onclick: () => showJob(job) }, job.job),
+      job.exclusion_reasons.map((reason) => createElement("div", { class: "toned warning" }, reason))] },
+    slotColumn,
+    createColumn("Mean slots", "mean_slot_count", (slots) => slots.toFixed(1)),
+    createColumn("Peak slots", "peak_slot_count", formatCount),
+    createColumn("Slots saved", "saved_slot_count", (slots, job) => `${slots.toFixed(1)} (${formatPercent(job.saving)})`),
+    createColumn("Over target a day", "over_target_s_per_day", formatDuration),
+    createColumn("Rescales a day", "rescales_per_day", (count) => count.toFixed(0)),
+    createColumn("Traffic replayed", "duration_s", formatDuration),
+    createColumn("Restart", "restart_pause_s", (pauseS, job) => formatDuration(pauseS) + (job.is_restart_pause_assumed ? " (assumed)" : "")),
   ];
-  const reasonColumns = ["Job", "Reason"].map((title, index) => ({ title, class: "wrap", render: (row) => row[index] }));
-  const createTableCard = (title, ...tableArguments) =>
-    createCard(title, null, createElement("div", { class: "scroll limited stacked" }, createTable(...tableArguments)));
+  const createTableCard = (title, tableColumns, rows) => {
+    const table = new PagedTable(tableColumns, "", "index", null, rows.length);
+    table.setRows(rows.map((row, index) => ({ ...row, index })));
+    return rows.length > 0 && createCard(title, null, table.element);
+  };
+  const createCountTile = (label, rows, tone) => createTile(label, formatCount(rows.length),
+    `with ${rows.reduce((sum, row) => sum + row.slot_count, 0)} slots today`, rows.length ? tone : "");
+  const counted = report.jobs.filter((job) => !job.exclusion_reasons.length);
+  const excluded = report.jobs.filter((job) => job.exclusion_reasons.length);
+  const skipped = report.skipped_jobs.map(([job, reason]) => ({ job, reason, slot_count: report.skipped_slot_counts[job] }));
   document.title = "Flink fleet · streamscale";
   populateElement(document.querySelector("main"), {}, [
     createElement("div", { class: "row" }, createElement("h1", {}, "What autoscaling would save"), createBadge("simulated", "idle")),
     createElement("div", { class: "tiles" },
       createTile("Slots saved", formatPercent(report.saved_slot_count / report.slot_count || 0, 1),
-        `${report.saved_slot_count.toFixed(1)} of ${report.slot_count}`, report.saved_slot_count > 0 ? "good" : ""),
-      createTile("Jobs replayed", formatCount(report.jobs.length), `${report.skipped_jobs.length} skipped`,
-        report.skipped_jobs.length ? "warning" : "")),
-    createTableCard("Jobs", columns, report.jobs, "No job could be replayed"),
-    report.warnings.length > 0 && createTableCard("Warnings", reasonColumns, report.warnings),
+        `${report.saved_slot_count.toFixed(1)} of all ${report.slot_count}`, report.saved_slot_count > 0 ? "good" : ""),
+      createCountTile("Jobs counted", counted, ""), createCountTile("Not counted", excluded, "warning"),
+      createCountTile("Skipped", skipped, "warning")),
+    createTableCard("Jobs that can be autoscaled within their freshness target", columns, counted),
+    createTableCard("Jobs whose saving is not counted", columns, excluded),
+    createTableCard("Skipped jobs", [nameColumn, slotColumn, reasonColumn], skipped),
+    createTableCard("Warnings", [nameColumn, reasonColumn], report.warnings.map(([job, reason]) => ({ job, reason }))),
     report.jobs.length > 0 && [selectedTitle, charts.element],
-    report.skipped_jobs.length > 0 && createTableCard("Skipped jobs", reasonColumns, report.skipped_jobs),
   ]);
   if (report.jobs.length) selectJob(report.jobs[0]);
 }

@@ -5,8 +5,8 @@ const PAGE_ROW_COUNT = 50;
 
 // A table that keeps only one page of rows in the DOM. A column with a sortKey can be sorted by that field.
 class PagedTable {
-  constructor(columns, emptyText, keyField, sortKey = null) {
-    Object.assign(this, { columns, emptyText, keyField, sortKey, sortDirection: 1, pageIndex: 0, rows: [] });
+  constructor(columns, emptyText, keyField, sortKey = null, pageRowCount = PAGE_ROW_COUNT) {
+    Object.assign(this, { columns, emptyText, keyField, sortKey, pageRowCount, sortDirection: 1, pageIndex: 0, rows: [] });
     this.body = createElement("div", { class: "scroll stacked" });
     this.position = createElement("span", { class: "muted" });
     this.previousButton = createElement("button", { onclick: () => this.showPage(this.pageIndex - 1) }, "Previous");
@@ -43,10 +43,10 @@ class PagedTable {
   }
 
   showPage(pageIndex) {
-    const lastIndex = Math.max(0, Math.ceil(this.rows.length / PAGE_ROW_COUNT) - 1);
+    const lastIndex = Math.max(0, Math.ceil(this.rows.length / this.pageRowCount) - 1);
     this.pageIndex = Math.min(pageIndex, lastIndex);
-    const start = this.pageIndex * PAGE_ROW_COUNT;
-    const rows = this.rows.slice(start, start + PAGE_ROW_COUNT);
+    const start = this.pageIndex * this.pageRowCount;
+    const rows = this.rows.slice(start, start + this.pageRowCount);
     const sortOrder = this.sortDirection > 0 ? "ascending" : "descending";
     const columns = this.columns.map((column) => !column.sortKey ? column : {
       ...column,
