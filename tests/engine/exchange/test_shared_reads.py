@@ -77,8 +77,9 @@ async def test_failed_or_silent_server_is_bypassed(store, tmp_path, monkeypatch,
     await verify_reads(readers)
 
 
-async def test_server_with_a_full_cache_is_bypassed(store, tmp_path, monkeypatch):
-    monkeypatch.setattr(shared_reads, "MAX_CACHED_BYTES", SEGMENT.location.length - 1)
+@pytest.mark.parametrize("limit", ["MAX_CACHED_BYTES", "MAX_SHARED_BYTES"])
+async def test_segment_over_a_limit_is_not_shared(store, tmp_path, monkeypatch, limit):
+    monkeypatch.setattr(shared_reads, limit, SEGMENT.location.length - 1)
     _, readers = await start_workers(store, tmp_path)
     await verify_reads(readers)
     assert store.get_ranges.call_count == len(SLOTS)

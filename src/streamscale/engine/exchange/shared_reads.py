@@ -5,6 +5,7 @@ The first subtask that owns a part of a segment downloads it and serves the othe
 
 import asyncio
 import itertools
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -18,8 +19,8 @@ from streamscale.graph.spec import JobGraph
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.connection import Connection, ConnectionHandler, FrameHandler
 
-# The transfer of a larger segment costs more than its requests, and one worker's link would limit it.
-MAX_SHARED_SEGMENT_BYTES = 4 << 20
+# A reader gets the smallest segments, up to this total, from one server. Its core and link would delay any more.
+MAX_SHARED_BYTES = 8 << 20
 # Of two owners, one usually wrote the segment and does not read it.
 _MIN_OWNER_COUNT = 3
 MAX_CACHED_BYTES = 32 << 20
@@ -117,9 +118,12 @@ class SharedSegmentReader:
     def route_segments(self, deploy: Deploy, graph: JobGraph) -> None:
         routes: dict[str, list[tuple[ObjectRange, str]]] = {}
         addresses = dict(deploy.addresses) if deploy.shares_reads else {}
-        for segment in deploy.segments if deploy.shares_reads else ():
+        shared_bytes = Counter[Slot]()
+        for segment in sorted(deploy.segments, key=lambda each: each.location.length) if deploy.shares_reads else ():
             if slot := _select_server(segment, deploy.assignment, graph.group_names[segment.info.operator]):
-                routes.setdefault(segment.location.path, []).append((segment.location, addresses[slot]))
+                shared_bytes[slot] += segment.location.length
+                if shared_bytes[slot] <= MAX_SHARED_BYTES:
+                    routes.setdefault(segment.location.path, []).append((segment.location, addresses[slot]))
         self._routes = routes
 
     def get_ranges(self, path: str, ranges: Ranges) -> list[bytes]:
@@ -140,7 +144,6 @@ class SharedSegmentReader:
 
 
 def _select_server(segment: SegmentRef, assignment: Assignment, group: str) -> Slot | None:
-    """Return None if the segment is large or has few owners."""
+    """Return None if the segment has few owners."""
     owners = set(assignment.get_owners(group)[segment.info.get_key_groups()].tolist())
-    is_shared = segment.location.length <= MAX_SHARED_SEGMENT_BYTES and len(owners) >= _MIN_OWNER_COUNT
-    return assignment.placement[group][int(min(owners))] if is_shared else None
+    return assignment.placement[group][int(min(owners))] if len(owners) >= _MIN_OWNER_COUNT else None
