@@ -1,7 +1,7 @@
 """Run one host's part of a benchmark cluster with etcd, MinIO and TLS, until the process is terminated.
 
 Every host needs the same directory from `streamscale certificates --host CONTROL_HOST`. Arguments that this script
-does not know go to the controller, the agent, `streamscale bench` or benchmarks.wide_job.
+does not know go to the controller, the agent, benchmarks.sampled_bench or benchmarks.wide_job.
 """
 
 import argparse
@@ -162,7 +162,7 @@ ROLES = {
     "control": run_control_plane,
     "agent": run_agent,
     "throttle": run_throttle,
-    "bench": partial(run_client, ["streamscale", "bench"]),
+    "bench": partial(run_client, ["benchmarks.sampled_bench"]),
     "wide-job": partial(run_client, ["benchmarks.wide_job"]),
     "per-record-bench": partial(run_client, ["benchmarks.state.per_record_bench"]),
 }

@@ -1,28 +1,23 @@
-"""Run the 40-operator graph of largest-job.toml on real processes, and print the engine's share of busy time.
+"""Run the 40-operator graph of largest-job.toml on real processes.
 
 Operators wait instead of computing, so that thousands of subtasks fit on few cores. Arguments that this script does
-not know go to `streamscale bench`.
+not know go to benchmarks.sampled_bench.
 """
 
 import argparse
-import itertools
-import json
 import math
-import statistics
-import subprocess
-import sys
 import tomllib
 from pathlib import Path
 
 import tomli_w
 
+from benchmarks import sampled_bench
+
 SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "largest-job.toml"
 NIGHT_RATE_FRACTION = 0.2  # the minimum of cosine.csv
-CPU_INTERVAL_SAMPLE_COUNT = 20
 
 
 def build_scenario(arguments):
-    """Return the scenario, and the time that its operators spend per source event."""
     scenario = tomllib.loads(SCENARIO_PATH.read_text())
     (job,) = scenario["jobs"]
     (source,) = job["sources"]
@@ -62,59 +57,7 @@ def build_scenario(arguments):
         max_nodes=math.ceil(1.5 * max(slot_count, arguments.subtasks / 6) / arguments.node_slots),
         node_startup_s=0,
     )
-    return scenario, sum(group_costs_s.values())
-
-
-def summarize_report(report, scenario, event_cost_s):
-    duration_s = scenario["duration_s"] - scenario["warmup_s"]
-    rates = [point["source_rate"] for point in report["timeline"] if point["t_s"] >= scenario["warmup_s"]]
-    backlogs = [point["backlog"] for point in report["timeline"] if point["t_s"] >= scenario["warmup_s"]]
-    # The backlog is a sawtooth, so its change is taken between averages over a tenth of the run.
-    tenth = len(backlogs) // 10
-    event_count = sum(rates) / len(rates) * duration_s - (sum(backlogs[-tenth:]) - sum(backlogs[:tenth])) / tenth
-    busy_s = report["utilization"]["mean"] * report["node_seconds"] * scenario["cluster"]["slots_per_node"]
-    keys = ("freshness", "violations", "rescales", "peak_node_count", "control_plane", "store", "nodes")
-    return {"engine_share_of_busy_time": 1 - event_count * event_cost_s / busy_s} | {
-        key: report.get(key) for key in keys
-    }
-
-
-def summarize_samples(report, samples):
-    """Evaluate the lines that the control role of benchmarks.multi_host printed during the run."""
-    start_time_s, warmup_s = report["start_time_s"], report["warmup_s"]
-    samples = [each for each in samples if warmup_s <= each["time_s"] - start_time_s <= report["duration_s"]]
-    points = [point for point in report["timeline"] if point["t_s"] >= warmup_s]
-    target_s, faults = report["freshness"]["target_s"], []
-    for before, after in itertools.pairwise(samples):
-        if after["attempt"] == before["attempt"]:
-            continue
-        # The first summary of an attempt still has the last commit of the previous one.
-        stopped_s = after["last_commit_time_s"] - start_time_s
-        commit_times_s = (each["last_commit_time_s"] - start_time_s for each in samples)
-        resumed_s = next((time_s for time_s in commit_times_s if time_s > stopped_s), math.inf)
-        fresh_times_s = (point["t_s"] for point in points if point["freshness_s"] <= target_s)
-        fresh_s = next((time_s for time_s in fresh_times_s if time_s > resumed_s), math.inf)
-        faults.append({"stopped_s": stopped_s, "output_gap_s": resumed_s - stopped_s, "fresh_again_s": fresh_s})
-    # A point holds the maximum of its second, so this fraction is a lower bound.
-    outside_faults_s = [
-        point["freshness_s"]
-        for point in points
-        if not any(fault["stopped_s"] <= point["t_s"] < fault["fresh_again_s"] for fault in faults)
-    ]
-    steady = [each for each in samples if each["state"] == "running" and not each["is_rescaling"]]
-    cpu_intervals = itertools.pairwise(samples[::CPU_INTERVAL_SAMPLE_COUNT])
-    return {
-        "faults": faults,
-        "within_target_outside_faults": statistics.mean(each <= target_s for each in outside_faults_s),
-        "max_freshness_outside_faults_s": max(outside_faults_s),
-        "max_metrics_age_s": max(each["metrics_age_s"] for each in steady),
-        "coordinator_cores": get_coordinator_cores(samples[0], samples[-1]),
-        "max_coordinator_cores": max(itertools.starmap(get_coordinator_cores, cpu_intervals)),
-    } | {f"max_{key}": max(each[key] for each in samples) for key in ("subtask_count", "worker_count", "state_bytes")}
-
-
-def get_coordinator_cores(first, last):
-    return (last["coordinator_cpu_s"] - first["coordinator_cpu_s"]) / (last["time_s"] - first["time_s"])
+    return scenario
 
 
 def main():
@@ -133,20 +76,12 @@ def main():
     parser.add_argument("--target-utilization", type=float, default=0.75)
     parser.add_argument("--node-slots", type=int, default=16)
     parser.add_argument("--duration-s", type=float, default=120)
-    parser.add_argument("--samples", type=Path, help="the output of the control role of benchmarks.multi_host")
     arguments, bench_arguments = parser.parse_known_args()
-    scenario, event_cost_s = build_scenario(arguments)
+    scenario = build_scenario(arguments)
     arguments.output.mkdir(parents=True, exist_ok=True)
     scenario_path = arguments.output / "wide-job.toml"
     scenario_path.write_text(tomli_w.dumps(scenario))
-    command = [sys.executable, "-m", "streamscale", "bench", scenario_path, "--output", arguments.output]
-    exit_status = subprocess.run([*command, *bench_arguments]).returncode
-    report = json.loads((arguments.output / "report.json").read_text())
-    summary = summarize_report(report, scenario, event_cost_s)
-    if arguments.samples:
-        summary |= summarize_samples(report, map(json.loads, arguments.samples.read_text().splitlines()))
-    print(json.dumps(summary))
-    raise SystemExit(exit_status)
+    raise SystemExit(sampled_bench.main([str(scenario_path), "--output", str(arguments.output), *bench_arguments]))
 
 
 if __name__ == "__main__":
