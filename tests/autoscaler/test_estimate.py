@@ -115,3 +115,9 @@ def test_waits_for_a_core_that_have_ended_do_not_count_as_load():
     job = create_job(core_shares={"sessions": 0.55}).run_for(8)
     job.core_shares = {"sessions": 0.85}
     assert list_loads(job, 60)[-1] == pytest.approx(7)
+
+
+def test_backlog_that_drains_more_slowly_than_predicted_gets_more_capacity():
+    job = create_job(core_shares={"sessions": 0.74}).run_for(100)
+    job.backlogs = {"events": 100_000}
+    assert job.run_for(55).backlogs["events"] < 25_000

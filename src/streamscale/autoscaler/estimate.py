@@ -12,7 +12,7 @@ from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
 from streamscale.autoscaler.groups import Gauges, GroupEstimate, Saturation
-from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.samples import MIN_INTERVAL_S, Observation
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.shortfall import FetchWait, Shortfall
 from streamscale.autoscaler.sources import SourceEstimate
@@ -32,6 +32,7 @@ class Estimate(msgspec.Struct, frozen=True):
     groups: dict[str, GroupEstimate] = {}
     rescale_costs: tuple[tuple[float, float], ...] = ()  # (duration_s, pause_s) of the last few rescales
     shortfalls: dict[str, Shortfall] = {}  # of the sources that are falling behind
+    lagging_s: float = 0.0  # for how long the lag has exceeded the slack
     fetch_waits: dict[str, FetchWait] = {}  # of the sources that fetches have limited
     state_growth: dict[str, StateGrowth] = {}  # by forward group
     subtask_state_bytes: float = 0.0  # the mean of the forward group in which it is largest
@@ -121,9 +122,18 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
     limits = _find_limits(config, estimate, observation, gauges)
     return replace(
         estimate,
+        lagging_s=_measure_lagging_s(config, estimate, observation),
         groups=estimate.groups | _update_groups(config, estimate, observation, headroom, gauges, limits),
         fetch_waits=estimate.fetch_waits | _update_fetch_waits(config, estimate, observation, gauges, limits),
     )
+
+
+def _measure_lagging_s(config: JobConfig, estimate: Estimate, observation: Observation) -> float:
+    if estimate.get_lag_s() <= config.slack_s:
+        return 0.0
+    durations_s = [each.duration_s for name, each in observation.intervals.items() if name in estimate.sources]
+    # The lag can have begun at the end of a long interval.
+    return estimate.lagging_s + min(max(durations_s, default=0.0), estimate.lagging_s + MIN_INTERVAL_S)
 
 
 def _update_shortfalls(estimate: Estimate, observation: Observation) -> dict[str, Shortfall]:

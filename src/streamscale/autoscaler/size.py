@@ -140,7 +140,9 @@ def _choose_drain_s(config: JobConfig, estimate: Estimate, risk: Risk) -> float:
         config.environment.node_startup_s,
     )
     cheapest_s = min(math.sqrt(work_s * startup_s / LATENESS_PRICE), startup_s)
-    return max(DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1]), cheapest_s)
+    drain_s = max(DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1]), cheapest_s)
+    # The deadline is twice that after the lag began, so a drain that is slower than predicted gets more capacity.
+    return max(drain_s - estimate.lagging_s / 2, min(drain_s, estimate.get_lead_s(config) + config.slack_s))
 
 
 def _compute_drain_loads(
