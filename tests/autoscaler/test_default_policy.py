@@ -64,10 +64,11 @@ def test_trend_starts_nodes_before_they_are_needed():
     assert 18 <= job.parallelism["sessions"] <= 21
 
 
-def test_rate_that_doubles_every_15_seconds_causes_no_lag():
-    job = FluidJob(environment=Environment(build_timing(480), node_startup_s=0.25), noise=0.03)
+@pytest.mark.parametrize("seed", range(12))
+def test_rate_that_doubles_every_15_seconds_causes_no_lag(seed):
+    job = FluidJob(environment=Environment(build_timing(480), node_startup_s=0.25), noise=0.03, seed=seed)
     job.rates = {"events": lambda time_s: 10_000 + 60_000 * math.exp(-(((time_s - 90) / 25) ** 2))}
-    assert job.run_for(100).max_lag_s < 0.55
+    assert job.run_for(100).max_lag_s < 0.3
 
 
 def test_whole_job_policy_gives_every_group_the_same_size_in_each_rescale():

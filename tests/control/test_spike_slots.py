@@ -50,8 +50,14 @@ def test_spikes_share_slots_unless_they_coincide():
     fleet = Fleet().add_spikes(first=7)
     fleet.run_for(600)
     assert fleet.add_spikes(second=5).run_for(300) == 7
+    fleet = Fleet()
     assert fleet.add_spikes(first=7, second=5).run_for(300) == 12
     assert [(hold.job, hold.slots) for hold in fleet.pool.holds] == [("first", 7), ("second", 5)]
+
+
+def test_spikes_of_varying_size_add_a_margin():
+    fleet = Fleet()
+    assert [fleet.add_spikes(first=slots).run_for(300) for slots in (4, 6, 8)] == [4, 6, 10]
 
 
 def test_hourly_spikes_earn_a_hold_that_ends_after_they_stop():

@@ -55,7 +55,12 @@ def forecast_demand(
         step = max(step, math.sqrt(2 * get_pause_cost_s(config, estimate) * growth))
         led_rate = trend.predict_rate(lead_s) * (1 + min(step, 1.0))
         # The new size must also last until the scale-up after it could be ready.
-        trend_rate = max(led_rate, trend.predict_rate(get_request_lead_s(lead_s)) / band_ratio)
+        horizon_s = get_request_lead_s(lead_s)
+        trend_rate = max(led_rate, trend.predict_rate(horizon_s) / band_ratio)
+        if 0 < 2 * trend.slope_margin < trend.slope and trend.duration_s <= 2 * horizon_s:
+            # A clear and recent rise may have accelerated from 0, to twice the slope of its line.
+            trend = replace(trend, slope=2 * trend.slope, slope_margin=2 * trend.slope_margin)
+            trend_rate = max(trend_rate, trend.predict_rate(horizon_s))
     else:
         trend_rate = trend.rate * max(1 - step, 1 / math.sqrt(band_ratio))
 

@@ -1,5 +1,6 @@
 """Prices the free slots that a cluster holds for its jobs' spikes and for the loss of a node."""
 
+import statistics
 from collections.abc import Mapping
 
 import msgspec
@@ -16,6 +17,7 @@ NODE_LIFETIME_DAYS = 365  # the mean time until a node is lost
 MIN_LOSS_LATENESS_S = 60.0
 # A spike of more jobs at once is attributed to those with the largest shares.
 MAX_JOBS_PER_INCIDENT = 16
+MAX_LEVEL_MARGIN = 0.5
 
 JobSpikes = dict[str, Spike]  # by job name
 
@@ -40,7 +42,9 @@ class SpareSizer(msgspec.Struct, frozen=True):
                     highest = max(last, incident, key=lambda each: each.level)
                     incident = replace(highest, start_time_s=last.start_time_s, time_s=now_s)
             lateness_s = max(node_startup_s - STEADY_LAG_S, 0.0)
-            history = history.add_incident(incident, mean_slots.value, lateness_s, timing, must_recur=False)
+            history = history.add_incident(
+                incident, mean_slots.value / self._get_level_ratio(), lateness_s, timing, must_recur=False
+            )
         return SpareSizer(now_s, mean_slots, history)
 
     def remove_job(self, name: str) -> "SpareSizer":
@@ -55,9 +59,12 @@ class SpareSizer(msgspec.Struct, frozen=True):
 
         reserved_slots has the jobs that can use spare slots. One that reserves enough for its spike needs none.
         """
+        ratio = self._get_level_ratio()
         candidates = [
             [
-                Hold(name, "spare_pool", "spike", spike.start_time_s, spike.missing_slots, incident.expiry_time_s)
+                Hold(
+                    name, "spare_pool", "spike", spike.start_time_s, ratio * spike.missing_slots, incident.expiry_time_s
+                )
                 for name, spike in incident.cause.items()
                 if reserved_slots.get(name, spike.load_slots) < spike.load_slots
             ]
@@ -71,6 +78,13 @@ class SpareSizer(msgspec.Struct, frozen=True):
         losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * DAY_S)
         budget_slot_s = mean_slots * compute_budget_s(max(node_startup_s, MIN_LOSS_LATENESS_S), MAX_RECURRENCE_COUNT)
         return slots_per_node if slots_per_node <= budget_slot_s * losses_per_s else 0
+
+    def _get_level_ratio(self) -> float:
+        """Return the slots to hold per missing slot. The more recent spikes have varied, the higher the next can be."""
+        levels = [incident.level for incident in self.spikes.incidents[-MAX_RECURRENCE_COUNT:]]
+        if len(levels) < MAX_RECURRENCE_COUNT / 2:
+            return 1.0
+        return 1 + min(1 - statistics.median(levels) / max(levels), MAX_LEVEL_MARGIN)
 
 
 def uses_spare_slots(settings: JobSettings) -> bool:
