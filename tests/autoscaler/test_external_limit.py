@@ -59,3 +59,7 @@ def test_fall_after_a_scale_down_ends_the_limit_only_if_it_lasts_and_saturates(
 def test_limit_is_found_behind_a_lock_although_the_busiest_subtask_waits_less():
     periods = (10, 3, 100, 0.88, 0.53), (8, 5, 100, 0.7, 0.52), (30, 8, 100, 0.55, 0.5), (30, 3, 100, 0.92, 0.55)
     assert set(list_limits(*periods)[24:]) == {3}
+
+
+def test_only_a_higher_rate_refutes_a_suspected_limit():
+    assert list_limits((10, 2, 76, 0.69, 0.6), (8, 3, 91, 0.75, 0.57), (8, 5, 81, 0.54, 0.38))[-1] == 2

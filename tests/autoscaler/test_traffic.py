@@ -82,7 +82,9 @@ def test_cost_that_rises_just_after_a_scale_up_is_no_external_limit(delay_s):
     job.run_for(delay_s).costs_s["store"] *= 3
     while job.run_for(1).backlogs["events"]:
         assert job.time_s < 200
-    assert job.get_history("store") == sorted(job.get_history("store"))
+    # The load needs 24 subtasks. Those beyond that only drain the backlog.
+    history = [min(count, 24) for count in job.run_for(60).get_history("store")]
+    assert (history, history[-1]) == (sorted(history), 24)
 
 
 def test_small_steady_job_still_reacts_at_once():

@@ -76,7 +76,9 @@ class LimitDetector(msgspec.Struct, frozen=True):
         current, reference = self.current, self.reference
         if reference is None or self.bottleneck_s <= 0 or current.parallelism < PROBE_RATIO * reference.parallelism:
             return False
-        return not current.scales_from(reference)
+        # Only a higher rate refutes a limit: with more subtasks, each can also spend less of its time waiting.
+        min_rate = reference.rate * (current.parallelism / reference.parallelism) ** MIN_GAIN if self.limit else 0.0
+        return current.rate < min_rate or not current.scales_from(reference)
 
     def add_throughput(self, duration_s: float, sample: Throughput, is_bottleneck: bool) -> "LimitDetector":
         if not (is_bottleneck or self.reference or self.limit):
