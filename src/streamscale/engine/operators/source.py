@@ -102,6 +102,10 @@ class SourceReader:
                 partition.restore_state(state)
         self._acquire_partitions(restored)
 
+    def get_partition_fraction(self) -> float:
+        """Return the fraction of the source's partitions that this worker owns."""
+        return (len(self.partitions) + len(self._tombstones)) / max(1, len(self._names))
+
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""
         current, start_s = _Discovery(time.time(), self._latest), time.monotonic()

@@ -30,6 +30,8 @@ _MAX_BACKOFF_RATIO = 8.0
 _MAX_BACKOFF_S = 0.5
 _DISK_WAIT_HORIZON_S = 2.0
 _UNCACHED_HORIZON_S = 10.0
+# About the time that a busy job needs to catch up after a rollback.
+_CATCH_UP_HORIZON_S = 20.0
 
 
 class BackgroundIo:
@@ -43,7 +45,7 @@ class BackgroundIo:
         self.download_wait_s = 0.0
         # A store that needs no threads to hide its latency is a local directory.
         self.request_cost_bytes = REQUEST_COST_BYTES if object_store.read_thread_count > 1 else MAX_GAP_BYTES
-        self.core_pacer = CorePacer()
+        self.fetch_cost_bytes = 0  # of the latest restore's reads of single values
         self._object_store = object_store
         self._wake = wake
         self._limiter: ReadLimiter | None = None
@@ -51,6 +53,8 @@ class BackgroundIo:
         self._disk_wait_time_s = self._disk_read_time_s = -math.inf
         self._compute_thread_id = threading.get_ident()
         self._pacing_lock = threading.Lock()
+        self._core_pacer = CorePacer()
+        self._restore_started_at_s = self._restore_bytes = 0.0
         self._unsynced_bytes = 0
         self._completed = threading.Event()
         self._closed = threading.Event()
@@ -93,6 +97,11 @@ class BackgroundIo:
     def cancel_read_limiter(self) -> None:
         self._limiter = None
 
+    def start_restore(self, remote_bytes: int) -> None:
+        """Begin the download at its lowest rate, since the outage has left a backlog."""
+        self._restore_started_at_s, self._restore_bytes, self.fetch_cost_bytes = time.monotonic(), remote_bytes, 0
+        self._core_pacer.lower_rate()
+
     def wait_for_completion(self) -> None:
         """Block until a function has completed since the previous call."""
         self._completed.wait()
@@ -132,8 +141,8 @@ class BackgroundIo:
                 disk_time_s += time.monotonic() - start_s
             ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
             pause_s = ratio * disk_time_s
-            if download_cpu_s is not None:
-                pause_s = max(pause_s, self.core_pacer.compute_pause_s(size_bytes, download_cpu_s))
+            if download_cpu_s is not None and not self._is_download_urgent():
+                pause_s = max(pause_s, self._core_pacer.compute_pause_s(size_bytes, download_cpu_s))
             self._closed.wait(min(_MAX_BACKOFF_S, pause_s))
 
     def read_ranges(
@@ -161,6 +170,11 @@ class BackgroundIo:
         self._upload_executor.shutdown(wait=False, cancel_futures=True)
         for executor in (self._download_executor, self._read_executor, self._file_executor, self._close_executor):
             executor.shutdown(cancel_futures=True)
+
+    def _is_download_urgent(self) -> bool:
+        """Return whether reads of single values would cost more during the catch-up than the whole download."""
+        elapsed_s = max(1.0, time.monotonic() - self._restore_started_at_s)
+        return self.fetch_cost_bytes * _CATCH_UP_HORIZON_S / elapsed_s > self._restore_bytes
 
     def _get_disk_wait_fraction(self) -> float:
         return self._disk_wait_fraction * math.exp((self._disk_wait_time_s - time.monotonic()) / _DISK_WAIT_HORIZON_S)

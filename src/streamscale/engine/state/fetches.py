@@ -51,6 +51,7 @@ class ValueFetcher:
         locations, lengths = references["location"], references["length"].astype(np.int64)
         gap_bytes = locations - np.append(0, locations + lengths)[:-1]
         costs = (lengths + np.minimum(gap_bytes, self._background.request_cost_bytes)).tolist()
+        self._background.fetch_cost_bytes += sum(costs)
         fetched_bytes = sum(fetch.size_bytes for fetch in self._fetches)
         blocks, indexes_by_source = [], defaultdict[ByteSource, list[int]](list)
         for part in split_at_changes(locations >> OFFSET_BITS):

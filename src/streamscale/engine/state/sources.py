@@ -1,6 +1,6 @@
 """Verified range reads from a stored segment, a handover chunk or a local file."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -43,7 +43,7 @@ class ByteSource(NamedTuple):
         slices = zip(run_indexes.tolist(), starts.tolist(), (starts + lengths).tolist(), strict=True)
         return [runs[run_index][start:end] for run_index, start, end in slices]
 
-    def verify_checksums(self, buffers: Sequence[Buffer], expected: NDArray[np.uint64]) -> None:
+    def verify_checksums(self, buffers: Iterable[Buffer], expected: NDArray[np.uint64]) -> None:
         if list(map(xxhash.xxh3_64_intdigest, buffers)) != expected.tolist():
             raise CorruptObjectError(f"{self.description} is corrupt: its content does not match its checksum")
 

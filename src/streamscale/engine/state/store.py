@@ -95,7 +95,8 @@ class StateStore:
         """Return whether a restore has loaded its rows, but not all values of the columns that the operator reads."""
         if not self._is_downloading:
             return False
-        self._is_downloading = self._table.count_remote_bytes() > 0
+        if not self._table.count_remote_bytes():
+            self._is_downloading, self._background.fetch_cost_bytes = False, 0
         return any(each.has_been_read and each.count_remote_bytes() for each in self._table.value_logs.values())
 
     def request_values(self, hashes: Hashes, tags: Hashes, epoch: int) -> list[Future[Any]]:
@@ -329,7 +330,7 @@ class StateStore:
         self._acquire_key_groups(owned, epoch)
         self._restore_task, self._is_downloading = None, self._table.count_remote_bytes() > 0
         if self._is_downloading:
-            self._background.core_pacer.lower_rate()  # the outage has left a backlog
+            self._background.start_restore(self._table.count_remote_bytes())
 
     def _discard_fetched_values(self, before_epoch: float) -> None:
         for value_log in self._table.value_logs.values():

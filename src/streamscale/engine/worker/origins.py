@@ -13,6 +13,7 @@ from streamscale.engine.ordering import (
     OrderedBatch,
 )
 from streamscale.engine.protocol import IdleRule
+from streamscale.engine.worker.plan import OperatorPlan
 from streamscale.engine.worker.tasks import (
     Epoch,
 )
@@ -54,7 +55,7 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
 
 def start_reading(readers: Mapping[int, SourceReader], epoch: Epoch, operator_index: int) -> None:
     reader, plan = readers[operator_index], epoch.plan.operators[operator_index]
-    record_limit = max(1, round(epoch.command.record_limits[plan.name] * plan.load_weight))
+    record_limit = max(1, round(epoch.command.record_limits[plan.name] * _compute_load_weight(reader, epoch, plan)))
     if max_unread_count := epoch.command.max_unread_count:
         # With equal limits, the source with the most traffic would catch up last (journal/wide-catch-up.md).
         fraction = sum(map(_count_unread_records, readers.values())) / max_unread_count
@@ -74,7 +75,10 @@ def read_source(
     read_count = len(cut.records or ()) + len(cut.dead_letters)
     done.total_records_read += read_count
     origin = epoch.get_origin_report(plan.name)
-    origin.record_count, origin.total_count = math.ceil(read_count / plan.load_weight), read_count
+    origin.record_count, origin.total_count = (
+        math.ceil(read_count / _compute_load_weight(reader, epoch, plan)),
+        read_count,
+    )
     if cut.is_limited:
         origin.backlog_count = max(1, _count_unread_records(reader))
         done.unread_count += origin.backlog_count
@@ -85,6 +89,11 @@ def read_source(
     if (since_s := reader.get_unread_since_s()) is not None:
         done.unread_since_s = since_s if done.unread_since_s is None else min(since_s, done.unread_since_s)
     return cut.records
+
+
+def _compute_load_weight(reader: SourceReader, epoch: Epoch, plan: OperatorPlan) -> float:
+    """Partitions are indivisible, so a worker can own far more than its share: one of 15 workers reads 2 of 16."""
+    return max(plan.load_weight, reader.get_partition_fraction() * epoch.plan.count_workers(plan.group))
 
 
 def _count_unread_records(reader: SourceReader) -> int:

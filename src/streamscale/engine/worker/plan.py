@@ -87,6 +87,9 @@ class WorkerPlan:
             if sole and routing[graph.operators[sole.operator_index].name][sole.input_index] == "local":
                 sole.shuffle = None
 
+    def count_workers(self, group: str) -> int:
+        return len(self._workers[group])
+
     def get_owned_key_groups(self, operator_index: int) -> KeyGroupMask:
         if operator_index in self.operators:
             return self.operators[operator_index].owned
