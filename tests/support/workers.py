@@ -194,6 +194,7 @@ class WorkerHarness:
             self.offsets[source] |= offsets
         for source, states in done.partition_states.items():
             self.partition_states[source] |= states
+        self.segments += done.segments
         for info, content in done.pending_segments:
             (location,) = write_bundle(self.store, "state", [BundlePart("job", self.attempt, done.epoch, content)])
             self.segments.append(SegmentRef(info, location))

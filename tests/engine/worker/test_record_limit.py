@@ -31,7 +31,7 @@ def test_source_subtasks_on_one_worker_share_the_record_limit(start_workers):
     assert [report.total_records_read for report in harness.get_events(EpochDone, epoch=1)] == [100]
 
 
-def test_record_limit_follows_the_share_of_each_worker(start_workers):
+def test_record_limit_follows_the_larger_of_a_workers_share_and_its_partitions(start_workers):
     def build_job():
         job = Job("job", key_groups=2)
         job.source("events", ListSource({name: [(0, 0, {})] * 1000 for name in "01"})).sink("output")
@@ -43,4 +43,18 @@ def test_record_limit_follows_the_share_of_each_worker(start_workers):
     harness.start_epoch(record_limit=100)
     harness.checkpoint()
     origins = [report.origins["events"] for report in harness.get_events(EpochDone, epoch=1)]
-    assert sorted((origin.total_count, origin.record_count) for origin in origins) == [(50, 100), (150, 100)]
+    assert sorted((origin.total_count, origin.record_count) for origin in origins) == [(100, 100), (150, 100)]
+
+
+def test_worker_with_two_partitions_gets_the_mean_limit_for_each(start_workers):
+    def build_job():
+        job = Job("job", key_groups=4)
+        job.source("events", ListSource({name: [(0, 0, {})] * 1000 for name in "0123"})).sink("output")
+        return job
+
+    harness = start_workers(build_job, parallelism=1)
+    placement = {"events": tuple(Slot("node", index) for index in range(3))}
+    harness.deploy(Assignment(2, placement, {"events": np.array([0, 0, 1, 2], "<u2").tobytes()}))
+    harness.start_epoch(record_limit=100)
+    harness.checkpoint()
+    assert sorted(report.total_records_read for report in harness.get_events(EpochDone, epoch=1)) == [100, 100, 150]
