@@ -3,7 +3,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from streamscale.engine.connectors.base import DELETED_OFFSET
 from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.operators.source_cut import combine_proposals
 from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule
 from tests.support.workers import ListSource
 
@@ -92,3 +94,33 @@ def test_new_owner_waits_briefly_for_an_end_offset_that_the_old_owner_saw(monkey
         cut_epoch(new_owner, 100, epoch=3)
     source.partitions["events"] += [(0, 0, None)] * 4
     assert cut_epoch(new_owner, 100, epoch=3).offsets == {0: 12}
+
+
+def build_merging_reader(**times_ms):
+    """Partitions with the same first letter are a series."""
+    source = ListSource({name: [(0, time_ms, time_ms) for time_ms in each] for name, each in times_ms.items()})
+    source.merges_by_event_time, source.register_partitions = True, lambda names: [name[0] for name in names]
+    return source, SourceReader(source, 0, list(times_ms), {}, ALL_KEY_GROUPS)
+
+
+def propose_cut(reader, epoch):
+    reader.start_epoch(epoch, 100, IdleRule())
+    return combine_proposals([reader.propose_cut(waits_for_discovered=True)])
+
+
+def test_deletion_of_a_finished_partition_during_an_epoch_keeps_the_proposed_records():
+    source, reader = build_merging_reader(a1=[], a2=[1], a3=[2], b=[3])
+    combined = propose_cut(reader, epoch=1)
+    source.get_end_offsets = lambda _: [DELETED_OFFSET, 1, 1, 1]
+    assert reader.cut_epoch(combined).records.sort_records().batch.to_records() == [1, 2, 3]
+
+
+def test_merge_waits_for_a_slow_fetch_but_not_for_an_unavailable_partition():
+    source, reader = build_merging_reader(a=[1], b=[2])
+    read_ranges = source.read
+    source.read = lambda ranges: read_ranges(
+        [each._replace(end=0) if each.partition == "a" else each for each in ranges]
+    )
+    assert reader.cut_epoch(propose_cut(reader, epoch=1)).records is None
+    source.get_blocked_partitions = lambda: {"a": "its leader is unavailable"}
+    assert reader.cut_epoch(propose_cut(reader, epoch=2)).records.batch.to_records() == [2]

@@ -53,6 +53,7 @@ class _Discovery(NamedTuple):
 
     time_s: float = 0.0  # Unix time
     latest: MergePosition = START_POSITION
+    epoch: int = 0
 
 
 class SourceReader:
@@ -108,7 +109,7 @@ class SourceReader:
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""
-        current, start_s = _Discovery(time.time(), self._latest), time.monotonic()
+        current, start_s = _Discovery(time.time(), self._latest, self._epoch), time.monotonic()
         has_changed = self._source.may_have_new_partitions()
         is_due = start_s >= min(self._discovery_due_s, self._discovery_allowed_s if has_changed else math.inf)
         self._is_discovery_delayed = bool(has_changed) and not is_due
@@ -315,7 +316,8 @@ class SourceReader:
                 f"have had unread records after offset {partition.offset}; restore it, or set skip_deleted=True on "
                 "the source"
             )
-        self._merger.release_partitions([partition])
+        if self._merger.has_records(partition):
+            self._merger.release_partitions([partition])
         return partition.offset
 
     def _take_merged_records(self, combined: CombinedCut) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
@@ -328,6 +330,8 @@ class SourceReader:
             self._times.record_cut(combined, self.partitions)
         if combined.latest != START_POSITION:
             self._latest = combined.latest
+            if self._discovery.epoch == self._epoch:
+                self._discovery = self._discovery._replace(latest=combined.latest)
         return self._merger.take_records(combined.end), combined.horizon is not None
 
     def _read_fraction(self) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
