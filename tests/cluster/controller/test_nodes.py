@@ -9,7 +9,7 @@ import pytest
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
-from streamscale.cluster.controller import nodes
+from streamscale.cluster.controller import agent_health, allocations, nodes
 from streamscale.cluster.controller.election import Election, LeadershipLostError
 from streamscale.cluster.metadata.base import ABSENT_REVISION, MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
@@ -29,7 +29,7 @@ class RecordingProvider(NodeProvider):
         self.error = None
 
     async def start_node(self, node_id):
-        assert await self.metadata.list_entries(nodes.ALLOCATION_PREFIX + node_id)
+        assert await self.metadata.list_entries(allocations.ALLOCATION_PREFIX + node_id)
         self.running.add(node_id)
         if self.error:
             raise ProviderError(self.error)
@@ -220,7 +220,7 @@ async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(
     start_pool, monkeypatch, is_drained_by_user, expected_ids
 ):
     async with start_pool() as manager:
-        manager.record_partial_failures(["a"], time.time())
+        manager.health.record_partial_failures(["a"], time.time())
         assert [view.is_terminating for view in manager.get_views()] == [True]
         if is_drained_by_user:
             await manager.drain_node("a")
@@ -228,8 +228,8 @@ async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(
         await wait_until_async(lambda: not get_states(manager))
         manager.request_nodes(3, (), time.time())
         assert (list(manager.nodes), manager.get_cluster_settings().max_nodes) == (["y", "z"], 2)
-        monkeypatch.setattr(nodes, "PARTIAL_FAILURE_TIMEOUT_S", -1)
-        manager.record_partial_failures(["a"], time.time())
+        monkeypatch.setattr(agent_health, "PARTIAL_FAILURE_TIMEOUT_S", -1)
+        manager.health.record_partial_failures(["a"], time.time())
         manager.request_nodes(1, (), time.time())
         assert list(manager.nodes) == expected_ids
 
@@ -237,7 +237,7 @@ async def test_agent_with_a_partial_failure_is_drained_and_chosen_last(
 async def test_slow_node_is_not_replaced_by_an_agent_that_was_slow_itself(start_pool):
     async with start_pool() as manager:
         for node_id, can_replace in (("y", True), ("z", False)):
-            manager.record_unhealthy_nodes([node_id], time.time())
+            manager.health.record_unhealthy_nodes([node_id], time.time())
             assert manager.get_cluster_settings().can_replace_nodes == can_replace
 
 

@@ -63,7 +63,7 @@ class AutoscalingDriver:
 
     def get_node_speed(self, node_id: str) -> float:
         """Return 1 for the median node in use, and 0 for one that cannot reach the store or a peer."""
-        return 0.0 if self._nodes.has_partial_failure(node_id) else self.loop.get_node_speed(node_id)
+        return 0.0 if self._nodes.health.has_partial_failure(node_id) else self.loop.get_node_speed(node_id)
 
     def remove_job(self, name: str) -> None:
         self.loop.remove_job(name)
@@ -100,7 +100,7 @@ class AutoscalingDriver:
             if not self._is_view_current(job, now_s):
                 self._update_view(job, now_s)
             if job.summary and job.summary.failed_nodes:
-                self._nodes.record_partial_failures(job.summary.failed_nodes, now_s)
+                self._nodes.health.record_partial_failures(job.summary.failed_nodes, now_s)
             metrics = job.consume_metrics()
             if not job.awaits_first_metrics(now_s):
                 self.loop.evaluate_job(job.name, metrics, now_s)
@@ -142,7 +142,7 @@ class AutoscalingDriver:
             self._withdraw_request(self._table.jobs[name])
         self._log_speed_changes()
         slow_node_ids = [key for key in plan.released_node_ids if self.loop.get_node_speed(key) < SLOW_NODE_SPEED]
-        self._nodes.record_unhealthy_nodes(slow_node_ids, now_s)
+        self._nodes.health.record_unhealthy_nodes(slow_node_ids, now_s)
         self._nodes.release_nodes(set(plan.released_node_ids) - used_node_ids)
         self._nodes.request_nodes(plan.node_request_count, used_node_ids, now_s)
         for name, traceback in (plan.errors | self._errors).items():

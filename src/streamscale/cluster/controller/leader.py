@@ -202,7 +202,7 @@ class Leader:
             await asyncio.sleep(EXPIRY_INTERVAL_S)
             now_s = time.time()
             self.external.remove_expired_jobs(now_s)
-            await self.nodes.prune_ledger(now_s)
+            await self.nodes.allocations.prune_ledger(now_s)
             # A manual rescale takes precedence over the policy, so one that cannot be placed must not stay.
             waiting = {
                 (job.name, job.revision): job.record

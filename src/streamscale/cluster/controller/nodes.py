@@ -4,19 +4,17 @@ import asyncio
 import time
 from collections.abc import Collection
 from contextlib import suppress
-from dataclasses import dataclass
-from typing import Literal
 
-import msgspec
 import structlog
-from msgspec.structs import replace
 
 from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.agent.release import cancel_release, request_release
 from streamscale.cluster.api import NodeLedgerEntry
 from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
+from streamscale.cluster.controller.agent_health import AgentHealth
+from streamscale.cluster.controller.allocations import Allocation, AllocationStore, HeldNode
 from streamscale.cluster.controller.election import Term
-from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataUnavailableError
+from streamscale.cluster.metadata.base import Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
 from streamscale.cluster.records import NODE_PREFIX, NodeRecord, build_node_capacity, decode_record
@@ -26,16 +24,10 @@ from streamscale.errors import NotFoundError
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.transport.credentials import Credentials
 
-ALLOCATION_PREFIX = "controller/allocations/"
 # A node whose agent has been unregistered for this long is stopped, once no job is placed on it.
 LOST_NODE_TIMEOUT_S = 30.0
 # Longer than the lease of an agent's registration, which outlives a failed node.
 SUSPICION_TIMEOUT_S = 8.0
-# A node is drained, and an idle agent is not requested, for this long after a coordinator reports its partial failure.
-PARTIAL_FAILURE_TIMEOUT_S = 15.0
-# A slow node is not replaced by a pool agent that was itself slow or failed within this time.
-UNHEALTHY_AGENT_TIMEOUT_S = 600.0
-LEDGER_RETENTION_S = 2 * 86400.0
 RELEASE_RETRY_DELAY_S = 0.5
 # A release that takes longer is waiting for an unreachable agent or for the provider.
 SLOW_RELEASE_S = 1.0
@@ -45,39 +37,6 @@ MAX_CONCURRENT_AGENT_REQUESTS = 64
 MAX_REQUEST_BACKOFF_S = 300.0  # curve time
 
 logger = structlog.get_logger()
-
-
-class Allocation(msgspec.Struct, frozen=True):
-    """One request for a node, until its release. Released allocations form the ledger."""
-
-    node_id: str
-    requested_at_s: float
-    state: Literal["starting", "ready", "releasing", "released"] = "starting"
-    is_draining: bool = False
-    released_at_s: float | None = None
-
-    @property
-    def key(self) -> str:
-        return f"{ALLOCATION_PREFIX}{self.node_id}/{self.requested_at_s:.6f}"
-
-
-@dataclass
-class HeldNode:
-    allocation: Allocation
-    revision: int = ABSENT_REVISION
-    operation: asyncio.Task[None] | None = None  # at most one write or side effect runs for a node
-    lost_since_s: float | None = None
-    suspected_until_s: float = 0.0
-    is_release_requested: bool = False
-    releasing_since_s: float | None = None
-
-    @property
-    def state(self) -> str:
-        if self.is_release_requested or self.allocation.state == "releasing":
-            return "releasing"
-        if self.lost_since_s is not None:
-            return "lost"
-        return "draining" if self.allocation.is_draining else self.allocation.state
 
 
 class NodeManager:
@@ -93,20 +52,18 @@ class NodeManager:
         self.provisioning_error = ""  # why the latest request failed, until a node becomes ready or none is needed
         self.mirror = PrefixMirror(term.metadata, NODE_PREFIX, self._accept_registration)
         self._config = config
-        self._term = term
         self._provider = provider
         self._credentials = credentials
         self._tasks = tasks
         self._agents: dict[str, NodeRecord] = {}
-        self._released: dict[str, HeldNode] = {}  # by allocation key, in order of release
+        self.health = AgentHealth(self._agents.keys())
+        self.allocations = AllocationStore(term)
         self._stopped_at_s: dict[str, float] = {}  # of released nodes whose agents are still registered
         self._request_permits = asyncio.Semaphore(MAX_CONCURRENT_AGENT_REQUESTS)
         self._is_growth_blocked = False
         self._used_node_ids: Collection[str] = ()
         self._failure_count = 0
         self._next_request_at_s = 0.0
-        self._unhealthy_at_s: dict[str, float] = {}  # by agent: when it was last released as slow, or reported failed
-        self._failed_until_s: dict[str, float] = {}  # by agent, whether it is a node or idle
         self._startup_delay_s = (
             config.provider.startup_delay_s if isinstance(config.provider, PoolProviderConfig) else 0.0
         )
@@ -116,9 +73,7 @@ class NodeManager:
     async def load_allocations(self) -> None:
         await self.mirror.start()
         self._tasks.create_task(self._provider.watch_nodes())
-        entries = await self._term.metadata.list_entries(ALLOCATION_PREFIX)
-        for entry in sorted(entries, key=lambda entry: entry.revision):
-            node = HeldNode(decode_record(entry.value, Allocation), entry.revision)
+        for node in await self.allocations.load_nodes():
             if node.allocation.state == "released":
                 self._record_release(node)
             else:
@@ -137,10 +92,7 @@ class NodeManager:
             idle_node_ids = self._list_idle_agents()
             next_node_id = next(iter(idle_node_ids or self._agents))
             max_nodes = min(max_nodes, max(1, len(idle_node_ids) + len(self._agents.keys() & self.nodes.keys())))
-            can_replace_nodes &= any(
-                time.time() - self._unhealthy_at_s.get(key, 0.0) > UNHEALTHY_AGENT_TIMEOUT_S
-                for key in self._agents.keys() - self._used_node_ids
-            )
+            can_replace_nodes &= any(map(self.health.is_healthy, self._agents.keys() - self._used_node_ids))
         return ClusterSettings(
             self.get_capacity(next_node_id),
             max_nodes,
@@ -162,18 +114,15 @@ class NodeManager:
                 node_id in self._agents and (node.allocation.state == "ready" or not self._provider.is_pool),
                 node.allocation.requested_at_s,
                 node.allocation.is_draining,
-                self.has_partial_failure(node_id) or (node_id in self._agents and self._agents[node_id].is_terminating),
+                self.health.has_partial_failure(node_id)
+                or (node_id in self._agents and self._agents[node_id].is_terminating),
             )
             for node_id, node in self.nodes.items()
             if node.state not in ("lost", "releasing")
         ]
 
     def get_ledger(self) -> list[NodeLedgerEntry]:
-        allocations = [node.allocation for node in (*self._released.values(), *self.nodes.values())]
-        return [
-            NodeLedgerEntry(node_id=item.node_id, requested_at_s=item.requested_at_s, released_at_s=item.released_at_s)
-            for item in sorted(allocations, key=lambda item: item.requested_at_s)
-        ]
+        return self.allocations.build_ledger(self.nodes.values())
 
     def request_nodes(self, count: int, used_node_ids: Collection[str], now_s: float) -> None:
         if now_s < self._next_request_at_s:
@@ -203,25 +152,13 @@ class NodeManager:
         for node_id in self.nodes.keys() & node_ids:
             self.nodes[node_id].suspected_until_s = now_s + SUSPICION_TIMEOUT_S
 
-    def record_partial_failures(self, node_ids: Collection[str], now_s: float) -> None:
-        """Drain and replace nodes that run, but cannot reach the store or a peer."""
-        self.record_unhealthy_nodes(node_ids, now_s)
-        self._failed_until_s.update(dict.fromkeys(self._agents.keys() & node_ids, now_s + PARTIAL_FAILURE_TIMEOUT_S))
-
-    def has_partial_failure(self, node_id: str) -> bool:
-        return time.time() < self._failed_until_s.get(node_id, 0.0)
-
-    def record_unhealthy_nodes(self, node_ids: Collection[str], now_s: float) -> None:
-        """Make their agents the last choice of a pool."""
-        self._unhealthy_at_s.update(dict.fromkeys(self._agents.keys() & node_ids, now_s))
-
     async def drain_node(self, node_id: str) -> None:
         """Have the control loop move everything off the node, and release it."""
         while (node := self.nodes.get(node_id)) and node.operation and not node.operation.done():
             await asyncio.wait([node.operation])
         if node is None:
             raise NotFoundError(f"the cluster holds no node {node_id!r}")
-        node.operation = self._tasks.create_task(self._save_allocation(node, is_draining=True))
+        node.operation = self._tasks.create_task(self.allocations.save_allocation(node, is_draining=True))
         await asyncio.shield(node.operation)
 
     def reconcile_nodes(self, used_node_ids: Collection[str], now_s: float) -> None:
@@ -264,22 +201,12 @@ class NodeManager:
                 node.operation = self._tasks.create_task(self._admit_node(node, self._agents[node_id]))
         for node_id in self._provider.select_nodes_to_drain(self._config.node_startup_s, now_s):
             if (held := self.nodes.get(node_id)) and (not held.operation or held.operation.done()):
-                held.operation = self._tasks.create_task(self._save_allocation(held, is_draining=True))
+                held.operation = self._tasks.create_task(self.allocations.save_allocation(held, is_draining=True))
         self._used_node_ids = used_node_ids
         self._is_growth_blocked = self._compute_is_growth_blocked(used_node_ids, now_s)
 
-    async def prune_ledger(self, now_s: float) -> None:
-        with suppress(MetadataUnavailableError):
-            for key, node in list(self._released.items()):
-                if now_s - (node.allocation.released_at_s or now_s) < LEDGER_RETENTION_S:
-                    return
-                await self._term.metadata.delete(key, node.revision)
-                del self._released[key]
-
     def _list_idle_agents(self) -> list[str]:
-        """Return the working agents that are not nodes. Those that were slow or failed come last, in that order."""
-        node_ids = (key for key in self._agents.keys() - self.nodes.keys() if not self.has_partial_failure(key))
-        return sorted(node_ids, key=lambda key: (self._unhealthy_at_s.get(key, 0.0), key))
+        return self.health.sort_by_preference(self._agents.keys() - self.nodes.keys())
 
     def _compute_is_growth_blocked(self, used_node_ids: Collection[str], now_s: float) -> bool:
         """Return whether the cluster is at its limit with unusable nodes, none of which is about to be replaced."""
@@ -293,7 +220,7 @@ class NodeManager:
         )
 
     async def _start_node(self, node: HeldNode) -> None:
-        await self._save_allocation(node)
+        await self.allocations.save_allocation(node)
         try:
             await self._provider.start_node(node.allocation.node_id)
         except (ProviderError, OSError) as error:
@@ -320,17 +247,17 @@ class NodeManager:
             if self._provider.is_pool:
                 async with self._request_permits:
                     await cancel_release(agent.address, self._credentials, agent.node_id)
-            await self._save_allocation(node, state="ready")
+            await self.allocations.save_allocation(node, state="ready")
 
     async def _release_node(self, node: HeldNode) -> None:
         node_id = node.allocation.node_id
-        await self._save_allocation(node, state="releasing")
+        await self.allocations.save_allocation(node, state="releasing")
         try:
             async with self._request_permits:
                 agent = self._agents.get(node_id)
                 has_workers = agent and not await request_release(agent.address, self._credentials, node_id)
             if has_workers:
-                await self._save_allocation(node, state="ready")
+                await self.allocations.save_allocation(node, state="ready")
                 node.is_release_requested, node.releasing_since_s = False, None
                 await asyncio.sleep(RELEASE_RETRY_DELAY_S)
                 return
@@ -345,11 +272,11 @@ class NodeManager:
             logger.error("cannot stop node", node_id=node_id, error=str(error))
             await asyncio.sleep(STOP_RETRY_DELAY_S)
             return
-        await self._save_allocation(node, state="released", released_at_s=time.time())
+        await self.allocations.save_allocation(node, state="released", released_at_s=time.time())
         self._record_release(self.nodes.pop(node_id))
 
     def _record_release(self, node: HeldNode) -> None:
-        self._released[node.allocation.key] = node
+        self.allocations.record_release(node)
         # A stopped agent stays registered until its lease expires. Only a later registration is a running agent.
         registration = self.mirror.entries.get(NODE_PREFIX + node.allocation.node_id)
         is_reusable = self._provider.is_pool and not node.allocation.is_draining
@@ -360,13 +287,6 @@ class NodeManager:
             elif agent:
                 self._drained_addresses[agent.node_id] = agent.address
 
-    async def _save_allocation(self, node: HeldNode, **changes: object) -> None:
-        allocation = replace(node.allocation, **changes)
-        if allocation != node.allocation or node.revision == ABSENT_REVISION:
-            node.revision = await self._term.put_record(allocation.key, node.revision, allocation)
-            node.allocation = allocation
-            logger.info("node state changed", node_id=allocation.node_id, state=allocation.state)
-
     def _accept_registration(self, key: str, entry: Entry | None) -> None:
         node_id = key.removeprefix(NODE_PREFIX)
         self._stopped_at_s.pop(node_id, None)
@@ -374,7 +294,6 @@ class NodeManager:
         if entry is None:
             self._agents.pop(node_id, None)
             self._drained_addresses.pop(node_id, None)
-            self._unhealthy_at_s.pop(node_id, None)
-            self._failed_until_s.pop(node_id, None)
+            self.health.remove_agent(node_id)
         elif (agent := decode_record(entry.value, NodeRecord)).address != self._drained_addresses.get(node_id):
             self._agents[node_id] = agent
