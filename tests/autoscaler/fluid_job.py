@@ -8,7 +8,10 @@ import msgspec
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.freshness_history import FreshnessHistory
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.autoscaler.risk import Risk
+from streamscale.autoscaler.saved_state import SavedState
 from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.control.time_compression import build_timing, compress_flink_rules
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
@@ -28,12 +31,7 @@ WINDOW_PIPELINE = JobGraph(
 )
 # At 10,000 events/s the groups of PIPELINE take 2, 7 and 2 slots.
 PIPELINE_COSTS_S = {"events": 10e-6, "parse": 190e-6, "sessions": 700e-6, "store": 400e-6}
-STEADY_PARALLELISM = {"events": 3, "sessions": 10, "store": 3}
-
-
-def build_settings(*arguments, **changes):
-    """Return settings with a stated utilization, so that the expected sizes are known."""
-    return JobSettings(*arguments, **{"target_utilization": 0.75} | changes)
+STEADY_PARALLELISM = {"events": 3, "sessions": 8, "store": 3}  # at the chosen utilization of 0.9
 
 
 @dataclass
@@ -41,9 +39,10 @@ class FluidJob:
     """Tests change the fields between calls of run_for."""
 
     graph: JobGraph = PIPELINE
-    settings: JobSettings = field(default_factory=build_settings)
+    settings: JobSettings = field(default_factory=JobSettings)
     environment: Environment = field(default_factory=lambda: Environment(build_timing(60)))
-    parallelism: dict = field(default_factory=lambda: dict(STEADY_PARALLELISM))
+    is_new: bool = False  # a new job starts at a lower utilization
+    parallelism: dict | None = None  # by default, the size of PIPELINE at the job's initial utilization
     rates: dict = field(default_factory=lambda: {"events": 10_000})  # numbers, or functions of the time
     costs_s: dict = field(default_factory=lambda: dict(PIPELINE_COSTS_S))
     selectivities: dict = field(default_factory=lambda: {"sessions": 0.5})
@@ -66,7 +65,10 @@ class FluidJob:
     def __post_init__(self):
         rules = compress_flink_rules(self.settings.flink_rules, DAY_S / self.environment.timing.day_s)
         self.settings = msgspec.structs.replace(self.settings, flink_rules=rules)
-        self.autoscaler = JobAutoscaler(self.graph, self.settings, self.environment)
+        state = SavedState(risk=Risk(freshness=FreshnessHistory(observed_s=0 if self.is_new else DAY_S)))
+        self.autoscaler = JobAutoscaler(self.graph, self.settings, self.environment, msgspec.json.encode(state))
+        utilization = self.autoscaler.get_headroom().target_utilization
+        self.parallelism = self.parallelism or STEADY_PARALLELISM | {"sessions": math.ceil(7 / utilization)}
         self.time_s = 0.0
         self.attempt = self.generation = 1
         self.backlogs = dict.fromkeys(self.graph.sources, 0.0)

@@ -7,7 +7,7 @@ from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.settings import Bounds, JobSettings, Period, Schedule, get_group_bounds, validate_settings
 from streamscale.control.time_compression import build_timing
 from streamscale.errors import InvalidInputError
-from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, FluidJob, build_settings
+from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, FluidJob
 
 
 def test_new_target_utilization_resizes_the_job():
@@ -17,15 +17,15 @@ def test_new_target_utilization_resizes_the_job():
 
 
 def test_longer_freshness_target_lets_a_backlog_drain_without_a_rescale():
-    job = FluidJob(settings=build_settings(freshness_target_s=60)).run_for(20)
+    job = FluidJob(settings=JobSettings(freshness_target_s=60)).run_for(20)
     job.backlogs = {"events": 600_000}
     assert job.run_for(200).rescales == []
 
 
 def test_new_bounds_apply_to_a_paused_job():
     job = FluidJob().run_for(20)
-    job.update_settings(paused=True, bounds={"parse": Bounds(min_parallelism=5), "sessions": Bounds(max_parallelism=8)})
-    assert job.run_for(60).parallelism == {"events": 5, "sessions": 8, "store": 3}
+    job.update_settings(paused=True, bounds={"parse": Bounds(min_parallelism=5), "sessions": Bounds(max_parallelism=7)})
+    assert job.run_for(60).parallelism == {"events": 5, "sessions": 7, "store": 3}
     job.update_settings(paused=False)
     assert len(job.run_for(60).rescales) == 1
     assert [group.constraint for group in job.decision.groups.values()] == [
@@ -37,52 +37,52 @@ def test_new_bounds_apply_to_a_paused_job():
 
 @pytest.mark.parametrize("rate", [10_000, 30_000])
 def test_slot_quota_limits_the_reservation(rate):
-    job = FluidJob(settings=build_settings(slot_quota=13), rates={"events": rate}, noise=0.03).run_for(300)
-    assert sum(group.reserved_slots for group in job.decision.groups.values()) <= 13
+    job = FluidJob(settings=JobSettings(slot_quota=12), rates={"events": rate}, noise=0.03).run_for(300)
+    assert sum(group.reserved_slots for group in job.decision.groups.values()) <= 12
     assert (job.decision.action, job.decision.refusal, len(job.rescales)) == ("refuse", "slot_quota", 1)
 
 
 def test_schedule_has_capacity_ready_at_its_start():
     schedule = Schedule(start_s=200, end_s=300, source="events", min_rate=30_000)
     job = FluidJob(
-        settings=build_settings(schedules=(schedule,)), environment=Environment(build_timing(60), node_startup_s=20)
+        settings=JobSettings(schedules=(schedule,)), environment=Environment(build_timing(60), node_startup_s=20)
     )
     assert job.run_for(120).rescales == []
-    assert job.run_for(80).parallelism["sessions"] == 28
+    assert job.run_for(80).parallelism["sessions"] == 24
     group = job.run_for(95).decision.groups["sessions"]
-    assert (group.constraint, group.reserved_slots) == ("schedule", pytest.approx(28))
+    assert (group.constraint, group.reserved_slots) == ("schedule", pytest.approx(21 / 0.9))
     assert job.run_for(30).parallelism == STEADY_PARALLELISM
 
 
 def test_period_without_scale_down_defers_only_reductions():
     job = FluidJob(
-        settings=build_settings(no_scale_down_periods=(Period(start_s=0, end_s=200),)), rates={"events": 20_000}
+        settings=JobSettings(no_scale_down_periods=(Period(start_s=0, end_s=200),)), rates={"events": 20_000}
     )
     job.run_for(50).rates = {"events": 2000}
-    assert job.run_for(140).get_history("sessions") == [19]
+    assert job.run_for(140).get_history("sessions") == [16]
     assert job.decision.deferral == "no_scale_down_period"
     assert job.run_for(30).parallelism["sessions"] == 2
 
 
 @pytest.mark.parametrize("changes", [{"paused": True}, {"policy": "static"}, {"advisory": True}])
 def test_job_is_not_rescaled_until_autoscaling_resumes(changes):
-    job = FluidJob(settings=build_settings(**changes), rates={"events": 2000}).run_for(60)
+    job = FluidJob(settings=JobSettings(**changes), rates={"events": 2000}).run_for(60)
     assert job.rescales == []
     job.update_settings(paused=False, policy="default", advisory=False)
     assert job.run_for(30).parallelism["sessions"] == 2
 
 
 def test_advisory_mode_recommends():
-    decision = FluidJob(settings=build_settings(advisory=True), rates={"events": 2000}).run_for(60).decision
+    decision = FluidJob(settings=JobSettings(advisory=True), rates={"events": 2000}).run_for(60).decision
     group = decision.groups["sessions"]
-    assert (decision.action, group.parallelism, group.recommended_parallelism) == ("recommend", 10, 2)
+    assert (decision.action, group.parallelism, group.recommended_parallelism) == ("recommend", 8, 2)
 
 
 def test_whole_job_policy_uses_one_parallelism():
-    job = FluidJob(settings=build_settings("whole-job")).run_for(60)
-    assert set(job.parallelism.values()) == {10}
+    job = FluidJob(settings=JobSettings("whole-job")).run_for(60)
+    assert set(job.parallelism.values()) == {8}
     job.rates = {"events": 5000}
-    assert set(job.run_for(60).parallelism.values()) == {5}
+    assert set(job.run_for(60).parallelism.values()) == {4}
 
 
 def test_growing_state_adds_subtasks():

@@ -7,7 +7,7 @@ def measure_scale_down_delays_s(low_duration_s):
     job, delays_s = FluidJob(environment=Environment(node_startup_s=15), step_s=20).run_for(1000), []
     for _ in range(3):
         job.rates, start_s = {"events": 7000}, job.time_s
-        while job.run_for(20).parallelism["sessions"] >= 10:
+        while job.run_for(20).parallelism["sessions"] >= 8:
             assert job.time_s < start_s + 3600
         delays_s.append(job.time_s - start_s)
         job.run_for(low_duration_s).rates = {"events": 10_000}

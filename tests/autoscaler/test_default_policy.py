@@ -2,6 +2,7 @@ import math
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Environment
@@ -14,13 +15,12 @@ from tests.autoscaler.fluid_job import (
     STEADY_PARALLELISM,
     WINDOW_PIPELINE,
     FluidJob,
-    build_settings,
     get_daily_factor,
 )
 
 
 @pytest.mark.parametrize("time_scale", [1, 240])
-@pytest.mark.parametrize(("rate", "expected"), [(20_000, 19), (13_500, 13), (5000, 5), (700, 1)])
+@pytest.mark.parametrize(("rate", "expected"), [(20_000, 16), (13_500, 11), (5000, 4), (700, 1)])
 def test_linear_job_converges_in_one_rescale(time_scale, rate, expected):
     job = FluidJob(environment=Environment(build_timing(time_scale))).run_for(200)
     job.rates = {"events": rate}
@@ -31,23 +31,27 @@ def test_linear_job_converges_in_one_rescale(time_scale, rate, expected):
 @pytest.mark.parametrize("initial_parallelism", [4, 20, 200])
 def test_sublinear_job_converges_in_three_rescales(exponent, initial_parallelism):
     job = FluidJob(cost_exponents={"sessions": exponent})
-    job.costs_s["sessions"] = 0.75 * 39.5 ** (1 - exponent) / 10_000
+    job.costs_s["sessions"] = 0.9 * 39.5 ** (1 - exponent) / 10_000
     job.parallelism["sessions"] = initial_parallelism
     job.run_for(400)
     assert len(job.rescales) <= 3
-    assert job.decision.groups["sessions"].utilization == pytest.approx(0.75, abs=0.08)
+    assert job.decision.groups["sessions"].utilization == pytest.approx(0.9, abs=0.08)
 
 
 def test_fixed_cost_is_separated_from_the_cost_per_record():
     job = FluidJob(fixed_loads={"sessions": 0.1}, rates={"events": 20}, parallelism=dict.fromkeys(PIPELINE.groups, 1))
     job.run_for(30).rates = {"events": 100}
     job.run_for(30).rates = {"events": 10_000}
-    assert job.run_for(200).parallelism["sessions"] == 11
+    assert job.run_for(200).parallelism["sessions"] == 9
     assert len(job.rescales) <= 2
 
 
 def test_mean_utilization_over_a_day_is_near_the_target():
-    job = FluidJob(environment=Environment(build_timing(240), node_startup_s=0.5), noise=0.03)
+    job = FluidJob(
+        settings=JobSettings(target_utilization=0.75),
+        environment=Environment(build_timing(240), node_startup_s=0.5),
+        noise=0.03,
+    )
     job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(240 * time_s)}
     job.parallelism = {"events": 27, "sessions": 94, "store": 27}
     utilizations = [job.run_for(1).decision.groups["sessions"].utilization for _ in range(365)][5:]
@@ -57,7 +61,9 @@ def test_mean_utilization_over_a_day_is_near_the_target():
 
 
 def test_trend_starts_nodes_before_they_are_needed():
-    job = FluidJob(environment=Environment(node_startup_s=180), noise=0.03)
+    job = FluidJob(
+        settings=JobSettings(target_utilization=0.75), environment=Environment(node_startup_s=180), noise=0.03
+    )
     job.rates = {"events": lambda time_s: 10_000 * (1 + min(max(time_s - 600, 0) / 600, 1))}
     job.run_for(3600)
     assert job.max_lag_s < 1
@@ -65,21 +71,29 @@ def test_trend_starts_nodes_before_they_are_needed():
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_rate_that_doubles_every_15_seconds_causes_no_lag(seed):
-    job = FluidJob(environment=Environment(build_timing(480), node_startup_s=0.25), noise=0.03, seed=seed)
+@pytest.mark.parametrize(("utilization", "max_lag_s"), [(0.75, 0.3), (None, 2.5)])
+def test_rate_that_doubles_every_15_seconds_causes_no_lag(seed, utilization, max_lag_s):
+    job = FluidJob(
+        settings=JobSettings(target_utilization=utilization),
+        environment=Environment(build_timing(480), node_startup_s=0.25),
+        noise=0.03,
+        seed=seed,
+    )
     job.rates = {"events": lambda time_s: 10_000 + 60_000 * math.exp(-(((time_s - 90) / 25) ** 2))}
-    assert job.run_for(100).max_lag_s < 0.3
+    assert job.run_for(100).max_lag_s < max_lag_s
 
 
 def test_whole_job_policy_gives_every_group_the_same_size_in_each_rescale():
-    job = FluidJob(settings=build_settings("whole-job"), environment=Environment(build_timing(240)), noise=0.03)
+    job = FluidJob(settings=JobSettings("whole-job"), environment=Environment(build_timing(240)), noise=0.03)
     job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(240 * time_s)}
     job.parallelism = {"events": 27, "sessions": 100, "store": 27}
     assert {len(set(parallelism.values())) for _, parallelism in job.run_for(360).rescales} == {1}
 
 
 def test_steep_fall_is_followed_within_minutes():
-    job = FluidJob(environment=Environment(node_startup_s=60), noise=0.03)
+    job = FluidJob(
+        settings=JobSettings(target_utilization=0.75), environment=Environment(node_startup_s=60), noise=0.03
+    )
     job.rates = {"events": lambda time_s: 10_000 - 8000 * min(max(time_s - 600, 0) / 300, 1)}
     assert job.run_for(670).decision.reason == "A scale-down waits for the arrival rate to settle."
     decision = job.run_for(50).decision
@@ -111,7 +125,9 @@ def test_daily_pattern_is_ignored_on_a_different_day():
 
 
 def test_small_backlog_drains_without_a_rescale():
-    job = FluidJob().run_for(20)
+    job = FluidJob(
+        settings=JobSettings(target_utilization=0.75),
+    ).run_for(20)
     job.backlogs = {"events": 80_000}
     job.run_for(60)
     assert (job.rescales, job.backlogs) == ([], {"events": 0})
@@ -125,7 +141,7 @@ def test_backlog_appended_at_once_does_not_count_as_demand(burst_duration_s):
 
 
 def test_arrivals_in_regular_batches_are_sized_by_their_mean():
-    job = FluidJob(settings=build_settings(freshness_target_s=30), environment=Environment())
+    job = FluidJob(settings=JobSettings(freshness_target_s=30), environment=Environment())
     job.rates = {"events": lambda time_s: 0 if time_s % 10 else 100_000}
     job.run_for(3000)
     assert job.decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.1)
@@ -133,7 +149,7 @@ def test_arrivals_in_regular_batches_are_sized_by_their_mean():
 
 
 def test_pending_scale_up_follows_only_a_large_rise():
-    job, sizes = FluidJob(is_applying=False).run_for(20), []
+    job, sizes = FluidJob(settings=JobSettings(target_utilization=0.75), is_applying=False).run_for(20), []
     for rate in (50_000, 52_000, 55_000, 48_000, 70_000):
         job.rates, job.gauges = {"events": rate}, {"events": {"backlog": 0}}
         sizes.append(job.run_for(60).decision.groups["sessions"].parallelism)
@@ -144,14 +160,16 @@ def test_drain_capacity_is_reported_apart_from_the_steady_need():
     job = FluidJob().run_for(20)
     job.backlogs = {"events": 600_000}
     group = job.run_for(1).decision.groups["sessions"]
-    assert (group.constraint, group.steady_parallelism) == ("backlog", 10)
-    assert group.reserved_slots - group.drain_slots == pytest.approx(7 / 0.75)
+    assert (group.constraint, group.steady_parallelism) == ("backlog", 8)
+    assert group.reserved_slots - group.drain_slots == pytest.approx(7 / 0.9)
 
 
 @pytest.mark.parametrize("start_s", [1, 2, 3, 4, 5, 8, 30])
 def test_job_whose_input_starts_late_keeps_its_size_and_reservations(start_s):
     job = FluidJob(
-        environment=Environment(build_timing(240)), rates={"events": lambda time_s: 10_000 * (time_s > start_s)}
+        is_new=True,
+        environment=Environment(replace(build_timing(240), evidence_s=10_800)),
+        rates={"events": lambda time_s: 10_000 * (time_s > start_s)},
     )
     decisions = [job.run_for(1).decision for _ in range(60)]
     assert job.rescales == []
@@ -163,7 +181,7 @@ def test_job_that_never_has_input_is_scaled_down():
 
 
 def test_unconfirmed_rise_cancels_a_scale_down():
-    job = FluidJob(settings=build_settings(advisory=True), rates={"events": 1000})
+    job = FluidJob(settings=JobSettings(advisory=True), rates={"events": 1000})
     assert job.run_for(30).decision.action == "recommend"
     job.rates = {"events": 10_000}
     assert job.run_for(1).decision.action == "hold"
@@ -186,7 +204,7 @@ def test_external_limit_is_found_probed_and_released(waiting_share):
     assert job.get_explanations()["store"].detail == "throughput is limited to 2,000 records/s"
     rescale_count = len(job.rescales)
     assert job.run_for(100).get_history("store")[rescale_count:] == [5, 3]
-    assert min(job.get_history("sessions")) >= 10
+    assert min(job.get_history("sessions")) >= 8
     job.max_rates = {}
     job.run_for(200)
     assert (job.parallelism, job.backlogs) == (STEADY_PARALLELISM, {"events": 0})
@@ -211,7 +229,7 @@ def test_stalled_job_is_not_scaled_up():
 
 
 def test_stall_that_spans_two_long_intervals_is_not_a_change_of_cost():
-    job = FluidJob(environment=Environment(), settings=build_settings(freshness_target_s=60), step_s=10).run_for(300)
+    job = FluidJob(environment=Environment(), settings=JobSettings(freshness_target_s=60), step_s=10).run_for(300)
     job.costs_s["sessions"] *= 2
     job.backlogs = {"events": 200_000}
     job.run_for(20).costs_s["sessions"] /= 2
@@ -226,16 +244,24 @@ def test_arrival_counter_that_is_read_late_is_not_a_step():
 
 def test_group_that_waits_for_a_core_gets_another_subtask():
     job = FluidJob(
-        rates={"events": 3500}, parallelism={"events": 1, "sessions": 4, "store": 2}, core_shares={"events": 0.6}
+        settings=JobSettings(target_utilization=0.75),
+        rates={"events": 3500},
+        parallelism={"events": 1, "sessions": 4, "store": 2},
+        core_shares={"events": 0.6},
     )
     assert job.run_for(30).parallelism["events"] == 2
     assert job.max_lag_s < 2
 
 
-def test_wide_group_that_waits_for_cores_is_sized_by_its_throughput():
+def test_wide_group_that_waits_for_cores_grows_by_a_tenth():
     parallelism = {"events": 100, "sessions": 400, "store": 100}
-    job = FluidJob(rates={"events": 370_000}, parallelism=parallelism, core_shares={"events": 0.68}).run_for(40)
-    assert set(job.get_history("events")) - {100, 99} == {147}
+    job = FluidJob(
+        settings=JobSettings(target_utilization=0.75),
+        rates={"events": 370_000},
+        parallelism=parallelism,
+        core_shares={"events": 0.68},
+    ).run_for(40)
+    assert set(job.get_history("events")) - {100, 99} == {110}
 
 
 def test_short_shortfalls_of_consecutive_attempts_cause_no_scale_up():
@@ -252,7 +278,7 @@ def test_short_shortfalls_of_consecutive_attempts_cause_no_scale_up():
 def test_slower_sink_gets_more_subtasks_and_other_groups_keep_theirs():
     job = FluidJob(noise=0.03).run_for(20)
     job.costs_s["store"] = 1000e-6
-    assert [parallelism for _, parallelism in job.run_for(200).rescales] == [STEADY_PARALLELISM | {"store": 7}]
+    assert [parallelism for _, parallelism in job.run_for(200).rescales] == [STEADY_PARALLELISM | {"store": 6}]
 
 
 @pytest.mark.parametrize("graph", [WINDOW_PIPELINE, PIPELINE], ids=["window", "keyed"])
@@ -285,8 +311,8 @@ def test_periodic_bursts_do_not_cause_a_rescale_each():
 
 def test_skew_that_cannot_be_rebalanced_is_sized_for():
     environment = Environment(build_timing(60), max_busy_fraction=0.98, can_rebalance=False)
-    job = FluidJob(environment=environment, busiest_shares={"sessions": 0.14})
-    assert job.run_for(30).get_history("sessions") == [12]
+    job = FluidJob(environment=environment, busiest_shares={"sessions": 0.16})
+    assert job.run_for(30).get_history("sessions") == [10]
     assert job.rebalance_count == 0
 
 
@@ -302,8 +328,10 @@ def test_partial_edge_carries_its_measured_share():
 def test_explanation_names_rates_and_the_forward_group():
     rows = FluidJob().run_for(20).get_explanations()
     sessions = rows["sessions"]
-    assert (sessions.demand_rate, sessions.true_rate, sessions.utilization) == pytest.approx((10_000, 1 / 700e-6, 0.7))
-    assert (sessions.current_parallelism, sessions.recommended_parallelism, sessions.constraint) == (10, 10, "demand")
+    assert (sessions.demand_rate, sessions.true_rate, sessions.utilization) == pytest.approx(
+        (10_000, 1 / 700e-6, 0.875)
+    )
+    assert (sessions.current_parallelism, sessions.recommended_parallelism, sessions.constraint) == (8, 8, "demand")
     assert (rows["events"].constraint, rows["events"].detail) == ("forward_group", "shares subtasks with parse")
 
 

@@ -12,7 +12,7 @@ from tests.autoscaler.fluid_job import FluidJob
 
 
 def create_job(**fields):
-    return FluidJob(**{"settings": JobSettings(), "environment": Environment()} | fields)
+    return FluidJob(**{"is_new": True, "environment": Environment()} | fields)
 
 
 def list_loads(job, duration_s):

@@ -20,7 +20,6 @@ from tests.autoscaler.fluid_job import (
     STEADY_PARALLELISM,
     WINDOW_PIPELINE,
     FluidJob,
-    build_settings,
     get_daily_factor,
 )
 
@@ -93,20 +92,16 @@ def test_sample_of_an_older_generation_is_ignored():
 
 @pytest.mark.parametrize("policy", ["default", "flink-rules"])
 def test_operator_without_records_or_busy_time(policy):
-    job = FluidJob(settings=build_settings(policy), selectivities={"sessions": 0}, rates={"events": 20_000}).run_for(
-        600
-    )
+    job = FluidJob(settings=JobSettings(policy), selectivities={"sessions": 0}, rates={"events": 20_000}).run_for(600)
     assert job.parallelism["store"] <= 2
-    assert job.parallelism["sessions"] >= 19
+    assert job.parallelism["sessions"] >= 16
     assert all(math.isfinite(group.reserved_slots) for group in job.decision.groups.values())
     assert job.get_explanations()["store"].true_rate is None
 
 
 def test_window_burst_is_averaged_over_whole_windows():
     # Each firing is 5 s of work for each of the three store subtasks.
-    job = FluidJob(WINDOW_PIPELINE, build_settings(freshness_target_s=60), windows={"sessions": (30, 37_500)}).run_for(
-        600
-    )
+    job = FluidJob(WINDOW_PIPELINE, JobSettings(freshness_target_s=60), windows={"sessions": (30, 37_500)}).run_for(600)
     assert job.get_history("store") == [1]
     assert job.decision.groups["store"].load_slots == pytest.approx(0.5, rel=0.02)
 
@@ -124,7 +119,7 @@ def test_key_that_fills_a_subtask_is_reported_and_adds_no_subtasks():
     row = job.get_explanations()["sessions"]
     assert (row.constraint, job.rebalance_count) == ("hot_key", 0)
     assert "viewer-7" in row.detail
-    assert job.get_history("sessions") == [7]
+    assert job.get_history("sessions") == [6]
 
 
 def test_backlog_in_one_partition_is_named_and_causes_no_scale_up():
@@ -180,7 +175,7 @@ def test_noise_causes_no_second_scale_up_while_a_small_job_catches_up(lag_s):
 def test_source_that_waits_for_fetches_is_sized_by_its_throughput():
     job = FluidJob(fetch_rates={"events": 2000}).run_for(300)
     assert job.backlogs["events"] == 0
-    assert job.parallelism["events"] == 7
+    assert job.parallelism["events"] == 6
 
 
 def test_full_cluster_serves_the_bottleneck_first():
@@ -228,7 +223,7 @@ def test_metrics_of_2000_subtasks_merge_into_one_record():
 def test_rescale_cost_limits_the_rescales_per_day():
     def count_rescales(pause_s):
         environment = Environment(rescale_duration_s=pause_s + 3, rescale_pause_s=pause_s)
-        job = FluidJob(environment=environment, noise=0.03, step_s=20)
+        job = FluidJob(settings=JobSettings(target_utilization=0.75), environment=environment, noise=0.03, step_s=20)
         job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(time_s)}
         job.parallelism = {"events": 27, "sessions": 94, "store": 27}
         return len(job.run_for(86400).rescales)

@@ -21,6 +21,15 @@ def test_version_1_opens_although_its_lag_was_infinite():
     assert job.run_for(20).parallelism["sessions"] == 19
 
 
+def test_version_2_keeps_its_hold_until_the_next_spike_renews_it():
+    saved_state = Path(__file__).with_name("saved_state_version_2.json").read_bytes()
+    job = FluidJob(environment=Environment(node_startup_s=90), is_new=True, step_s=5)
+    job.time_s, job.autoscaler = 3500, JobAutoscaler(job.graph, job.settings, job.environment, saved_state)
+    job.rates = {"events": lambda time_s: 10_000 if time_s % 300 < 60 else 1000}
+    assert decode_state(saved_state).risk.freshness.observed_s == pytest.approx(3500, abs=10)
+    assert (job.run_for(3000).max_lag_s, job.rescales) == (0, [])
+
+
 def test_backlog_after_a_long_idle_period_can_be_saved():
     job = FluidJob(environment=Environment(), step_s=10).run_for(60)
     job.rates = {"events": 0}
@@ -34,4 +43,4 @@ def test_failover_keeps_the_headroom_and_the_firings():
     job.rescales.clear()
     job.fail_over()
     assert job.run_for(100).rescales == []
-    assert job.decision.headroom.target_utilization >= 0.89
+    assert job.decision.headroom.target_utilization == 0.9

@@ -6,19 +6,19 @@ import pytest
 
 from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.settings import Bounds, JobSettings, Schedule
-from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob, build_settings
+from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob
 
 SLOW_NODES = Environment(node_startup_s=90)
 
 
 def test_rise_of_8_percent_a_minute_causes_no_lag():
-    job = FluidJob(settings=JobSettings(), environment=SLOW_NODES, noise=0.05, step_s=5)
+    job = FluidJob(environment=SLOW_NODES, noise=0.05, step_s=5)
     job.rates = {"events": lambda time_s: 10_000 * 1.08 ** (min(max(time_s - 600, 0), 900) / 60)}
     assert job.run_for(1800).max_lag_s < 2.5
 
 
 def test_bursts_that_recur_faster_than_nodes_start_keep_their_capacity():
-    job = FluidJob(settings=JobSettings(), environment=SLOW_NODES, noise=0.03, step_s=5)
+    job = FluidJob(environment=SLOW_NODES, noise=0.03, step_s=5)
     job.rates = {"events": lambda time_s: 10_000 if time_s % 300 < 60 else 1000}
     job.run_for(590).max_lag_s = 0
     assert job.run_for(1800).max_lag_s < 1
@@ -40,7 +40,7 @@ def test_traffic_that_fades_out_finds_its_capacity_when_it_returns(fixed_load, f
     job.rates = {
         "events": lambda time_s: 10_000 * min(max(1 - (time_s - 600) / fade_s, 0.005, (time_s - 3600) / 60), 1)
     }
-    assert 10 <= job.run_for(3600).parallelism["sessions"] <= 13
+    assert 8 <= job.run_for(3600).parallelism["sessions"] <= 11
     assert job.run_for(300).max_lag_s < 1
 
 
@@ -64,11 +64,11 @@ def test_announced_load_reserves_nothing_in_the_current_placement():
     job = FluidJob(is_applying=False).run_for(20)
     job.update_settings(schedules=(Schedule(start_s=30, end_s=90, source="events", min_rate=30_000),))
     group = job.run_for(5).decision.groups["sessions"]
-    assert (group.get_current_slots(), group.reserved_slots) == pytest.approx((7 / 0.75, 28))
+    assert (group.get_current_slots(), group.reserved_slots) == pytest.approx((7 / 0.9, 21 / 0.9))
 
 
 def test_stages_around_a_bounded_bottleneck_are_sized_for_what_it_passes():
-    job = FluidJob(settings=build_settings(bounds={"sessions": Bounds(max_parallelism=7)}), rates={"events": 50_000})
+    job = FluidJob(settings=JobSettings(bounds={"sessions": Bounds(max_parallelism=7)}), rates={"events": 50_000})
     assert job.run_for(120).parallelism == {"events": 3, "sessions": 7, "store": 3}
     assert job.decision.groups["sessions"].constraint == "max_parallelism"
 
@@ -82,12 +82,41 @@ def test_cost_that_rises_just_after_a_scale_up_is_no_external_limit(delay_s):
     job.run_for(delay_s).costs_s["store"] *= 3
     while job.run_for(1).backlogs["events"]:
         assert job.time_s < 200
-    # The load needs 24 subtasks. Those beyond that only drain the backlog.
-    history = [min(count, 24) for count in job.run_for(60).get_history("store")]
-    assert (history, history[-1]) == (sorted(history), 24)
+    # The load needs 20 subtasks. Those beyond that only drain the backlog.
+    history = [min(count, 20) for count in job.run_for(60).get_history("store")]
+    assert (history, history[-1]) == (sorted(history), 20)
 
 
 def test_small_steady_job_still_reacts_at_once():
     job = FluidJob(environment=Environment(), rates={"events": 100}, parallelism=dict.fromkeys(PIPELINE.groups, 1))
     job.run_for(200).rates = {"events": 10_000}
     assert job.run_for(8).parallelism["sessions"] >= 10
+
+
+def test_hold_names_its_incident_and_ends_at_its_expiry_time():
+    job = FluidJob(environment=SLOW_NODES, step_s=5).run_for(3000)
+    job.rates = {"events": lambda time_s: 20_000 if time_s % 900 < 60 and time_s < 5000 else 10_000}
+    job.run_for(1800).fail_over()
+    [hold] = job.run_for(20).autoscaler.list_holds("orders")
+    assert (hold.job, hold.location, hold.incident) == ("orders", "job", "spike")
+    assert (hold.incident_time_s, hold.slots) == pytest.approx((4500, 11 / 0.9), rel=0.03)
+    assert job.run_for(hold.expiry_time_s - job.time_s - 10).parallelism["sessions"] == 16
+    assert (job.run_for(120).parallelism, job.autoscaler.list_holds("orders")) == (STEADY_PARALLELISM, [])
+
+
+@pytest.mark.parametrize(("rate", "cost_factor", "has_spike"), [(30_000, 1, True), (10_000, 3, False)])
+def test_only_arrivals_are_reported_to_the_spare_pool(rate, cost_factor, has_spike):
+    job = FluidJob(environment=SLOW_NODES, step_s=5)
+    assert not any(job.run_for(5).decision.spike for _ in range(30))
+    job.rates = {"events": rate}
+    job.costs_s["sessions"] *= cost_factor
+    assert bool(job.run_for(60).decision.spike) == has_spike
+    assert job.run_for(90).decision.spike is None
+
+
+@pytest.mark.parametrize("factor", [10, 50])
+def test_single_burst_is_not_expected_on_the_next_day(factor):
+    job = FluidJob(environment=SLOW_NODES, step_s=30)
+    job.rates = {"events": lambda time_s: 10_000 * (factor if 20_000 < time_s <= 20_090 else 1)}
+    job.run_for(30_000).rescales.clear()
+    assert job.run_for(86_400).rescales == []

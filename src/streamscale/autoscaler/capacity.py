@@ -3,16 +3,19 @@
 import math
 
 import msgspec
+from msgspec.structs import replace
 
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.estimate import Estimate
-from streamscale.autoscaler.groups import GroupEstimate
+from streamscale.autoscaler.groups import GroupEstimate, Saturation
 from streamscale.autoscaler.samples import Observation
 
 ROUNDING_TOLERANCE = 1e-3
 # More skew than this stems from a key whose load is not reported, which subtasks cannot divide.
 MAX_SKEW = 1.5
+# More subtasks may not end a wait that busy time omits, so one rescale adds at most this fraction for it.
+MAX_SATURATION_STEP = 0.1
 
 
 class GroupCapacity(msgspec.Struct, frozen=True):
@@ -57,6 +60,10 @@ class GroupCapacity(msgspec.Struct, frozen=True):
         parallelism = max(int(measured * math.pow(ratio, 1 / (1 - self.estimate.contention.exponent))), 1)
         while parallelism <= self.maximum and self.predict_utilization(load, parallelism) > limit:
             parallelism += 1
+        if (saturation := self.estimate.saturation).busy_fraction < 1:
+            unsaturated = replace(self, estimate=replace(self.estimate, saturation=Saturation()))
+            step = math.ceil(MAX_SATURATION_STEP * saturation.parallelism)
+            return min(parallelism, max(unsaturated.find_parallelism(load), saturation.parallelism + step))
         return parallelism
 
     def get_max_load(self) -> float:

@@ -228,7 +228,7 @@ def _update_groups(
             contention = contention.add_cost(count, load, costs[0].input_rate)
         if name == limits.bottleneck and limits.has_hidden_waits:
             saturation = Saturation(
-                max(busiest, detector.current.busiest_fraction), time_s + config.timing.reversal_window_s
+                max(busiest, detector.current.busiest_fraction), time_s + config.timing.reversal_window_s, count
             )
         else:
             saturation = saturation.add_busy_fraction(time_s, busiest)

@@ -103,6 +103,7 @@ class Saturation(msgspec.Struct, frozen=True, gc=False):
 
     busy_fraction: float = 1.0
     expiry_time_s: float = 0.0
+    parallelism: int = 0  # at which the job last fell behind
 
     def add_busy_fraction(self, time_s: float, busiest_fraction: float) -> "Saturation":
         """A subtask that is clearly busier shows that the waits have ended, as after a move to a core of its own."""

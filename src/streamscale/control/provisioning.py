@@ -75,7 +75,7 @@ class Provisioner:
             # A starting node does not replace a ready one. The target falls while a spike takes its slots, so a spare
             # node is retained beyond that.
             other_slots = spare_slots[True] + spare_slots[False] * (not node.is_ready) - node.spare_slots
-            if node.spare_slots and other_slots < pool.target_slots:
+            if node.spare_slots and max(other_slots, 0) < pool.target_slots:
                 self._retained_until_s[node_id] = now_s + max(settings.node_startup_s, MIN_RETENTION_S)
             is_surplus = surplus_count > 0 and node_id in releasable_node_ids and node_id not in self._retained_until_s
             if is_surplus or not node.accepts_subtasks:
