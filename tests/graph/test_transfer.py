@@ -1,6 +1,6 @@
 import pytest
 
-from streamscale.graph.transfer import estimate_transfer_cpu_s, estimate_transfer_s
+from streamscale.graph.transfer import MAX_BUSY_FRACTION, estimate_transfer_cpu_s, estimate_transfer_s
 
 
 def test_idle_worker_is_limited_by_its_link():
@@ -14,7 +14,12 @@ def test_busy_workers_are_limited_by_their_idle_time():
 
 
 def test_saturated_worker_still_finishes_its_transfer():
-    assert estimate_transfer_s(1e9, 1.5) == estimate_transfer_s(1e9, 0.9) < 60
+    assert estimate_transfer_s(1e9, 1.5) == estimate_transfer_s(1e9, 1.0) < 200
+
+
+def test_long_transfer_delays_records_by_less_than_a_second():
+    idle_s = (MAX_BUSY_FRACTION - 0.9) * estimate_transfer_s(1e10, 0.9)
+    assert estimate_transfer_cpu_s(1e10) - idle_s < 1
 
 
 def test_small_keys_cost_more_cpu_time_than_their_bytes():

@@ -13,8 +13,10 @@ MAX_PEER_COPY_BYTES = 256 << 20
 # The sender and the receiver each spend this CPU time.
 _CPU_S_PER_BYTE = 3e-9
 _CPU_S_PER_KEY = 0.5e-6
-# A transfer takes this fraction of a slot from its records if less is idle.
-_MIN_IDLE_FRACTION = 0.15
+# If less is idle, a transfer takes this fraction of a slot until its records are _MAX_ADDED_LAG_S behind.
+_BURST_FRACTION = 0.15
+_MAX_ADDED_LAG_S = 0.6
+_MIN_IDLE_FRACTION = 0.02  # which it gets even from a saturated worker
 
 
 def estimate_transfer_cpu_s(size_bytes: float, key_count: float = 0) -> float:
@@ -29,5 +31,10 @@ def estimate_transfer_s(
     link_bytes_per_s: float = DEFAULT_LINK_BYTES_PER_S,
 ) -> float:
     """Return the time in which slot_count workers on one link, each busy_fraction busy, send or receive size_bytes."""
-    idle_slots = slot_count * max(_MIN_IDLE_FRACTION, MAX_BUSY_FRACTION - busy_fraction)
-    return max(size_bytes / link_bytes_per_s, estimate_transfer_cpu_s(size_bytes, key_count) / idle_slots)
+    cpu_s = estimate_transfer_cpu_s(size_bytes, key_count) / slot_count
+    idle_fraction = max(MAX_BUSY_FRACTION - busy_fraction, _MIN_IDLE_FRACTION)
+    return max(
+        size_bytes / link_bytes_per_s,
+        cpu_s / max(idle_fraction, _BURST_FRACTION),
+        (cpu_s - _MAX_ADDED_LAG_S) / idle_fraction,
+    )
