@@ -9,16 +9,21 @@ from numpy.typing import NDArray
 
 Hashes = NDArray[np.uint64]
 
+# NumPy would convert a scalar operand to such an array in every call, which takes longer than a small operation.
+_INCREMENT, _FIRST_MULTIPLIER, _SECOND_MULTIPLIER, _27, _30, _31, _32 = (
+    np.array(each, np.uint64) for each in (0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB, 27, 30, 31, 32)
+)
+
 
 def mix_integers(values: NDArray[Any]) -> Hashes:
     """Apply the SplitMix64 output function, a bijection on 64-bit integers."""
     mixed = values.astype(np.uint64)
-    mixed += np.uint64(0x9E3779B97F4A7C15)
-    mixed ^= mixed >> np.uint64(30)
-    mixed *= np.uint64(0xBF58476D1CE4E5B9)
-    mixed ^= mixed >> np.uint64(27)
-    mixed *= np.uint64(0x94D049BB133111EB)
-    mixed ^= mixed >> np.uint64(31)
+    mixed += _INCREMENT
+    mixed ^= mixed >> _30
+    mixed *= _FIRST_MULTIPLIER
+    mixed ^= mixed >> _27
+    mixed *= _SECOND_MULTIPLIER
+    mixed ^= mixed >> _31
     return mixed
 
 
@@ -43,7 +48,7 @@ def hash_keys(keys: NDArray[Any]) -> tuple[Hashes, Hashes]:
 
 def get_key_groups(hashes: Hashes, key_group_count: int) -> NDArray[np.int64]:
     """Map hashes to key groups by their upper 32 bits; the lower bits stay uniform within a key group."""
-    return (((hashes >> np.uint64(32)) * np.uint64(key_group_count)) >> np.uint64(32)).view(np.int64)
+    return (((hashes >> _32) * np.uint64(key_group_count)) >> _32).view(np.int64)
 
 
 def get_partition_key_group(partition_index: int, key_group_count: int) -> int:

@@ -30,6 +30,9 @@ from streamscale.storage.base import CorruptObjectError
 MAX_MAPPED_BYTES = 1 << 30
 _FIRST_CHUNK_LENGTH = 512
 _CHUNK_GROWTH_FACTOR = 32
+# NumPy gathers values without a Python call for each, but copies them three times and has a fixed cost per file.
+_MIN_GATHERED_COUNT = 400
+_MAX_GATHERED_BYTES = 1000
 _INLINE_VALUE = np.dtype(
     {"names": ["value"], "formats": [f"S{MAX_INLINE_BYTES}"], "itemsize": VALUE_REFERENCE.itemsize}
 )
@@ -145,22 +148,27 @@ def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, refere
 
 def _read_mapped_values(files: Mapping[int, ValueFile], references: Records) -> list[bytes] | None:
     """Return None if a value is not in a local file or does not match its checksum."""
-    offsets, lengths = references["location"] & OFFSET_MASK, references["length"]
+    locations, lengths = references["location"], references["length"]
+    file_ids, offsets = locations >> OFFSET_BITS, locations & OFFSET_MASK
     ends, length = offsets + lengths, int(lengths[0])
-    is_uniform = not np.count_nonzero(lengths != length)
-    array = np.empty(len(references), (np.void, length) if is_uniform else object)
-    for file_id, indexes in group_by_file(references["location"]):
-        if not isinstance(file := files[file_id], LocalFile):
-            return None
-        starts, stops = offsets.take(indexes), ends.take(indexes)
-        mapping = file.get_mapping(int(stops.max()))
-        if is_uniform:
+    max_ends = np.zeros(max(files) + 1, np.int64)
+    np.maximum.at(max_ends, file_ids, ends)
+    mappings = {}
+    for file_id, max_end in enumerate(max_ends.tolist()):
+        if max_end:
+            if not isinstance(file := files[file_id], LocalFile):
+                return None
+            mappings[file_id] = file.get_mapping(max_end)
+    if len(lengths) < _MIN_GATHERED_COUNT or length > _MAX_GATHERED_BYTES or np.count_nonzero(lengths != length):
+        ranges = zip(file_ids.tolist(), offsets.tolist(), ends.tolist(), strict=True)
+        values = [mappings[file_id][start:end] for file_id, start, end in ranges]
+    else:
+        array = np.empty(len(references), (np.void, length))
+        for file_id, indexes in group_by_file(locations):
             # An element of this view starts at every byte.
-            array[indexes] = np.ndarray(len(mapping) - length + 1, array.dtype, mapping, strides=(1,))[starts]
-        else:
-            slices = map(slice, starts.tolist(), stops.tolist())
-            array[indexes] = np.fromiter(map(mapping.__getitem__, slices), object, len(indexes))
-    values: list[bytes] = array.tolist()
+            view = np.ndarray(len(mappings[file_id]) - length + 1, array.dtype, mappings[file_id], strides=(1,))
+            array[indexes] = view[offsets.take(indexes)]
+        values = array.tolist()
     return None if np.count_nonzero(compute_checksums(values) != references["checksum"]) else values
 
 
