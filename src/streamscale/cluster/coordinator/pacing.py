@@ -102,6 +102,7 @@ class EpochPacer:
         self.catch_up = CatchUpInterval()
         self._is_replaying = False  # after shrink_epochs, until the job has caught up
         self._has_unread_input = False
+        self._record_limit = 0  # the smallest of the latest epoch
         self._parameters = _NARROW
         self._uncheckpointed_epoch_count = 0
         self._interval_s = 1.0
@@ -223,7 +224,9 @@ class EpochPacer:
 
     def get_record_limits(self, epoch: int) -> dict[str, int]:
         """Return the number of records that each source may read in epoch, in each of its workers."""
-        return {source: self.get_limit(source, epoch, count) for source, count in self._reader_counts.items()}
+        limits = {source: self.get_limit(source, epoch, count) for source, count in self._reader_counts.items()}
+        self._record_limit = min(limits.values(), default=0)
+        return limits
 
     def get_limit(self, origin: str, epoch: int, worker_count: int) -> int:
         """Return the number of records that each of an origin's worker_count workers may read or fire in epoch."""
@@ -239,7 +242,9 @@ class EpochPacer:
     def record_backlog(self, limited_source_count: int, max_unread_count: int) -> None:
         """Call it as soon as a source reports. A whole epoch completes too late: admission would oscillate."""
         min_count = self._parameters.min_backlog_fraction * min(self._reader_counts.values(), default=0)
-        self._has_unread_input = limited_source_count > min_count
+        # The scheduled epochs of a busy job absorb less than one epoch of input. Early ones would only be smaller.
+        is_absorbed = 0 < max_unread_count < self._record_limit and self.epoch_length_s < 2 * self._get_work_length_s()
+        self._has_unread_input = limited_source_count > min_count and not is_absorbed
         is_proportional = self._has_unread_input and self._parameters.has_proportional_limits
         self.max_unread_count = max_unread_count if is_proportional else 0
 
@@ -298,7 +303,7 @@ class EpochPacer:
                 return share * _OVERLOAD_WORK_FACTOR
             return share * _BACKLOG_WORK_FACTORS[epoch % len(_BACKLOG_WORK_FACTORS)]
         if self._queued_work_s > self.epoch_length_s / 2:
-            return share * _OVERLOAD_WORK_FACTOR
+            return share * (_OVERLOAD_WORK_FACTOR if self.is_backlogged else 1.0)
         # A small epoch would renew a backlog that is about to end.
         return share * (max(_BACKLOG_WORK_FACTORS) if self.is_backlogged else self._parameters.steady_work_factor)
 
