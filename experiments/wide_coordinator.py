@@ -1,6 +1,7 @@
-"""Measures a real coordinator's CPU time for one job of 3,000 stub workers on 66 real agents.
+"""Measures a real coordinator's CPU time for one job of 3,000 stub workers on real agents.
 
-From the repository root: python -m experiments.wide_coordinator DIRECTORY. See journal/wide-catch-up.md.
+From the repository root: python -m experiments.wide_coordinator DIRECTORY AGENT_COUNT.
+See journal/wide-catch-up.md and journal/epoch-cost.md.
 """
 
 import asyncio
@@ -25,7 +26,8 @@ from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.scheduler.demand import GroupDemand, NodeCapacity
 from streamscale.transport.certificates import create_certificates
 
-AGENT_COUNT, SLOT_COUNT, PARALLELISM, PARTITION_COUNT = 66, 47, 150, 2048
+AGENT_COUNT, AGENT_PROCESS_COUNT, PARALLELISM, PARTITION_COUNT = int(sys.argv[2]), 6, 150, 2048
+SLOT_COUNT = -(-3100 // AGENT_COUNT)
 # A chain of four groups, and four branches of four.
 UPSTREAMS = {str(index): str(3 if index % 4 == 0 else index - 1) for index in range(1, 20)}
 BOUNDS = {"min_parallelism": PARALLELISM, "max_parallelism": PARALLELISM}
@@ -54,16 +56,17 @@ class WideStubWorker(lightweight_agents.StubWorker):
         command = lightweight_agents.command_decoder.decode(frame) if self._assignment else None
         if isinstance(command, protocol.StartEpoch):
             # Real nodes finish an epoch at different times, so each report wakes the coordinator.
-            delay_s = 0.2 * int(self.slot.node_id) / AGENT_COUNT
+            delay_s = 0.8 * int(self.slot.node_id) / AGENT_COUNT
             asyncio.get_running_loop().call_later(delay_s, self._emit, self._process_epoch(command))
         else:
             super().send_frame(frame)
 
     def _process_epoch(self, start):
-        done = protocol.EpochDone(self._attempt, start.epoch, 0.15)
+        done = protocol.EpochDone(self._attempt, start.epoch, 0.08, origins={"0": protocol.OriginReport(0.08)})
         if start.reports_loads:
             done.loads = {self._group: self._load}
         if self._group == "0":
+            done.origins["0"].record_count = 100
             done.total_records_read, done.offsets = 100, {"0": dict.fromkeys(self._partitions, 10 * start.epoch)}
         elif start.is_checkpoint:
             since_epoch, self._checkpoint_epoch = self._checkpoint_epoch * (random.random() > 0.08), start.epoch
@@ -89,8 +92,10 @@ def main(directory):
         max_nodes=AGENT_COUNT,
     )
     with LocalCluster(directory / "cluster", options) as cluster:
-        arguments = ([str(index) for index in range(AGENT_COUNT)], cluster.access, cluster.credentials)
-        multiprocessing.get_context("spawn").Process(target=run_agents, args=arguments, daemon=True).start()
+        for first in range(AGENT_PROCESS_COUNT):
+            node_ids = [str(index) for index in range(first, AGENT_COUNT, AGENT_PROCESS_COUNT)]
+            arguments = (node_ids, cluster.access, cluster.credentials)
+            multiprocessing.get_context("spawn").Process(target=run_agents, args=arguments, daemon=True).start()
         client, demand = cluster.create_client(), GroupDemand(PARALLELISM, PARALLELISM)
         request = SubmitRequest(
             graph=GRAPH,
