@@ -1,6 +1,7 @@
 import pytest
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
+from tests.cluster.coordinator.pipeline_model import build_report
 
 
 def count_checkpoints(unread_s, has_backlog=True, checkpoint_s=0.005, undurable_count=0, interval_s=1.0):
@@ -28,3 +29,31 @@ def test_interval_is_kept_without_a_backlog_or_if_checkpoints_are_slow(condition
 
 def test_interval_that_exceeds_the_target_is_kept():
     assert count_checkpoints(3.5, interval_s=6.0) == 2
+
+
+def create_busy_pacer():
+    pacer = EpochPacer()
+    pacer.record_epoch(build_report(20_000, work_s=2.0, is_limited=False), span_s=2.0)
+    pacer.configure(1.0, 8, {"events": 1}, 1)
+    pacer.start_epoch(0.0)
+    return pacer
+
+
+@pytest.mark.parametrize(("change_per_epoch", "expected_length_s"), [(20, 0.2), (-20, 0.2), (-200, 0.1)])
+def test_epochs_are_longer_while_a_backlog_hardly_drains(change_per_epoch, expected_length_s):
+    pacer, report = create_busy_pacer(), build_report(1000, work_s=0.1, is_limited=True)
+    pacer.record_backlog(1, 30_000)
+    for epoch in range(60):
+        report.unread_count = 30_000 + epoch * change_per_epoch
+        pacer.record_epoch(report, span_s=0.1)
+    assert pacer.epoch_length_s == expected_length_s
+    pacer.record_epoch(build_report(1000, work_s=0.1, is_limited=False), span_s=0.1)
+    assert pacer.epoch_length_s == 0.1
+
+
+@pytest.mark.parametrize(("unread_count", "expected_start_s"), [(300, 0.1), (3000, 0.075)])
+def test_busy_job_starts_epochs_early_only_for_more_than_an_epoch_of_input(unread_count, expected_start_s):
+    pacer = create_busy_pacer()
+    assert 300 < pacer.get_record_limits(2)["events"] < 3000
+    pacer.record_backlog(1, unread_count)
+    assert pacer.get_next_start_s(1) == pytest.approx(expected_start_s)

@@ -1,7 +1,4 @@
-"""Shortens the checkpoint interval while that keeps a job with a backlog within its freshness target. No I/O.
-
-Output is oldest just before a commit: by the lag of the previous commit plus the interval. See journal/epoch-cost.md.
-"""
+"""Trades latency against capacity while a job has a backlog. No I/O. See journal/epoch-cost.md."""
 
 import math
 
@@ -9,9 +6,37 @@ _MIN_INTERVAL_FRACTION = 0.25
 _LAG_ERROR_FRACTION = 0.1  # of the target
 _MAX_CHECKPOINT_TIME_FRACTION = 0.08  # of a worker's time, which it needs to catch up
 _DECAY = 0.9  # per checkpoint
+_TREND_WINDOW_S = 5.0
+# Lengthening the epochs idles the later stages once. The capacity that it gains repays that several times in this time.
+_PERSISTENT_BACKLOG_S = 60.0
+
+
+class BacklogTrend:
+    """Detects a backlog that drains so slowly, or not at all, that the fixed cost of epochs matters."""
+
+    def __init__(self) -> None:
+        self.is_persistent = False  # until the backlog ends
+        self._window_s = 0.0
+        self._initial_count = 0
+
+    def record_epoch(self, unread_count: int, span_s: float) -> None:
+        self._window_s += span_s
+        if not unread_count or not self._initial_count:
+            self.is_persistent = False
+        elif self._window_s >= _TREND_WINDOW_S:
+            drain_rate = (self._initial_count - unread_count) / self._window_s
+            self.is_persistent |= unread_count > _PERSISTENT_BACKLOG_S * drain_rate
+        else:
+            return
+        self._window_s, self._initial_count = 0.0, unread_count
 
 
 class CatchUpInterval:
+    """Shortens the checkpoint interval while that keeps output within the freshness target.
+
+    Output is oldest just before a commit: by the lag of the previous commit plus the interval.
+    """
+
     def __init__(self) -> None:
         self._target_s = math.inf
         self._covered_until_s = -math.inf

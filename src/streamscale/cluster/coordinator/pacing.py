@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from streamscale.cluster.coordinator.catch_up import CatchUpInterval
+from streamscale.cluster.coordinator.catch_up import BacklogTrend, CatchUpInterval
 from streamscale.cluster.coordinator.origin_cost import OriginCost
 from streamscale.cluster.coordinator.size_bounds import SizeBounds
 from streamscale.engine.protocol import EpochDone
@@ -16,6 +16,7 @@ from streamscale.engine.protocol import EpochDone
 INITIAL_RECORD_LIMIT = 64
 _MAX_EPOCH_LENGTH_S = 1.0
 _MIN_EPOCH_LENGTH_S = 0.1
+_OVERLOAD_EPOCH_LENGTH_S = 0.2  # the minimum under a persistent backlog
 _MIN_WIDE_WORKER_COUNT = 40
 # In a wide job, each subtask of a worker exchanges many messages per epoch.
 _EPOCH_LENGTH_PER_SUBTASK_S = 0.05
@@ -24,12 +25,17 @@ _SHARED_WORKER_EPOCH_LENGTH_S = 0.25
 _EPOCH_LENGTH_PER_NODE_S = 0.00015
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
+# In epoch lengths. Epochs that queue at the sources delay the news of a backlog's end.
+_EARLY_EPOCH_SPACING = 0.75
 # How long a stage can stall before the stages above it run out of epochs.
 _STALL_ALLOWANCE_S = 1.0
 # Epochs are lengthened until their fixed cost is at most this fraction of their length.
 _MAX_FIXED_COST_FRACTION = 0.3
 # The work that an epoch may hold, relative to the epoch length of a fully utilized job.
 _FIRST_EPOCH_WORK_FACTOR = 0.1
+# Without a backlog. A large epoch delays the output by its excess in every stage, and later ones queue behind it.
+_STEADY_WORK_FACTOR = 1.1
+_MAX_STEADY_WORK_FACTOR = 1.5  # in a job whose epochs are far enough apart that none queues
 # Once work queues at the busiest worker, the excess stays in the source, where it does not delay a switch.
 _OVERLOAD_WORK_FACTOR = 0.9
 # After a rollback, fewer workers replay a backlog. The first epochs are all checkpoints and grow by these
@@ -52,14 +58,10 @@ _TIME_TOLERANCE_S = 1e-4
 class _Parameters(NamedTuple):
     """What differs between narrow and wide jobs. In a wide job each stage waits for its slowest worker."""
 
-    # The most work in an epoch without a backlog. A large epoch delays the output by its excess in every stage.
-    steady_work_factor: float
     # Unless the largest epoch can pass all stages without blocking admission, the gap causes another large one.
     window_epochs_per_stage: float
     # In flight under backlog. A small epoch waits behind a large one, so one per stage would leave stages idle.
     backlog_epochs_per_stage: float
-    # In epoch lengths. Epochs that queue at the sources delay the news of a backlog's end.
-    early_epoch_spacing: float
     # Fewer late sources than this fraction catch up by themselves. Early epochs would be nearly empty.
     min_backlog_fraction: float
     # How much a scale-down may raise the records per worker, until the new rate is measured.
@@ -72,20 +74,16 @@ class _Parameters(NamedTuple):
 
 
 _NARROW = _Parameters(
-    steady_work_factor=1.5,
     window_epochs_per_stage=1.5,
     backlog_epochs_per_stage=1.25,
-    early_epoch_spacing=0.5,
     min_backlog_fraction=0.0,
     scale_down_tolerance=1.5,
     has_even_checkpoints=False,
     has_proportional_limits=False,
 )
 _WIDE = _Parameters(
-    steady_work_factor=1.1,
     window_epochs_per_stage=3.0,
     backlog_epochs_per_stage=3.0,
-    early_epoch_spacing=0.75,
     min_backlog_fraction=0.25,
     scale_down_tolerance=1.0,
     has_even_checkpoints=True,
@@ -109,7 +107,8 @@ class EpochPacer:
         self._depth = 1
         self._reader_counts: Mapping[str, int] = {}  # by source: the workers that run it
         self._worker_count = 1
-        self._min_length_s = 0.1
+        self._deployment_length_s = _MIN_EPOCH_LENGTH_S  # the minimum for the job's number of messages
+        self._backlog_trend = BacklogTrend()
         self._epochs_per_checkpoint = 1
         self._last_start_s = 0.0
         self._next_checkpoint_s = self._last_checkpoint_s = 0.0
@@ -139,7 +138,7 @@ class EpochPacer:
         length_s = _EPOCH_LENGTH_PER_SUBTASK_S * subtasks_per_worker if worker_count >= _MIN_WIDE_WORKER_COUNT else 0.0
         length_s = max(_MIN_EPOCH_LENGTH_S, min(_SHARED_WORKER_EPOCH_LENGTH_S, length_s))
         self._depth = math.ceil(depth * (_MIN_EPOCH_LENGTH_S / length_s))
-        self._min_length_s = max(length_s, _EPOCH_LENGTH_PER_NODE_S * node_count)
+        self._deployment_length_s = max(length_s, _EPOCH_LENGTH_PER_NODE_S * node_count)
         self._parameters = _WIDE if worker_count >= _MIN_WIDE_WORKER_COUNT else _NARROW
         # After a large scale-down the old rate would fill every epoch in flight with several lengths of work.
         rate_factor = min(1.0, self._parameters.scale_down_tolerance * worker_count / self._worker_count)
@@ -150,7 +149,7 @@ class EpochPacer:
 
     def start_attempt(self) -> None:
         """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon."""
-        self._is_first_epoch = True
+        self._is_first_epoch, self._backlog_trend = True, BacklogTrend()
         self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() else ()
 
     def shrink_epochs(self) -> None:
@@ -187,7 +186,7 @@ class EpochPacer:
         scheduled_s = _get_next_multiple(self._last_start_s, self.epoch_length_s)
         if self.is_backlogged and running_epoch_count <= self._parameters.backlog_epochs_per_stage * self._depth:
             # Epochs that cannot grow any more must not be spaced, which would limit the rate of cheap records.
-            spacing_s = self._min_length_s * self._parameters.early_epoch_spacing
+            spacing_s = self._min_length_s * _EARLY_EPOCH_SPACING
             return min(scheduled_s, self._last_start_s + (0 if self._is_near_record_limit else spacing_s))
         return scheduled_s
 
@@ -275,6 +274,14 @@ class EpochPacer:
         if limited_times_s := [each.work_s for each in origins.values() if each.backlog_count]:
             equal_share = 1 / sum(each.total_count + each.backlog_count > 0 for each in origins.values())
             self._backlog_share = min(1.0, max(equal_share, max(limited_times_s) / max(work_s, 1e-6)))
+        previous_length_s = self._min_length_s
+        self._backlog_trend.record_epoch(total.unread_count * self._has_unread_input, span_s)
+        if self._min_length_s != previous_length_s:
+            self._adapt_epoch_length()
+
+    @property
+    def _min_length_s(self) -> float:
+        return max(self._deployment_length_s, _OVERLOAD_EPOCH_LENGTH_S * self._backlog_trend.is_persistent)
 
     def _is_measured(self) -> bool:
         return any(cost.is_measured for cost in self._costs.values())
@@ -293,8 +300,10 @@ class EpochPacer:
     def _get_work_factor(self, cost: OriginCost, epoch: int) -> float:
         if self._is_first_epoch:
             return _FIRST_EPOCH_WORK_FACTOR
+        spacing = max(1.0, self.epoch_length_s / self._get_work_length_s(cost))
+        steady_factor = min(_MAX_STEADY_WORK_FACTOR, _STEADY_WORK_FACTOR * spacing)
         if not cost.is_limited and any(other.is_limited for other in self._costs.values()):
-            return self._parameters.steady_work_factor
+            return steady_factor
         share = self._backlog_share if cost.is_limited else 1.0
         if self.is_backlogged and cost.limited_work_s >= _MIN_BACKLOG_WORK_S:
             # Small epochs prolong a backlog, so they are rare while the fixed cost is known not to matter.
@@ -304,8 +313,7 @@ class EpochPacer:
             return share * _BACKLOG_WORK_FACTORS[epoch % len(_BACKLOG_WORK_FACTORS)]
         if self._queued_work_s > self.epoch_length_s / 2:
             return share * (_OVERLOAD_WORK_FACTOR if self.is_backlogged else 1.0)
-        # A small epoch would renew a backlog that is about to end.
-        return share * (max(_BACKLOG_WORK_FACTORS) if self.is_backlogged else self._parameters.steady_work_factor)
+        return share * steady_factor
 
     def _get_min_length_s(self, *other_costs: OriginCost) -> float:
         """The fixed cost of a window's results matters only while they fire."""
