@@ -78,6 +78,14 @@ class CallBatch:
     totals: CallTotals = field(default_factory=CallTotals)
     future: Future[None] = field(init=False)
 
+    def check_budget(self) -> None:
+        try:
+            self.step.report_calls(self.totals.completed_count)
+        except BaseException:
+            # The other calls run until their cancellation, and the traceback outlives the attempt.
+            self.results = [REJECTED] * len(self.results)
+            raise
+
 
 class AsyncMapOperator:
     """The calls of consecutive epochs overlap, and the worker runs other operators meanwhile."""
@@ -141,8 +149,8 @@ class AsyncMapOperator:
             totals.call_s += time.monotonic() - start_s
             totals.cpu_s += thread.take_cpu_s()
             totals.completed_count += 1
-            if start_s >= batch.step.progress_due_s:
-                batch.step.report_calls(totals.completed_count)
+            if time.monotonic() >= batch.step.progress_due_s:
+                batch.check_budget()
 
     async def _call_function(self, record: Any, batch: CallBatch) -> Any:
         try:
