@@ -207,3 +207,10 @@ def test_second_long_epoch_in_a_row_replaces_the_earlier_measurements():
     for work_s in [0.001] * 100 + [1.0, 1.0]:
         pacer.record_epoch(build_report(100, work_s, is_limited=False), span_s=1.0)
     assert pacer.get_record_limits(2)["events"] < 50
+
+
+def test_job_on_hundreds_of_nodes_leaves_its_coordinator_time():
+    pacer = EpochPacer()
+    pacer.record_epoch(build_report(1000, work_s=2.0, is_limited=False), span_s=2.0)
+    pacer.configure(1.0, 8, {"events": 1}, worker_count=3000, node_count=626)
+    assert pacer.epoch_length_s == 1 / 7

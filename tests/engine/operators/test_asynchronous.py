@@ -150,3 +150,15 @@ def test_cancellation_inside_a_function_does_not_drop_its_record(start_workers, 
     harness = start_workers(define_job([("a", 0, 0)], lambda stream: stream.filter("call", await_cancelled)))
     with pytest.raises(WorkerFailedError, match=r"'call' raised RuntimeError.*cancelled"):
         harness.checkpoint()
+
+
+def test_timeout_of_a_generator_restarts_at_each_record(start_workers):
+    async def yield_slowly(_record):
+        for index in range(60):
+            await asyncio.sleep(0.05)
+            yield index
+
+    job = define_job([("a", 0, 0)], lambda stream: stream.flat_map("slow", yield_slowly, timeout_s=2.5))
+    harness = start_workers(job, 1)
+    harness.checkpoint()
+    assert harness.output["output"] == {"a": list(range(60))}

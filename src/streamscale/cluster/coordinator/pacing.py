@@ -21,8 +21,8 @@ _MIN_WIDE_WORKER_COUNT = 40
 # In a wide job, each subtask of a worker exchanges many messages per epoch.
 _EPOCH_LENGTH_PER_SUBTASK_S = 0.05
 _SHARED_WORKER_EPOCH_LENGTH_S = 0.25
-# The coordinator exchanges two messages per epoch with each node.
-_EPOCH_LENGTH_PER_NODE_S = 0.00015
+# An epoch takes about 0.15 ms of the coordinator's core for each node.
+EPOCH_LENGTH_PER_NODE_S = 0.00022
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
 # In epoch lengths. Epochs that queue at the sources delay the news of a backlog's end.
@@ -138,7 +138,7 @@ class EpochPacer:
         length_s = _EPOCH_LENGTH_PER_SUBTASK_S * subtasks_per_worker if worker_count >= _MIN_WIDE_WORKER_COUNT else 0.0
         length_s = max(_MIN_EPOCH_LENGTH_S, min(_SHARED_WORKER_EPOCH_LENGTH_S, length_s))
         self._depth = math.ceil(depth * (_MIN_EPOCH_LENGTH_S / length_s))
-        self._deployment_length_s = max(length_s, _EPOCH_LENGTH_PER_NODE_S * node_count)
+        self._deployment_length_s = max(length_s, EPOCH_LENGTH_PER_NODE_S * node_count)
         self._parameters = _WIDE if worker_count >= _MIN_WIDE_WORKER_COUNT else _NARROW
         # After a large scale-down the old rate would fill every epoch in flight with several lengths of work.
         rate_factor = min(1.0, self._parameters.scale_down_tolerance * worker_count / self._worker_count)
