@@ -29,10 +29,10 @@ VARIANTS: dict[str, dict[str, object]] = {
     "no-trend": {"autoscaler.trend.Trend.predict_rate": lambda trend, *_, **__: trend.rate - trend.margin},
     "no-confidence-bounds": {"autoscaler.trend.CONFIDENCE_DEVIATIONS": 1e-9},
     "no-trend-lead": {"autoscaler.demand.MAX_TREND_LEAD": 0.0},
-    "no-wander-margin": {"autoscaler.trend.Trend.get_unexplained_peak": return_zero},
+    "no-fluctuation-margin": {"autoscaler.trend.Trend.get_unexplained_peak": return_zero},
     "no-daily-pattern": {"autoscaler.daily_pattern.DailyPattern.predict_peak": return_zero},
-    "no-recurring-bursts": {"autoscaler.bursts.Bursts.get_recurring_rate": return_zero},
-    "no-outage-hold": {"autoscaler.sources.OUTAGE_FRACTION": 0.0},
+    "no-recurring-holds": {"autoscaler.holds._compute_recurring_hold_s": return_zero},
+    "no-outage-hold": {"autoscaler.source_risk.OUTAGE_FRACTION": 0.0},
     "no-fixed-cost": {"autoscaler.costs.MAX_FIXED_LOAD": 0.0},
     "no-contention": {"autoscaler.groups.MAX_COST_EXPONENT": 0.0},
     "no-skew": {"autoscaler.capacity.MAX_SKEW": 1.0, "autoscaler.groups.CONFIRMATION_S": math.inf},
@@ -43,8 +43,11 @@ VARIANTS: dict[str, dict[str, object]] = {
     "no-reversal-guard": {"autoscaler.damp._get_blocked_direction": return_zero},
     "no-undone-cost": {"autoscaler.damp.UNDONE_COST_EXPONENT": 0},
     "no-scale-down-delay": {"autoscaler.damp._find_scale_down_delay": lambda *_: ""},
-    "no-initial-caution": {"autoscaler.risk.DEFAULT_TARGET_UTILIZATION": 0.9},
-    "no-spare-pool": {"autoscaler.spares.SpareSizer.count_spike_slots": return_zero},
+    "no-new-job-headroom": {"autoscaler.utilization.DEFAULT_TARGET_UTILIZATION": 0.9},
+    "no-spare-pool": {"autoscaler.spares.SpareSizer.list_holds": lambda *_: []},
+    "no-spare-margin": {"autoscaler.spares.MAX_LEVEL_MARGIN": 0.0},
+    "no-request-steps": {"control.node_requests.INITIAL_GROWTH_RATIO": math.inf},
+    "no-price-doubling": {"autoscaler.holds.compute_budget_s": lambda lateness_s, *_: 9 * lateness_s},
 }
 
 

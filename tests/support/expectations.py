@@ -28,17 +28,17 @@ def get_report_value(report, key):
 
 
 def read_simulated_checks():
-    """Return the checks of each scenario file whose mode is "simulate", by its path."""
+    """Return (path, checks) of each scenario whose mode is "simulate", by its name."""
     return {
-        path.with_name(f"{name}.toml"): table["checks"]
-        for path in sorted(SCENARIO_DIRECTORY.rglob("expectations.toml"))
+        name: (path.with_name(f"{name}.toml"), table["checks"])
+        for path in SCENARIO_DIRECTORY.rglob("expectations.toml")
         for name, table in tomllib.loads(path.read_text()).items()
-        # A trace scenario needs data that is not in the repository.
-        if table.get("mode") == "simulate" and not name.endswith("-trace")
+        if table.get("mode") == "simulate"
     }
 
 
-def list_failed_checks(path, checks):
+def list_failed_checks(name):
+    path, checks = read_simulated_checks()[name]
     report = simulate_report(read_scenario(path))
     failures = [f"violations: {report['violations']}"] if count_violations(report) else []
     for check in checks:
