@@ -57,7 +57,7 @@ def forecast_demand(
         # The new size must also last until the scale-up after it could be ready.
         horizon_s = get_request_lead_s(lead_s)
         trend_rate = max(led_rate, trend.predict_rate(horizon_s) / band_ratio)
-        if 0 < 2 * trend.slope_margin < trend.slope and trend.duration_s <= 2 * horizon_s:
+        if 0 < 2 * trend.slope_margin < trend.slope and trend.duration_s <= min(2 * horizon_s, timing.trend_s / 2):
             # A clear and recent rise may have accelerated from 0, to twice the slope of its line.
             trend = replace(trend, slope=2 * trend.slope, slope_margin=2 * trend.slope_margin)
             trend_rate = max(trend_rate, trend.predict_rate(horizon_s))

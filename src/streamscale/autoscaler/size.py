@@ -1,7 +1,5 @@
 """The second step of the policy: the size that each forward group needs, whatever it has now."""
 
-import math
-
 import msgspec
 
 from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, build_capacity
@@ -10,7 +8,6 @@ from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.demand import forecast_demand, get_request_lead_s
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
-from streamscale.autoscaler.holds import LATENESS_PRICE
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
 from streamscale.autoscaler.risk import Risk
 from streamscale.autoscaler.samples import Observation
@@ -70,7 +67,7 @@ def size_job(
         )
     )
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
-    drain_loads, late_share = _compute_drain_loads(config, estimate, observation, risk, capacities, current)
+    drain_loads, late_share = _compute_drain_loads(config, estimate, observation, capacities, current)
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
     groups, lead_s = {}, estimate.get_lead_s(config)
     for name, capacity in capacities.items():
@@ -132,24 +129,10 @@ def _compute_burst_loads(
     return compute_loads(config.graph, estimate, {}, rates) if rates else {}
 
 
-def _choose_drain_s(config: JobConfig, estimate: Estimate, risk: Risk) -> float:
-    """Return the time in which to drain the backlog. A shorter one needs more nodes, each of which costs a start-up."""
-    mean_rate = max(sum([source.mean_rate.value for source in risk.sources.values()]), 1.0)
-    work_s, startup_s = (
-        sum([each.backlog for each in estimate.sources.values()]) / mean_rate,
-        config.environment.node_startup_s,
-    )
-    cheapest_s = min(math.sqrt(work_s * startup_s / LATENESS_PRICE), startup_s)
-    drain_s = max(DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1]), cheapest_s)
-    # The deadline is twice that after the lag began, so a drain that is slower than predicted gets more capacity.
-    return max(drain_s - estimate.lagging_s / 2, min(drain_s, estimate.get_lead_s(config) + config.slack_s))
-
-
 def _compute_drain_loads(
     config: JobConfig,
     estimate: Estimate,
     observation: Observation,
-    risk: Risk,
     capacities: dict[str, GroupCapacity],
     loads: GroupLoads,
 ) -> tuple[GroupLoads | None, float]:
@@ -161,7 +144,7 @@ def _compute_drain_loads(
     is_stalled = bool(observation.intervals) and not any(each.records_in for each in observation.intervals.values())
     if is_stalled or any(capacity.estimate.detector.limit for capacity in capacities.values()):
         return dict.fromkeys(loads, 0.0) if is_stalled else None, 0.0
-    planned_s = drain_s = _choose_drain_s(config, estimate, risk)
+    planned_s = drain_s = DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1])
     rates = {name: source.trend.rate + source.backlog / planned_s for name, source in estimate.sources.items()}
     work_s = {
         name: max(load - loads[name], 0.0) * planned_s
