@@ -2,7 +2,7 @@ import pytest
 
 from tests.support.expectations import list_failed_checks, read_simulated_checks
 
-# fleet takes over five minutes, and ingress-trace needs data from outside the repository. The others have their own files.
+# fleet takes over five minutes, and ingress-trace needs external data. The others have their own files.
 EXCLUDED_NAMES = {"fleet", "ingress-trace", "fleet-spikes", "largest-job", "largest-job-auto"}
 
 

@@ -15,6 +15,7 @@ from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 # A rescale without a costly pause leads the trend by at most this fraction of the rate.
 MAX_TREND_LEAD = 0.08
+STEEP_RISE = 0.08  # of the rate, until a second scale-up could be ready
 # Each second of a pause beyond half the slack costs this many seconds of the whole job's slots.
 PAUSE_WEIGHT = 5.0
 # Two rates within this factor count as one level of traffic with autocorrelated noise.
@@ -57,8 +58,9 @@ def forecast_demand(
         # The new size must also last until the scale-up after it could be ready.
         horizon_s = get_request_lead_s(lead_s)
         trend_rate = max(led_rate, trend.predict_rate(horizon_s) / band_ratio)
-        if 0 < 2 * trend.slope_margin < trend.slope and trend.duration_s <= min(2 * horizon_s, timing.trend_s / 2):
-            # A clear and recent rise may have accelerated from 0, to twice the slope of its line.
+        is_steep = 0 < 2 * trend.slope_margin < trend.slope and growth * horizon_s > STEEP_RISE
+        if is_steep and trend.duration_s <= min(2 * horizon_s, timing.trend_s / 2):
+            # A steep and recent rise may have accelerated from 0, to twice the slope of its line.
             trend = replace(trend, slope=2 * trend.slope, slope_margin=2 * trend.slope_margin)
             trend_rate = max(trend_rate, trend.predict_rate(horizon_s))
     else:

@@ -16,6 +16,7 @@ MODEL_ERROR = 0.01  # the relative standard deviation from a line that traffic h
 OUTLIER_DEVIATIONS = 3.0
 CONFIDENCE_DEVIATIONS = 2.0
 MIN_LINE_SAMPLE_COUNT = 4  # a step that spans one sample resembles a line through three
+MIN_RISE_SAMPLE_COUNT = 8  # noise often resembles a steep line through fewer
 
 # (end time, duration_s, mean rate)
 Sample = tuple[float, float, float]
@@ -122,7 +123,7 @@ def _fit_line(samples: tuple[Sample, ...], variance: float) -> tuple[float, floa
         total_s += duration_s
         count += 1
         slope = joint_moment / time_moment if time_moment else 0.0
-        if count >= 2 * MIN_LINE_SAMPLE_COUNT and time_moment:
+        if count >= MIN_RISE_SAMPLE_COUNT and time_moment:
             # A gradual rise has no outlier, but a line that includes the time before it misses the current rate.
             if (current_rate := mean_rate - slope * mean_time_s) < min_rate:
                 total_s, mean_time_s, mean_rate, time_moment, joint_moment, slope = rising_fit

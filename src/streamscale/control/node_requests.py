@@ -44,3 +44,7 @@ class RequestLimiter:
                 growths[name] = self._growths[name]
         self._growths = growths
         return int(postponed_slots / slots_per_node)
+
+    def list_growing_jobs(self) -> list[str]:
+        """Return the jobs whose urgent scale-ups wait for nodes or are in flight."""
+        return list(self._growths)

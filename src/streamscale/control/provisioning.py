@@ -39,6 +39,8 @@ class Provisioner:
         self.spare_status = SpareStatus()
         self._request_limiter = RequestLimiter()
         self._retained_until_s: dict[str, float] = {}  # by node ID
+        self._waiting_jobs: dict[str, list[str]] = {}  # by node ID: the urgent jobs when the node was last needed
+        self._known_node_ids: set[str] = set()
 
     def retain_node(self, node_id: str, settings: ClusterSettings, needed_at_s: float) -> None:
         """Keep an empty node for a while, so that a decision that briefly lapses does not restart it."""
@@ -54,12 +56,10 @@ class Provisioner:
             spare_slots[node.is_ready] += node.spare_slots if node.footprints or not node.is_hypothetical else 0
         request_count = cycle.estimate_deferred_node_count()
         needed_node_ids, new_node_count = cycle.release_pending_moves()
-        for node_id in needed_node_ids:
-            self.retain_node(node_id, settings, now_s)
-        self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}
+        postponed_count = self._request_limiter.count_postponed_nodes(cycle.jobs, settings, now_s)
+        self._retain_needed_nodes(cycle, needed_node_ids)
         pool.update_target(cycle.jobs, settings, now_s)
 
-        postponed_count = self._request_limiter.count_postponed_nodes(cycle.jobs, settings, now_s)
         request_count += max(new_node_count - postponed_count, 0)
         while len(nodes) + request_count < settings.min_nodes or (
             sum(spare_slots.values()) < pool.target_slots and len(nodes) + request_count < settings.max_nodes
@@ -85,3 +85,23 @@ class Provisioner:
         self.spare_status = SpareStatus(
             pool.target_slots, spare_slots[True], spare_slots[False], pool.reason, pool.holds
         )
+
+    def _retain_needed_nodes(self, cycle: Cycle, needed_node_ids: Collection[str]) -> None:
+        """A job asks for no nodes while it applies the first part of a scale-up, but it will need them afterwards."""
+        jobs, now_s = cycle.jobs, cycle.now_s
+        self._waiting_jobs = {
+            node_id: rescaling_names
+            for node_id, names in self._waiting_jobs.items()
+            if (rescaling_names := [name for name in names if name in jobs and jobs[name].view.pending_placement])
+        }
+        # A node that was requested in the cycle of that first part is never listed as needed.
+        new_node_ids = {
+            key for key in cycle.ledger.nodes.keys() - self._known_node_ids if key in self._retained_until_s
+        }
+        self._known_node_ids = set(cycle.ledger.nodes)
+        self._waiting_jobs |= dict.fromkeys(
+            {*needed_node_ids, *new_node_ids}, self._request_limiter.list_growing_jobs()
+        )
+        for node_id in self._waiting_jobs:
+            self.retain_node(node_id, cycle.settings, now_s)
+        self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}
