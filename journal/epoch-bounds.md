@@ -51,6 +51,7 @@ the first hour of an endless backlog.
 
 ## Left
 
-- A batch function cannot be interrupted. A sudden rise of its cost or memory still costs one kill.
+- A batch function is interrupted only where it multiplies records by `repeat` or `take`. Another sudden rise of its cost or memory
+  costs a kill, or two if it lies deep in a backlog.
 - One record's output, and one key's value, must fit in memory.
 - The bounds of a retry are not stored, so a new coordinator finds them again.

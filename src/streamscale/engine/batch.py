@@ -1,6 +1,7 @@
 """Columnar record batches, as user functions and connectors see them."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextvars import ContextVar
 from typing import Any, cast
 
 import numpy as np
@@ -17,6 +18,9 @@ ColumnLoader = Callable[[], Array]
 
 # The column of Python records. In a batch of dictionaries, any other columns add or replace fields.
 RECORD_COLUMN = "record"
+
+# Receives the length of a batch that has more records than its input, before that is allocated. The worker sets it.
+fan_out_check = ContextVar[Callable[[int], None] | None]("fan_out_check", default=None)
 
 
 def build_keys(keys: Iterable[Key] | Array) -> Array:
@@ -104,6 +108,7 @@ class Batch:
         """Return the records at the given indexes, or those where a boolean mask is true."""
         selected = np.asarray(selection)
         indexes = np.arange(len(self))[selected] if selected.dtype == bool else selected.astype(np.intp, copy=False)
+        self._check_fan_out(len(indexes))
         return Batch(
             self.keys.take(indexes),
             self.times_ms.take(indexes),
@@ -116,7 +121,9 @@ class Batch:
 
     def repeat(self, counts: ArrayLike) -> "Batch":
         """Return counts[i] copies of each record i."""
-        return self.take(np.repeat(np.arange(len(self)), np.asarray(counts, np.intp)))
+        repeats = np.broadcast_to(np.asarray(counts, np.intp), len(self))
+        self._check_fan_out(int(repeats.sum()))
+        return self.take(np.repeat(np.arange(len(self)), repeats))
 
     def select(self, *names: str) -> "Batch":
         """Keep only the named columns."""
@@ -133,6 +140,10 @@ class Batch:
     def with_records(self, records: Sequence[Any]) -> "Batch":
         """Replace all columns by one Python record per row."""
         return self.select().with_columns(**{RECORD_COLUMN: build_object_array(records)})
+
+    def _check_fan_out(self, record_count: int) -> None:
+        if record_count > len(self) and (check := fan_out_check.get()):
+            check(record_count)
 
     def _share_columns(self, names: Iterable[str]) -> dict[str, Array | LazyColumn]:
         """Return columns for a derived batch, without loading a LazyColumn."""

@@ -10,6 +10,7 @@ import numpy as np
 from streamscale.engine.batch import Batch
 from streamscale.engine.tagged_values import SCALAR_TYPES, get_attributes
 
+_HEADER_BYTES = 32  # a record's key, event time, position and emission rank
 _SAMPLE_SIZE = 4
 _MAX_SAMPLE_STRIDE = 499  # records
 _MAX_FIELD_COUNT = 32  # a larger container is sampled
@@ -18,7 +19,8 @@ _MAX_DEPTH = 5
 
 def estimate_batch_bytes(batch: Batch) -> int:
     """A column that has not been decoded is left out."""
-    return batch.keys.nbytes + sum([estimate_bytes(each) for each in batch.lazy_columns.values() if not callable(each)])
+    column_sizes = [estimate_bytes(each) for each in batch.lazy_columns.values() if not callable(each)]
+    return len(batch) * _HEADER_BYTES + sum(column_sizes)
 
 
 def estimate_bytes(value: Any, depth: int = _MAX_DEPTH) -> int:

@@ -79,6 +79,11 @@ def test_memory_growth_abandons_an_epoch_unless_it_has_one_record(start_workers,
     assert run_guarded_epoch(start_workers(job, 1)) == expected
 
 
+def test_fan_out_of_a_batch_function_is_abandoned_before_it_is_allocated(start_workers):
+    job = define_job([("a", 0, 0)] * 2, lambda stream: stream.map_batches("copy", lambda batch: batch.repeat(10**15)))
+    assert "operator 'copy' would emit 2000000000000000 records" in run_guarded_epoch(start_workers(job, 1))
+
+
 def test_epoch_reports_the_size_of_its_records_and_of_its_output(start_workers):
     def add_operator(stream):
         return stream.map("enlarge", lambda _: {"parts": ["x" * (VALUE_BYTES // 50)] * 50})

@@ -11,12 +11,13 @@ from streamscale.engine.worker.memory import MemoryBudget, read_anonymous_bytes
 from streamscale.engine.worker.tasks import Epoch, TaskQueue
 
 _WINDOW_S = 1.0
+_RECORD_BYTES = 128  # of a small record in a batch, with the arrays that order it
 # The remaining work must also be this multiple of the work that abandoning it would waste.
 _MIN_REMAINING_FACTOR = 4
 
 
 class EpochOverrun(BaseException):
-    """It is raised between calls of the job's functions, where the state can be rolled back."""
+    """It is never raised inside an update of a state store, so the state can be rolled back."""
 
 
 class _Sample(NamedTuple):
@@ -47,6 +48,10 @@ class EpochGuard:
             self._abandon_epoch(step, f"allocated {growth_bytes >> 20} MiB for one epoch")
         elif remaining_s := self._find_excess_work_s(step, self._window_start):
             self._abandon_epoch(step, f"had {remaining_s:.0f} s of work in flight")
+
+    def check_fan_out(self, step: OperatorStep, record_count: int) -> None:
+        if record_count * _RECORD_BYTES > self.memory_budget.max_growth_bytes:
+            self._abandon_epoch(step, f"would emit {record_count} records in one epoch")
 
     def _find_excess_work_s(self, step: OperatorStep, start: _Sample) -> float | None:
         if time.monotonic() < start.time_s + _WINDOW_S or step.call_count == start.call_count:

@@ -9,7 +9,7 @@ import xxhash
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
 from streamscale.engine.api import RecordKeyFunction
-from streamscale.engine.batch import Array, Batch, build_keys
+from streamscale.engine.batch import Array, Batch, build_keys, fan_out_check
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks
@@ -110,10 +110,11 @@ class Executor:
         step.timer_delay_ms = plan.timer_delay_ms
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
+        check_fan_out = None
         if epoch.command.max_work_s:
             get_busy_s = time.monotonic if isinstance(operator, AsyncMapOperator) else self._timer.measure_busy_s
             guard = EpochGuard(epoch, records, self._tasks, self._environment.memory_budget, get_busy_s)
-            step.check_budget = guard.check_budget
+            step.check_budget, check_fan_out = guard.check_budget, partial(guard.check_fan_out, step)
         if isinstance(operator, AsyncMapOperator):
             calls = operator.start_calls(records, step, len(plan.subtask_indexes)) if records else None
             if calls:
@@ -121,7 +122,11 @@ class Executor:
             self._tasks.add_task(FinishCallsTask(index, epoch, calls))
             return step
         if isinstance(operator, Operator):
-            output = self._run_operator(operator, records, epoch, step)
+            token = fan_out_check.set(check_fan_out)
+            try:
+                output = self._run_operator(operator, records, epoch, step)
+            finally:
+                fan_out_check.reset(token)
         else:
             output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
             counters.records_in += len(output or ())
