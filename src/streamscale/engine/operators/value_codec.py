@@ -39,6 +39,7 @@ class ValueCodec:
         )
         self._scalar_types = {state_type, type(None)} if state_type in tuple(SCALAR_TYPES) else set()
         self._operator = operator
+        self._has_unstable_encodings = False  # until a value is not known to encode to the bytes that it was read from
         self._dropped_paths = get_context().dropped_state
         has_dropped_fields = any(path.startswith((f"{operator}.", f"{operator}[")) for path in self._dropped_paths)
         has_dropped_fields |= UNDECLARED_FIELDS in self._dropped_paths and has_class_fields(state_type)
@@ -50,7 +51,7 @@ class ValueCodec:
 
     def write_values(self, state: BatchState, values: list[Any]) -> None:
         contents = self.encode_values(values)
-        if not self._scalar_types:
+        if self._has_unstable_encodings:
             for index, (old, new) in enumerate(zip(read_patched_values(state, VALUE_COLUMN), contents, strict=True)):
                 # Decoding a set can permute its elements. The lower half of adler32 is the sum of the bytes.
                 may_be_permuted = len(old) == len(new) and old != new and not (adler32(old) ^ adler32(new)) & 0xFFFF
@@ -98,6 +99,7 @@ class ValueCodec:
         return content
 
     def _decode_checked(self, content: bytes) -> Any:
+        self._has_unstable_encodings = True
         is_tagged, applied_drop_count = False, 0
         if content.startswith(_MARKER):
             _, is_tagged, applied_drop_count = _HEADER.unpack_from(content)

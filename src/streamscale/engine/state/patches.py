@@ -26,6 +26,11 @@ _FIRST_COMPARISON_BYTES = 8192
 def compute_patch(old: bytes, new: bytes) -> Patch:
     """Return a patch that turns old into new, in time proportional to their lengths."""
     old_array, new_array = np.frombuffer(old, np.uint8), np.frombuffer(new, np.uint8)
+    if len(old) == len(new):
+        differences = (old_array != new_array).tobytes()
+        start, end = differences.find(1), differences.rfind(1) + 1
+        if start > 0 and end - start <= _PROBE_BYTES // 2:
+            return [(0, start), new[start:end], (end, len(new) - end)] if end < len(new) else [(0, start), new[start:]]
     patch: Patch = []
     new_end = old_end = 0  # of the previous match
     skipped_bytes, search_bytes = 0, _MAX_SEARCH_COUNT * len(old)
