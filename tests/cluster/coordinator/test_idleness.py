@@ -95,3 +95,9 @@ def test_partition_becomes_idle_beside_a_sparse_one(job, interval_s):
 def test_replay_ends_at_the_latest_time_if_a_partition_had_stopped_long_before(job):
     job.append_record("east", 5000)
     assert (job.run_epochs(30), job.run_epochs(5)) == (1, 5000)
+
+
+def test_producer_whose_clock_is_ahead_makes_no_partition_idle_during_an_outage(job, monkeypatch):
+    monkeypatch.setattr(EventClock, "get_time_ms", lambda _: job.time_s * 1000)
+    watermark_s = job.run_epochs(10, east=-300, west=0)
+    assert job.run_epochs(200) == watermark_s

@@ -27,6 +27,7 @@ class EventTimeTracker:
         self._source_index = source_index
         self._delay_ms = round(source.max_delay_s * 1000)
         self._clock = EventClock()
+        self._read_at_ms = self._clock.get_time_ms()  # of the last plausible record
         self._epoch = 0
         self._idle_rule = IdleRule()
         self._append_watermark_ms: int | None = None
@@ -95,6 +96,7 @@ class EventTimeTracker:
             if latest_ms != NO_WATERMARK_MS:
                 partition.max_time_ms, partition.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
                 self._raise_watermark(partition, latest_ms)
+                self._read_at_ms = now_ms
 
     def order_records(
         self, partitions: list[Partition], result: SourceBatch, lagging_time_ms: int | None
@@ -157,6 +159,9 @@ class EventTimeTracker:
     def build_report(self, partitions: list[Partition]) -> SourceTime:
         watermarks_ms = self.measure_watermarks_ms(partitions)
         report = SourceTime(self._source.idle_timeout_s, max(watermarks_ms, default=NO_WATERMARK_MS))
+        if not self.has_append_times:
+            # During an outage, the watermark of a producer whose clock is ahead would leave the others behind.
+            report.latest_ms = min(report.latest_ms, self._read_at_ms - self._delay_ms)
         if self._tombstone_watermark_ms is not None:
             tombstone_ms = min(self._tombstone_watermark_ms, self._clock.get_time_ms() - self._delay_ms)
             report.latest_ms = max(report.latest_ms, tombstone_ms)
