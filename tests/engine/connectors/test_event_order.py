@@ -279,3 +279,14 @@ def test_record_after_a_rotation_counts_as_unread_from_its_arrival_also_after_a_
         assert job.run_epoch(admits_partitions=False) == [] and job.get_unread_since_s() <= arrival_s
         job.rescale()
     assert job.read_records() == expected
+
+
+def test_records_fire_no_timer_ahead_of_partitions_that_sometimes_deliver_late(tmp_path):
+    generator, job, latest_times_s = random.Random(0), start_job(tmp_path, worker_count=2), {}
+    for step in range(300):
+        name, time_s = f"{generator.randrange(3)}.jsonl", START_S + step - generator.choice([0, 0, 0, 2])
+        append_times(tmp_path / name, [time_s])
+        latest_times_s[name] = max(time_s, latest_times_s.get(name, 0))
+        job.read_records()
+        assert step < 100 or job.reached_times_ms[0] <= min(latest_times_s.values()) * 1000
+        generator.choice([job.restart, job.rescale, *[lambda: None] * 8])()

@@ -27,6 +27,7 @@ class SeriesState(msgspec.Struct, array_like=True):
     merge_key: int = 0
     merge_time_ms: int = 0
     unconfirmed_times_ms: list[int] = []
+    lagged_at_ms: int = 0
 
 
 class SeriesTimes:
@@ -38,6 +39,7 @@ class SeriesTimes:
     """
 
     def __init__(self, state: SeriesState, max_delay_s: float, idle_timeout_s: float) -> None:
+        self.lagged_at_ms = state.lagged_at_ms  # the Unix time at which a record last arrived behind the merge
         self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
         self._times_ms, self._read_at_s = np.zeros(0, np.int64), np.zeros(0)
@@ -102,7 +104,9 @@ class SeriesTimes:
     def export_state(self) -> SeriesState:
         index = min(self._confirm_records(), self._taken_count)
         unconfirmed_ms = self._times_ms[index : self._taken_count].tolist()
-        return SeriesState(int(self._merge_keys[index]), int(self._merge_times_ms[index]), unconfirmed_ms)
+        return SeriesState(
+            int(self._merge_keys[index]), int(self._merge_times_ms[index]), unconfirmed_ms, self.lagged_at_ms
+        )
 
     def _retain_records(self, start: int, end: int) -> None:
         self._times_ms, self._read_at_s = self._times_ms[start:end], self._read_at_s[start:end]

@@ -171,7 +171,7 @@ class SourceReader:
             min(filter(None, horizons), default=None),
             self._merger.get_latest_position(),
             len({partition.series for partition in self.partitions}),
-            self._times.find_lowest_time_ms([each for each in self.partitions if each.lagging_since_ms]),
+            self._times.find_lowest_time_ms(self._times.select_lagging_partitions(self.partitions)),
             self._times.find_lowest_time_ms(self.partitions),
             self._times.ends_outage,
         )

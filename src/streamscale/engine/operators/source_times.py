@@ -118,6 +118,15 @@ class EventTimeTracker:
         records.set_reached_times(reached_ms if lagging_time_ms is None else np.minimum(reached_ms, lagging_time_ms))
         return records
 
+    def select_lagging_partitions(self, partitions: list[Partition]) -> list[Partition]:
+        """Return those that lag, or whose series did within the idle timeout."""
+        since_ms = max(0, self._clock.get_time_ms() - self._source.idle_timeout_s * 1000)
+        return [
+            each
+            for each in partitions
+            if each.lagging_since_ms or self.series_times[each.series].lagged_at_ms > since_ms
+        ]
+
     def find_lowest_time_ms(self, partitions: list[Partition]) -> int | None:
         """Return the lowest time up to which those of partitions that are not idle were read."""
         active = [each for each in partitions if not self._is_idle(each, each.watermark_ms)]
@@ -187,7 +196,7 @@ class EventTimeTracker:
         if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
             self.ends_outage |= partition.covered_at_s * 1000 - previous_delay_ms > deadline_ms + _MIN_OUTAGE_MS
         if deadline_ms < self._merged_until_ms:
-            partition.lagging_since_ms = partition.lagging_since_ms or now_ms
+            partition.lagging_since_ms, series.lagged_at_ms = partition.lagging_since_ms or now_ms, now_ms
             partition.has_steady_lag = now_ms - partition.lagging_since_ms > self._source.idle_timeout_s * 1000
         else:
             partition.lagging_since_ms, partition.has_steady_lag = 0, False
