@@ -68,7 +68,8 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
         else first
     )
     latest_ms, has_input = max(first.latest_ms, second.latest_ms), first.has_input or second.has_input
-    return msgspec.structs.replace(lowest, latest_ms=latest_ms, has_input=has_input)
+    outage_ms = min([each.outage_ms for each in (first, second) if each.outage_ms is not None], default=None)
+    return msgspec.structs.replace(lowest, latest_ms=latest_ms, has_input=has_input, outage_ms=outage_ms)
 
 
 def _add_report(total: EpochDone, report: EpochDone) -> None:

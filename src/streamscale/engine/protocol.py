@@ -92,9 +92,7 @@ class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Which partitions of a source do not hold its watermark back."""
 
     first_active_epoch: int = 0  # those whose last input was in an earlier epoch
-    # And those without input after outage_epoch whose watermark is below trailing_ms.
-    outage_epoch: int = 0
-    trailing_ms: int = NO_WATERMARK_MS
+    trailing_ms: int = NO_WATERMARK_MS  # during an outage, also those with a lower watermark and no steady lag
 
 
 class StartEpoch(Message):
@@ -209,6 +207,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     active_ms: int | None = None
     partition: str = ""
     has_steady_lag: bool = False
+    outage_ms: int | None = None  # like active_ms, but without the partitions that IdleRule.trailing_ms excludes
 
 
 class EpochDone(Message):

@@ -92,9 +92,15 @@ def test_partition_becomes_idle_beside_a_sparse_one(job, interval_s):
     assert watermark_s == job.time_s
 
 
-def test_replay_ends_at_the_latest_time_if_a_partition_had_stopped_long_before(job):
-    job.append_record("east", 5000)
-    assert (job.run_epochs(30), job.run_epochs(5)) == (1, 5000)
+@pytest.mark.parametrize("end_s", [11, 5000])
+def test_input_ends_at_the_latest_time_if_a_partition_had_stopped_before(job, end_s):
+    job.append_record("east", end_s)
+    assert (job.run_epochs(30), job.run_epochs(5)) == (1, end_s)
+
+
+def test_partition_that_stopped_shortly_before_an_outage_holds_the_watermark_after_it(job):
+    job.run_epochs(10, east=0)
+    assert job.run_epochs(100) == job.run_epochs(15, east=0) == 11
 
 
 def test_producer_whose_clock_is_ahead_makes_no_partition_idle_during_an_outage(job, monkeypatch):

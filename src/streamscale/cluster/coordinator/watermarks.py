@@ -108,7 +108,8 @@ class WatermarkTracker:
         self._backlogged_origins.update(total.discovered_partitions)
         for source, report in total.source_times.items():
             self._activities[source].add_report(start.epoch, started_at_s, report)
-            self._latest[source].add_report(report, total.discovered_partitions.get(source, ()))
+            total.source_times[source] = self._activities[source].report  # for close_epoch too
+            self._latest[source].add_report(total.source_times[source], total.discovered_partitions.get(source, ()))
         for source in total.source_times:
             groups = (self._upstream_sources[name] for name in self._schedules)
             related = {source}.union(*(group for group in groups if source in group))

@@ -167,13 +167,14 @@ class SourceReader:
         if waits_for_discovered:
             horizons += [discovery.latest for discovery in self._discovered.values()]
         horizons += [discovery.latest for _, discovery in self._admitted.values()]
+        ends_outage, self._times.ends_outage = self._times.ends_outage, False
         return CutProposal(
             min(filter(None, horizons), default=None),
             self._merger.get_latest_position(),
             len({partition.series for partition in self.partitions}),
             self._times.find_lowest_time_ms(self._times.select_lagging_partitions(self.partitions)),
             self._times.find_lowest_time_ms(self.partitions),
-            self._times.ends_outage,
+            ends_outage,
         )
 
     def cut_epoch(self, combined: CombinedCut | None = None) -> Cut:

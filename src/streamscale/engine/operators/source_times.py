@@ -41,7 +41,7 @@ class EventTimeTracker:
 
     def start_epoch(self, epoch: int, idle_rule: IdleRule) -> None:
         """Call it before the epoch's first poll."""
-        self._epoch, self._idle_rule, self.ends_outage = epoch, idle_rule, False
+        self._epoch, self._idle_rule = epoch, idle_rule
         self._append_watermark_ms = self._source.get_append_watermark_ms()
 
     def acquire_partitions(self, added: list[Partition]) -> None:
@@ -129,7 +129,7 @@ class EventTimeTracker:
 
     def find_lowest_time_ms(self, partitions: list[Partition]) -> int | None:
         """Return the lowest time up to which those of partitions that are not idle were read."""
-        active = [each for each in partitions if not self._is_idle(each, each.watermark_ms)]
+        active = [each for each in partitions if not self._is_idle(each)]
         return min([self.series_times[each.series].latest_time_ms for each in active], default=None)
 
     def record_cut(self, cut: CombinedCut, partitions: list[Partition]) -> None:
@@ -176,15 +176,17 @@ class EventTimeTracker:
             report.latest_ms = max(report.latest_ms, tombstone_ms)
         for each, watermark_ms in zip(partitions, watermarks_ms, strict=True):
             report.has_input |= each.active_epoch == self._epoch
-            if (report.active_ms is None or watermark_ms < report.active_ms) and not self._is_idle(each, watermark_ms):
+            if self._is_idle(each):
+                continue
+            if watermark_ms >= self._idle_rule.trailing_ms or each.has_steady_lag:
+                report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
+            if report.active_ms is None or watermark_ms < report.active_ms:
                 report.active_ms, report.partition, report.has_steady_lag = watermark_ms, each.name, each.has_steady_lag
         report.partition = report.partition and self._source.describe_partition(report.partition)
         return report
 
-    def _is_idle(self, partition: Partition, watermark_ms: int) -> bool:
-        rule, epoch = self._idle_rule, partition.active_epoch
-        is_trailing = epoch <= rule.outage_epoch and watermark_ms < rule.trailing_ms and not partition.has_steady_lag
-        return bool(epoch) and (epoch < rule.first_active_epoch or is_trailing)
+    def _is_idle(self, partition: Partition) -> bool:
+        return 0 < partition.active_epoch < self._idle_rule.first_active_epoch
 
     def _measure_lag(self, partition: Partition, times_ms: Array, now_ms: int) -> None:
         """Note whether the records with times_ms arrived later than usual, or after later ones of other partitions."""
