@@ -7,9 +7,9 @@ import time
 
 from streamscale.backoff import compute_backoff_s
 
-INITIAL_INTERVAL_S = 0.5
+INITIAL_INTERVAL_S = 0.125
 _MAX_INTERVAL_S = 2.0
-_MAX_REJECTION_COUNT = 3
+_MAX_REJECTION_COUNT = 5
 _MAX_WAIT_S = 5.0
 
 

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import structlog
 
-from streamscale.checkpoint.layout import list_shards
 from streamscale.cluster.config import CoordinatorConfig
 from streamscale.cluster.coordinator.clock import SteadyClock
 from streamscale.cluster.coordinator.connections import InboundConnections
@@ -122,11 +121,11 @@ class _Service:
         return min(self._core.job_names, default=None) in self._runners
 
     async def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> None:
-        """If this coordinator reaches no store or no agent, the peer is no worse off and keeps its shards."""
+        """If this coordinator cannot write or reaches no agent, the peer is no worse off and keeps its shards."""
         if not failed_peer.shards or not self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()):
             return
         try:
-            await asyncio.wait_for(asyncio.to_thread(list_shards, self._environment.store), _STORE_PROBE_TIMEOUT_S)
+            await asyncio.wait_for(asyncio.to_thread(probe_write, self._environment.store), _STORE_PROBE_TIMEOUT_S)
         except (StoreUnavailableError, TimeoutError):
             return
         logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
@@ -207,8 +206,9 @@ class _Service:
                 self._tasks.create_task(self._probe_agent(node_id, self._connections.agent_addresses[node_id]))
             if tick % round(HEARTBEAT_INTERVAL_S * _TICKS_PER_S) == 0:
                 self._connections.send_keepalives()
-            # Silence makes the other coordinators take over, if they can do better.
-            if self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()) and not self._core.store_errors:
+            # Silence makes the other coordinators take over, if they can do better. Throttling would affect them too.
+            has_store = not self._core.store_errors or self._environment.store.is_throttling()
+            if self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()) and has_store:
                 large_shards = [shard for shard, (runner, _) in self._runners.items() if runner.needs_standby]
                 self._connections.send_status(
                     PeerStatus(self._config.coordinator_id, sorted(self._runners), large_shards)
