@@ -24,7 +24,10 @@ Whether a part was committed follows from the last epoch of its attempt, which s
 | A window of recent history, to decide exactly which bundles were committed | Has no lower bound for a job that rarely commits, and is lost at a failover, when most uncommitted bundles arise |
 | A slow sweep over all objects | In a versioned bucket it scans every delete marker |
 
-The price is that two rare kinds of output bundle leak: see [Stored formats](../docs/stored-formats.md#garbage-collection).
+At first two rare kinds of output bundle leaked. A failed upload that applied anyway looked committed, because its retry
+had another name; retries now keep the name. A bundle that appeared after its listing was never seen; names are now listed
+again after a day and after 32 days. Reading every header then would cost a GET per retained bundle, so only those that
+were stored over 30 s after the time in their names are examined. The results below precede that change.
 
 Superseded state is now kept until the next snapshot, so that a damaged log can be repaired. For a job with hourly
 checkpoints that would have been 100 hours, so a slow log is padded to its next fold after 10 minutes.
