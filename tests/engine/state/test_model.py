@@ -80,7 +80,7 @@ def test_random_history_matches_a_dictionary(cluster, may_skip_prefetch, has_sma
 @pytest.mark.parametrize("cluster", range(100, 106), indirect=True)
 def test_random_history_of_patched_values_matches_a_dictionary(cluster, monkeypatch):
     monkeypatch.setattr(patched_values, "MIN_PATCHED_BYTES", 100)
-    monkeypatch.setattr("streamscale.engine.state.store.MIN_PATCHED_BYTES", 100)
+    monkeypatch.setattr("streamscale.engine.state.access.MIN_PATCHED_BYTES", 100)
     monkeypatch.setattr(patched_values, "_MIN_LEVEL_BYTES", 10)
     monkeypatch.setattr(patches, "_PROBE_BYTES", 8)
     cluster.uses_patches, cluster.upload_probability = True, 0.4

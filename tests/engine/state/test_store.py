@@ -391,7 +391,7 @@ def test_rewrites_stay_within_the_disk_and_a_rollback_reloads_the_deleted_values
 
 
 def test_writer_on_a_full_disk_downloads_nothing_for_a_cancelled_prefetch(cluster, monkeypatch):
-    monkeypatch.setattr("streamscale.engine.state.store._POLL_DURATION_S", 0)
+    monkeypatch.setattr("streamscale.engine.state.steps._POLL_DURATION_S", 0)
     cluster.limit_disk(100_000)
     segments = cluster.run_checkpoint(range(60), payload_bytes=2000)
     cluster.prefetch(ALL_ON_FIRST_WORKER)

@@ -37,7 +37,7 @@ def deliver_parts(harness, parts):
         runtime.handle_message(part)
     runtime.run_next_task()
     (store,) = environment.stores.values()
-    harness.run_until(lambda: store.prefetched_bytes and not store._tasks)
+    harness.run_until(lambda: store.prefetched_bytes and not store._steps.tasks)
     runtime.run_next_task()
 
 

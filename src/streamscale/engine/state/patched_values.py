@@ -21,7 +21,7 @@ from streamscale.graph.key_groups import Hashes, mix_integers
 from streamscale.storage.base import CorruptObjectError
 
 if TYPE_CHECKING:
-    from streamscale.engine.state.store import StateStore
+    from streamscale.engine.state.access import StateAccess
 
 # A shorter value costs less CPU time to upload than to compare. Stored state depends on this: it must never rise.
 MIN_PATCHED_BYTES = 1024
@@ -39,7 +39,7 @@ _IDENTITY_SALT = np.uint64(0x7061746368726F77)
 class PatchedValues:
     """The values of some rows in a bytes column that is accessed in no other way. It allows one write."""
 
-    def __init__(self, store: "StateStore", table: RowTable, column: str, rows: Rows) -> None:
+    def __init__(self, store: "StateAccess", table: RowTable, column: str, rows: Rows) -> None:
         self._store, self._table, self._column, self._rows = store, table, column, rows
         self.values = store.read_bytes(column, rows)
         self._base_lengths = list(map(len, self.values))
