@@ -19,5 +19,5 @@ class Timing(msgspec.Struct, frozen=True):
     rescale_cost_s: float = 15.0  # the cost of a rescale without a pause, in seconds of the whole job's slots
     probe_interval_s: float = 900.0  # until an external limit is first probed
     memory_s: float = 21600.0  # lifetime of findings that cannot be measured continuously
-    evidence_s: float = 10800.0  # the shortest time in which a new job gives up its initial headroom
+    evidence_s: float = 3600.0  # the shortest time in which a new job gives up its initial headroom
     day_s: float = DAY_S  # the period of the daily pattern, and the time constant of measured risk

@@ -10,7 +10,7 @@ from streamscale.autoscaler.spares import NODE_LIFETIME_DAYS
 BUDGET_FRACTION = 0.001
 # The part of that budget for lost nodes. The rest is for spikes and rescales.
 NODE_LOSS_BUDGET_SHARE = 0.25
-MAX_TARGET_UTILIZATION = 0.9  # the rest absorbs noise and the error of the forecast
+FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
 
 
 def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
@@ -43,7 +43,8 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
         reason += f"it loses a node every {1 / losses_per_day:.1f} days, which puts it {peak_s:.1f} s behind."
     else:
         reason += "a lost node is too rare or too brief to need more headroom."
-    target = min(max(saturation - max(headroom, MIN_HEADROOM), DEFAULT_TARGET_UTILIZATION), MAX_TARGET_UTILIZATION)
+    target = min(saturation - max(headroom, MIN_HEADROOM), environment.max_busy_fraction - FORECAST_HEADROOM)
+    target = max(target, DEFAULT_TARGET_UTILIZATION)
     # A rise that nothing covers costs about one node start-up, so a job is new until it has saved that much budget.
     evidence_s = (environment.node_startup_s - config.slack_s) / BUDGET_FRACTION
     evidence_s = max(min(evidence_s, timing.day_s), timing.evidence_s)
