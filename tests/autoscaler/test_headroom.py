@@ -9,7 +9,7 @@ from tests.autoscaler.fluid_job import FluidJob
 
 def test_new_job_starts_at_a_lower_utilization():
     job = FluidJob(is_new=True, noise=0.03)
-    headroom = job.run_for(5).decision.headroom
+    headroom = job.run_for(2).decision.headroom
     assert (headroom.target_utilization, "new" in headroom.reason) == (0.75, True)
     assert job.run_for(300).decision.headroom.target_utilization == 0.9
     assert job.parallelism["sessions"] == 8

@@ -144,7 +144,10 @@ def _compute_drain_loads(
     is_stalled = bool(observation.intervals) and not any(each.records_in for each in observation.intervals.values())
     if is_stalled or any(capacity.estimate.detector.limit for capacity in capacities.values()):
         return dict.fromkeys(loads, 0.0) if is_stalled else None, 0.0
-    planned_s = drain_s = DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1])
+    planned_s = DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1])
+    # The deadline is twice that after the lag began, so a drain that is slower than predicted gets more capacity.
+    min_planned_s = min(planned_s, estimate.get_lead_s(config) + config.slack_s)
+    planned_s = drain_s = max(planned_s - estimate.lagging_s / 2, min_planned_s)
     rates = {name: source.trend.rate + source.backlog / planned_s for name, source in estimate.sources.items()}
     work_s = {
         name: max(load - loads[name], 0.0) * planned_s
