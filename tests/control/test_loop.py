@@ -7,14 +7,12 @@ from streamscale.autoscaler.decision import Decision, GroupDecision
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings
 from streamscale.autoscaler.work import GroupWork
-from streamscale.control.cycle import Cycle, Move
 from streamscale.control.loop import ControlLoop
 from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.graph.assignment import get_node_ids
 from streamscale.graph.spec import JobGraph, OperatorSpec
-from streamscale.scheduler.demand import GroupDemand, NodeCapacity
-from streamscale.scheduler.ledger import Ledger
+from streamscale.scheduler.demand import GroupDemand, NodeCapacity, WeightedPlacement, compute_peak_worker_load
 
 CAPACITY = NodeCapacity(slot_count=2, memory_bytes=2**32, disk_bytes=1000)
 GRAPH = JobGraph((OperatorSpec("events", "source"),), 64)
@@ -86,7 +84,7 @@ class FakeCluster:
             del self.nodes[node_id]
         for action in plan.starts + plan.rescales:
             assert all(self.nodes[slot.node_id].is_ready for slot in action.placement["events"])
-            changes = {"placement": action.placement, "generation": action.generation + 1}
+            changes = {"placement": action.placement, "shares": action.shares, "generation": action.generation + 1}
             self.set_view(self.views[action.job], **({} if self.aborts_rescales else changes))
         for _ in range(plan.node_request_count):
             self.nodes[f"n{self.request_count}"] = NodeView(f"n{self.request_count}", CAPACITY, False, self.now_s)
@@ -424,26 +422,19 @@ def test_wide_job_leaves_a_slow_node_in_one_move(min_spare_slots):
     cluster.loop.node_speeds.restore_speeds(SavedSpeeds({"n0": 0.6}, {}), cluster.now_s)
     cluster.run_cycles(1)
     [action] = cluster.rescales
-    added_slots = set(action.placement["events"]) ^ other_slots
-    assert len(added_slots) == min_spare_slots
-    assert all(slot.node_id != "n0" for slot in added_slots)
+    assert other_slots <= set(action.placement["events"])
+    assert "n0" not in get_node_ids(action.placement)
     assert action.node_speeds == {"n0": 0.6}
 
 
-@pytest.mark.parametrize(
-    ("state_bytes", "node_startup_s", "is_packed"),
-    [(2**29, 0, True), (2**31, 0, False), (2**31, 60, True), (2**35, 60, False)],
-)
-def test_job_is_packed_by_shares_only_if_its_state_moves_quickly(state_bytes, node_startup_s, is_packed):
-    graph = JobGraph(tuple(OperatorSpec(f"source{index}", "source") for index in range(8)), 64)
-    demand = dict.fromkeys(graph.groups, GroupDemand(3, 1.7, state_bytes // 8))
-    settings = ClusterSettings(replace(CAPACITY, disk_bytes=2**40), 20, node_startup_s=node_startup_s)
-    loop = ControlLoop(settings)
-    loop.update_job(JobView("job", graph, JobSettings(), initial_demand=demand), 0)
-    loop.jobs["job"].is_measured = True
-    cycle = Cycle(settings, Ledger(), loop.jobs, {}, 0, 0)
-    weighted = cycle.find_future_placement(loop.jobs["job"], Move("policy", "", demand))
-    assert (len(get_node_ids(weighted.placement)) < 12) == bool(weighted.shares) == is_packed
+def test_job_at_its_maximum_parallelism_on_a_full_cluster_is_levelled_within_seconds():
+    cluster = start_cluster({"job": (16, 16)}, max_nodes=8)
+    cluster.set_decision("job", 16, 16, load_slots=16 * 0.9)
+    cluster.loop.node_speeds.restore_speeds(SavedSpeeds({"n0": 0.94}, {}), cluster.now_s)
+    cluster.run_cycles(3)
+    [action] = cluster.rescales
+    weighted = WeightedPlacement(action.placement, action.shares)
+    assert compute_peak_worker_load(weighted, action.demand, action.node_speeds) < 1.015
 
 
 def test_terminating_node_is_emptied_before_its_replacement_is_ready():

@@ -1,12 +1,15 @@
 """Wide jobs whose groups share workers, and whose load changes at a fixed parallelism."""
 
+import math
 import random
 
 import pytest
 from msgspec.structs import replace
 
+from streamscale.autoscaler.decision import Decision, GroupDecision
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.control.loop import ControlLoop
+from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph, OperatorSpec
@@ -18,6 +21,7 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     get_worker_slots,
 )
+from streamscale.scheduler.objective import get_moved_bytes
 
 CAPACITY = NodeCapacity(slot_count=4, memory_bytes=2**32, disk_bytes=2**32)
 GRAPH = JobGraph(tuple(OperatorSpec(f"source{index}", "source") for index in range(12)), 1024)
@@ -59,14 +63,72 @@ def test_migration_for_overload_reduces_neither_workers_nor_throughput(node_coun
         assert compute_peak_worker_load(after, demand) <= max(1.05, compute_peak_worker_load(before, demand))
 
 
-@pytest.mark.parametrize(
-    ("reserved_slots", "state_bytes", "expected_s"), [(0.58, 0, 10), (0.58, 150e6, 60), (0.7, 150e6, 0)]
-)
-def test_mild_overload_must_outlast_the_cost_of_its_transfer(reserved_slots, state_bytes, expected_s):
-    graph = JobGraph(GRAPH.operators[:2], 1024)
-    demand = dict.fromkeys(graph.groups, GroupDemand(1, reserved_slots, int(state_bytes)))
-    loop = ControlLoop(ClusterSettings(CAPACITY, 1))
-    placement = dict.fromkeys(graph.groups, (Slot("n0", 0),))
-    loop.update_job(JobView("job", graph, JobSettings(target_utilization=0.75), placement, initial_demand=demand), 0)
-    nodes = [NodeView("n0", CAPACITY, True)]
-    assert next(now_s for now_s in range(100) if loop.plan_cycle(nodes, now_s).rescales) == expected_s
+def start_loop(demand, placement, node_count, target_utilization=0.75):
+    """Return a loop with one running job, and its nodes."""
+    capacity, graph = replace(CAPACITY, disk_bytes=2**40), JobGraph(GRAPH.operators[: len(demand)], 8192)
+    loop = ControlLoop(ClusterSettings(capacity, node_count, min_nodes=node_count))
+    settings = JobSettings(target_utilization=target_utilization)
+    loop.update_job(JobView("job", graph, settings, placement, initial_demand=demand), 0)
+    return loop, [NodeView(f"n{index}", capacity, True) for index in range(node_count)]
+
+
+def list_slots(count):
+    return tuple(Slot(f"n{index // 4}", index % 4) for index in range(count))
+
+
+def run_rescales(loop, nodes):
+    """Commit each rescale at once. Return (the action, the most bytes that a node receives) for each."""
+    results = []
+    for now_s in range(30):
+        job = loop.jobs["job"]
+        for action in loop.plan_cycle(nodes, now_s).rescales:
+            received, _ = get_moved_bytes(job.current, WeightedPlacement(action.placement, action.shares), job.demand)
+            node_bytes = [
+                sum(size for slot, size in received.items() if slot.node_id == node.node_id) for node in nodes
+            ]
+            results.append((action, max(node_bytes)))
+            changes = {"placement": action.placement, "shares": action.shares, "generation": action.generation + 1}
+            loop.update_job(replace(job.view, pending_placement=None, **changes), now_s)
+    return results
+
+
+def measure_delay_s(load, state_bytes, target_utilization=0.75):
+    """Return the time until one of two subtasks leaves the worker that they reserve to load."""
+    demand = dict.fromkeys(("source0", "source1"), GroupDemand(1, load / 2, int(state_bytes)))
+    loop, nodes = start_loop(demand, dict.fromkeys(demand, list_slots(1)), 1, target_utilization)
+    return next((now_s for now_s in range(1000) if loop.plan_cycle(nodes, now_s).rescales), math.inf)
+
+
+def test_overload_must_outlast_the_cost_of_its_transfer_unless_it_saturates_the_worker():
+    assert measure_delay_s(1.4, 150e6) == 0
+    assert 5 < measure_delay_s(1.08, 0) < measure_delay_s(1.08, 150e6) < 30 < measure_delay_s(1.08, 1e9) < 200
+
+
+def test_slight_overload_at_a_high_utilization_moves_nothing():
+    assert measure_delay_s(1.01, 1e9, target_utilization=0.9) == math.inf
+
+
+@pytest.mark.parametrize(("state_bytes", "min_step_count", "max_step_count"), [(2e8, 1, 1), (2e11, 3, 6)])
+def test_large_scale_up_adds_capacity_in_steps_and_moves_no_more_state(state_bytes, min_step_count, max_step_count):
+    loop, nodes = start_loop({"source0": GroupDemand(16, 16, int(state_bytes))}, {"source0": list_slots(16)}, 6)
+    groups = {"source0": GroupDecision(24, 24, 24, 18, 24, 0, int(state_bytes), 1.1)}
+    loop.jobs["job"].autoscaler.make_decision = lambda now_s, *_: Decision(
+        now_s, "rescale", "scripted", groups, is_urgent=True
+    )
+    loop.evaluate_job("job", None, 0)
+    actions, node_bytes = zip(*run_rescales(loop, nodes), strict=True)
+    assert min_step_count <= len(actions) <= max_step_count
+    assert {len(action.placement["source0"]) for action in actions} == {24}
+    assert node_bytes[0] <= state_bytes / 6 / 2 ** (min_step_count - 1) * 1.01
+    assert (sum(node_bytes), actions[-1].shares) == (pytest.approx(state_bytes / 6, rel=0.01), {})
+
+
+@pytest.mark.parametrize("subtask_count", [40, 400])
+def test_state_of_a_slow_node_goes_to_many_nodes_although_a_spare_exists(subtask_count):
+    demand = {"source0": GroupDemand(subtask_count, subtask_count, subtask_count * 10**9)}
+    loop, nodes = start_loop(demand, {"source0": list_slots(subtask_count)}, subtask_count // 4 + 1)
+    loop.node_speeds.restore_speeds(SavedSpeeds({"n0": 0.4}, {}), 0)
+    action, node_bytes = run_rescales(loop, nodes)[0]
+    weighted = WeightedPlacement(action.placement, action.shares)
+    assert compute_peak_worker_load(weighted, demand, action.node_speeds) < 1.12
+    assert node_bytes < 4e9 / 6

@@ -26,7 +26,8 @@ class Fleet:
         for name, slots in self.slots.items():
             groups = {"events": GroupDecision(slots, slots, slots, slots, slots, 0, 0, 1)}
             decision = Decision(0, "hold", "", groups, headroom=Headroom(1), spike=spikes.get(name))
-            jobs[name] = SimpleNamespace(decision=decision, view=SimpleNamespace(settings=self.job_settings))
+            view = SimpleNamespace(settings=self.job_settings)
+            jobs[name] = SimpleNamespace(decision=decision, spike=decision.spike, demand_slots=slots, view=view)
         for _ in range(duration_s // 30):
             self.time_s += 30
             self.pool.update_target(jobs, self.settings, self.time_s)

@@ -6,9 +6,9 @@ import msgspec
 
 from streamscale.autoscaler.decision import Action, Decision, DeferralReason, RefusalReason
 from streamscale.graph.assignment import Placement, Shares
-from streamscale.scheduler.demand import JobDemand
+from streamscale.scheduler.demand import JobDemand, WeightedPlacement
 
-Cause = Literal["start", "policy", "manual", "overload", "consolidation", "drain"]
+Cause = Literal["start", "policy", "manual", "step", "overload", "consolidation", "drain"]
 
 
 class PlacementAction(msgspec.Struct, frozen=True):
@@ -24,6 +24,7 @@ class PlacementAction(msgspec.Struct, frozen=True):
     rebalance_groups: tuple[str, ...] = ()
     shares: Shares = {}
     node_speeds: dict[str, float] = {}  # of the nodes of placement, unless 1
+    later_steps: list[WeightedPlacement] = []  # the rescales that complete a move in steps
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -47,7 +48,7 @@ class Outcome(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self.decision, action=self.action, reason=self.reason, refusal=self.refusal)
 
 
-class Plan(msgspec.Struct):
+class CyclePlan(msgspec.Struct):
     """The result of one cycle."""
 
     starts: list[PlacementAction] = []

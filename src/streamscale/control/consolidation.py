@@ -1,81 +1,83 @@
-"""Empties underused nodes by moving their jobs into the free capacity of other nodes."""
+"""Proposes to empty nodes while the nodes in use have a node's worth of free slots."""
 
 from weakref import WeakKeyDictionary
 
-from streamscale.control.cycle import Cycle, isolate_errors
+from streamscale.control.cycle import Cycle, Move
+from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
-from streamscale.control.views import ClusterSettings
+from streamscale.control.reconciler import LIFETIME_RANGE_S, reconcile_moves
+from streamscale.scheduler.demand import get_total_slots
 from streamscale.scheduler.ledger import LedgerNode
+from streamscale.scheduler.objective import price_rescale
 
 MAX_FAILURES_PER_CYCLE = 8
+# A job with several workers is consolidated up to this load, so that noise does not spread it again.
+MAX_CONSOLIDATED_LOAD = 0.97
 
 
-class Consolidator:
-    """Decides when consolidation is safe from being undone, and which nodes it empties."""
-
-    def __init__(self, settings: ClusterSettings) -> None:
-        self._settings = settings
-        self._next_run_s: float | None = None
+class SurplusObserver:
+    def __init__(self) -> None:
+        self._horizons = Horizons()
         self._retry_at_s = WeakKeyDictionary[ManagedJob, float]()
 
-    def record_growth(self, now_s: float) -> None:
-        """Postpone consolidation: capacity that is free while nodes are being requested will soon be needed."""
-        self._next_run_s = now_s + self._settings.timing.growth_cooldown_s
+    def release_nodes(self, cycle: Cycle, releasable_node_ids: set[str], planned_growth_slots: float) -> None:
+        """planned_growth_slots is what all jobs are forecast to need beyond their reservations."""
+        nodes = [node for node in cycle.ledger.nodes.values() if node.total.final_worker_count and node.is_ready]
+        free_slots = sum([node.capacity.slot_count - node.total.final_slots for node in nodes]) - planned_growth_slots
+        surplus_count = len(nodes) - max(1, cycle.settings.min_nodes)
+        if surplus_count > 0 and free_slots >= min([node.capacity.slot_count for node in nodes]):
+            horizon_s = min(self._horizons.observe_condition("cluster", 1.0, cycle.now_s), LIFETIME_RANGE_S[1])
+            nodes = [node for node in nodes if node.node_id in releasable_node_ids]
+            if horizon_s and not self._empty_nodes(cycle, nodes, surplus_count, free_slots, horizon_s):
+                self._horizons.back_off("cluster")
+        self._horizons.remove_ended_conditions(cycle.now_s)
 
-    def consolidate_nodes(self, cycle: Cycle, releasable_node_ids: set[str]) -> None:
-        now_s = cycle.now_s
-        if self._next_run_s is None:  # a new controller has not measured the jobs yet
-            self.record_growth(now_s)
-            return
-        if now_s < self._next_run_s:
-            return
-        self._next_run_s = now_s + self._settings.timing.consolidation_interval_s
-        nodes = [node for node in cycle.ledger.nodes.values() if node.is_in_use and node.is_ready]
-        free_slots = sum(max(0.0, node.free_slots) for node in nodes)
-        surplus_count, failure_count = len(nodes) - self._settings.min_nodes, 0
-        for node in sorted(nodes, key=lambda node: node.total.final_slots):
-            if free_slots < node.capacity.slot_count or surplus_count <= 0 or failure_count == MAX_FAILURES_PER_CYCLE:
-                return
-            jobs = [cycle.jobs[name] for name, footprint in node.footprints.items() if footprint.final_worker_count]
-            if not (node.node_id in releasable_node_ids and all(self._can_move(cycle, job) for job in jobs)):
+    def _empty_nodes(
+        self, cycle: Cycle, nodes: list[LedgerNode], max_count: int, free_slots: float, horizon_s: float
+    ) -> bool:
+        """Return whether any of nodes is emptied."""
+        emptied_count = failure_count = 0
+        examined: set[tuple[str, ...]] = set()  # a job that leaves one of its nodes leaves all that it does not need
+        for node in sorted(nodes, key=_get_release_order):
+            names = tuple([name for name, footprint in node.footprints.items() if footprint.final_worker_count])
+            if not names or names in examined or free_slots < node.capacity.slot_count:
                 continue
-            if self._empty_node(cycle, node, jobs):
-                free_slots -= node.capacity.slot_count
-                surplus_count -= 1
+            examined.add(names)
+            if not all(self._can_move(cycle, cycle.jobs[name]) for name in names):
+                continue
+            jobs = [cycle.jobs[name] for name in sorted(names, key=lambda name: -node.footprints[name].final_slots)]
+            jobs_horizon_s = min(horizon_s, *[cycle.now_s - job.moved_at_s for job in jobs])
+            min_cost = cycle.node_request_cost + sum([price_rescale(get_total_slots(job.demand)) for job in jobs])
+            if jobs_horizon_s * (free_slots if len(jobs) == 1 else node.capacity.slot_count) <= min_cost:
+                continue
+            moves = (_build_move(job, node) for job in jobs)
+            if reconcile_moves(cycle, moves, jobs_horizon_s, cycle.node_request_cost, may_wait=False):
+                emptied_count, free_slots = emptied_count + 1, free_slots - node.capacity.slot_count
             else:
                 failure_count += 1
+                self._retry_at_s[jobs[0]] = cycle.now_s + jobs_horizon_s / 4
+            if emptied_count == max_count or failure_count == MAX_FAILURES_PER_CYCLE:
+                break
+        return emptied_count > 0
 
     def _can_move(self, cycle: Cycle, job: ManagedJob) -> bool:
-        if cycle.now_s < self._retry_at_s.get(job, cycle.now_s) or job.view.settings.policy == "static":
-            return False
-        accepted = cycle.accepted.get(job.view.name)
-        if accepted and accepted[1] != job.current:  # it moves anyway
-            return bool(job.view.placement)
-        timing = self._settings.timing
-        cooldown_s = timing.small_job_cooldown_s if job.fits_one_slot else timing.large_job_cooldown_s
         return (
-            cycle.is_movable(job)
+            cycle.now_s >= self._retry_at_s.get(job, cycle.now_s)
+            and cycle.is_movable(job)
             and job.is_measured
             and job.decision is not None
             and job.decision.deferral is None
             and not job.decision.is_catching_up
             and not job.view.restarts_to_rescale
-            and cycle.now_s - job.moved_at_s >= cooldown_s
+            and job.view.settings.policy != "static"
         )
 
-    def _empty_node(self, cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> bool:
-        """Accept a move off node for all of jobs, or for none."""
-        reason = f"Node {node.node_id} can be released."
-        moved = []
-        for job in sorted(jobs, key=lambda job: -node.footprints[job.view.name].final_slots):
-            previous = cycle.accepted.get(job.view.name)
-            with isolate_errors(job.view.name, cycle.errors):
-                move = cycle.build_eviction(job, "consolidation", reason, node.node_id, 0.0)
-                if cycle.try_move(job, move, use_empty_nodes=False):
-                    moved.append((job, previous))
-                    continue
-            self._retry_at_s[job] = cycle.now_s + cycle.settings.timing.consolidation_retry_s
-            for moved_job, previous in moved:
-                cycle.restore_move(moved_job, previous)
-            return False
-        return True
+
+def _build_move(job: ManagedJob, node: LedgerNode) -> Move:
+    reason, max_load = f"Node {node.node_id} can be released.", 1.0 if job.fits_one_slot else MAX_CONSOLIDATED_LOAD
+    return Move(job, "consolidation", reason, job.get_planned_demand(), {node.node_id}, max_load=max_load)
+
+
+def _get_release_order(node: LedgerNode) -> float:
+    """Little load fits elsewhere soonest, and few jobs take few moves."""
+    return node.total.final_slots * len(node.footprints)

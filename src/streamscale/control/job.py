@@ -6,15 +6,16 @@ from collections.abc import Mapping
 import msgspec
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
-from streamscale.autoscaler.decision import Decision, Environment, Parallelism
+from streamscale.autoscaler.decision import MIN_HEADROOM, Decision, Environment, Parallelism, Spike
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.backoff import compute_backoff_s
 from streamscale.control.actions import PlacementAction
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
-from streamscale.graph.assignment import get_parallelism, has_repeated_slot
+from streamscale.graph.assignment import get_node_ids, get_parallelism, has_repeated_slot
 from streamscale.graph.fitting import count_subtasks_for_state, is_group_divisible
+from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -24,6 +25,7 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     resize_demand,
 )
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective
 
 # Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
 SMALL_JOB_SLOTS = 0.2
@@ -40,17 +42,27 @@ class ManagedJob:
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.work = WorkComparison(view.graph)
         self.decision: Decision | None = None
+        # Copies from decision, since every cycle reads them for all jobs.
+        self.is_urgent = False
+        self.spike: Spike | None = None
+        self.demand_slots = 0.0  # the load at the target utilization
         # False once the job has changed since decision was made.
         self.is_decision_current = False
         self._disk_bytes = environment.disk_per_node_bytes
         self.demand = self._estimate_demand()
+        self._update_limits()
         self.is_measured = False
-        self.first_measured_at_s = -math.inf
         self._measured_slots: dict[str, float] = {}  # of the forward groups whose held reservation is higher
         self.moved_at_s = -math.inf
+        self.pending_since_s = math.inf  # since when its moves have been waiting for nodes
+        self.later_steps: list[WeightedPlacement] = []  # of a move in steps that has begun
+        self.has_lost_node = False  # since the last move
+        self._link_bytes_per_s = DEFAULT_LINK_BYTES_PER_S
+        self._expected_transfer_s = self._earlier_steps_s = 0.0
         self.is_move_optional = False  # the last move only saves nodes
         self._is_move_withdrawn = False
         self._held_until_s = self._retry_at_s = -math.inf
+        self._held_demand = self.demand  # of a new or paused job; a later peak is not held
         self._failure_count = 0
 
     @property
@@ -65,16 +77,6 @@ class ManagedJob:
     @property
     def target_utilization(self) -> float:
         return self.autoscaler.get_headroom().target_utilization
-
-    @property
-    def overload_limit(self) -> float:
-        """The reserved fraction of a shared worker or node above which load is moved off it."""
-        return 1 + min(0.1, (1 / self.target_utilization - 1) / 2)
-
-    @property
-    def keep_limit(self) -> float:
-        """A rescale also moves load off what is halfway to the overload limit."""
-        return (1 + self.overload_limit) / 2
 
     @property
     def is_overcommitted(self) -> bool:
@@ -98,6 +100,11 @@ class ManagedJob:
         return any(group.steady_parallelism > self.demand[name].parallelism for name, group in groups.items())
 
     @property
+    def awaits_scale_up(self) -> bool:
+        """Whether a group is too small for its load. A migration in flight would delay its rescale."""
+        return self.decision is not None and any(group.utilization > 1 for group in self.decision.groups.values())
+
+    @property
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 
@@ -105,11 +112,37 @@ class ManagedJob:
         view = self.view
         return bool(view.placement) and view.is_running and not view.pending_placement and now_s >= self._retry_at_s
 
+    def get_planned_demand(self) -> JobDemand:
+        """Return demand with the load that the policy expects while a new placement lasts."""
+        groups = self.decision.groups if self.decision and self.decision.is_measured else {}
+        return self.demand | {
+            name: msgspec.structs.replace(self.demand[name], reserved_slots=group.planned_slots)
+            for name, group in groups.items()
+            if group.planned_slots > self.demand[name].reserved_slots
+        }
+
+    def build_objective(self, demand: JobDemand, speeds: Mapping[str, float] = {}) -> Objective:
+        return Objective(demand, self._utilization, self.saturation_limit, speeds, self._link_bytes_per_s)
+
+    def set_pending(self, is_pending: bool, now_s: float) -> None:
+        self.pending_since_s = min(self.pending_since_s, now_s) if is_pending else math.inf
+
+    def record_rescale(self, duration_s: float, pause_s: float) -> None:
+        """Learn from a committed rescale. The policy's lead time must cover all steps of a move."""
+        if min(self._expected_transfer_s, duration_s - RESCALE_OVERHEAD_S) > RESCALE_OVERHEAD_S:
+            rate = self._link_bytes_per_s * self._expected_transfer_s / (duration_s - RESCALE_OVERHEAD_S)
+            self._link_bytes_per_s, self._expected_transfer_s = rate, 0.0
+        self._earlier_steps_s += duration_s
+        if not self.later_steps:
+            self.autoscaler.record_rescale(self._earlier_steps_s, pause_s)
+            self._earlier_steps_s = 0.0
+
     def update_view(self, view: JobView, now_s: float) -> bool:
         """Return whether the job's footprints have changed."""
         previous, self.view = self.view, view
         if view.settings != previous.settings:
             self.autoscaler.update_settings(view.settings)
+            self._update_limits()
             self.is_decision_current = False
         if previous.pending_placement and not view.pending_placement:
             is_applied = view.generation != previous.generation and view.placement == previous.pending_placement
@@ -120,6 +153,10 @@ class ManagedJob:
         if all(getattr(view, name) == getattr(previous, name) for name in ("placement", "shares", "pending_placement")):
             return False
         self.is_decision_current = False
+        if self.later_steps and view.placement != self.later_steps[0].placement and not view.pending_placement:
+            self.later_steps = []
+        if previous.placement and view.placement and view.placement != previous.pending_placement:
+            self.has_lost_node |= not get_node_ids(previous.placement) <= get_node_ids(view.placement)
         if view.placement:
             self.demand = resize_demand(self.demand, view.placement)
         return True
@@ -128,6 +165,9 @@ class ManagedJob:
         """Assume that an action is applied, until the next view says otherwise."""
         current, target = self.view.placement, action.placement
         if current:
+            self._expect_transfer(action)
+            self.later_steps, self.has_lost_node = action.later_steps, False
+            self._earlier_steps_s *= action.cause == "step"
             self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)
             self.moved_at_s, self._is_move_withdrawn = now_s, False
             if action.cause == "policy":  # its reservations replace those that were held for input that had not begun
@@ -152,17 +192,17 @@ class ManagedJob:
             self.autoscaler.observe_metrics(metrics, parallelism)
         slot_limit = cluster.max_nodes * cluster.node_capacity.slot_count
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
-        self.is_decision_current = True
+        self.is_decision_current, self.is_urgent, self.spike = True, decision.is_urgent, decision.spike
+        self._update_limits()
         if self.view.settings.paused or not self.is_measured:
-            self._held_until_s = now_s + cluster.timing.reservation_hold_s
+            self._held_until_s, self._held_demand = now_s + cluster.timing.reservation_hold_s, self.demand
         if not decision.is_measured or is_rescaling:
             return False
-        if not self.is_measured:
-            self.first_measured_at_s = now_s
         demand, is_changed, self._measured_slots = {}, not self.is_measured, {}
         for name, group in decision.groups.items():
             previous = self.demand[name]
-            slots = max(group.get_current_slots(), previous.reserved_slots if now_s < self._held_until_s else 0.0)
+            held_slots = min(previous.reserved_slots, self._held_demand[name].reserved_slots)
+            slots = max(group.get_current_slots(), held_slots if now_s < self._held_until_s else 0.0)
             demand[name] = GroupDemand(
                 previous.parallelism, slots, group.state_bytes, self._is_divisible(name, metrics)
             )
@@ -192,6 +232,25 @@ class ManagedJob:
         view, current = self.view, self.current
         target = WeightedPlacement(view.pending_placement, view.pending_shares) if view.pending_placement else current
         return get_footprints(current, target, self.demand, speeds) if view.placement else {}
+
+    def _update_limits(self) -> None:
+        """A group reserves at most a slot per subtask, so the slots of a job that cannot grow exceed its target."""
+        headroom, groups = self.autoscaler.get_headroom(), self.decision.groups.values() if self.decision else ()
+        load_slots = sum([each.load_slots for each in groups])
+        self.demand_slots = load_slots / headroom.target_utilization
+        utilization = load_slots / (sum([each.reserved_slots for each in groups]) or 1.0)
+        self._utilization = max(headroom.target_utilization, utilization)
+        # The reserved fractions of a worker or node above which the job falls behind, and moves are considered.
+        self.saturation_limit = 1 + max(headroom.saturation - self._utilization, MIN_HEADROOM) / self._utilization
+        self.overload_limit = 1 + (self.saturation_limit - 1) / 4
+
+    def _expect_transfer(self, action: PlacementAction) -> None:
+        """Only a transfer that is limited by its link, not by idle cores, measures the link."""
+        objective = self.build_objective(action.demand, action.node_speeds)
+        target = WeightedPlacement(action.placement, action.shares)
+        duration_s = objective.estimate_move_s(self.current, target)
+        is_link_bound = duration_s > objective._replace(link_bytes_per_s=math.inf).estimate_move_s(self.current, target)
+        self._expected_transfer_s = (duration_s - RESCALE_OVERHEAD_S) * is_link_bound
 
     def _is_divisible(self, group: str, metrics: JobMetrics | None) -> bool:
         if metrics is None:

@@ -7,18 +7,18 @@ import msgspec
 
 from streamscale.autoscaler.decision import Environment, RefusalReason
 from streamscale.autoscaler.metrics import JobMetrics
-from streamscale.control.actions import Outcome, Plan
-from streamscale.control.consolidation import Consolidator
+from streamscale.control.actions import CyclePlan, Outcome
+from streamscale.control.consolidation import SurplusObserver
 from streamscale.control.cycle import Cycle, isolate_errors
-from streamscale.control.eviction import SlowNodeReplacer, plan_evictions
+from streamscale.control.evictions import SlowNodeObserver, evict_jobs, reserve_replacement
 from streamscale.control.job import ManagedJob
-from streamscale.control.migration import OverloadMigrator, reserve_replacement
 from streamscale.control.node_speeds import NodeSpeeds
+from streamscale.control.overloads import OverloadObserver
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
-from streamscale.control.resizing import Resizer, has_catch_up_subtasks, needs_resizing
+from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
 from streamscale.control.transfers import TransferringNodes
 from streamscale.control.views import ClusterSettings, JobView, NodeView
-from streamscale.scheduler.demand import Footprint
+from streamscale.scheduler.demand import Footprint, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, Ledger
 
 # Assumed for a job in the restart mode until one of its rescales has been measured.
@@ -34,21 +34,23 @@ class ControlLoop:
 
     def __init__(self, settings: ClusterSettings) -> None:
         self.settings = settings
-        # Callers may read a job's decision and use its autoscaler (explain_decision, record_rescale, export_state).
+        # Callers may read a job's decision and use its autoscaler (explain_decision, export_state).
         self.jobs: dict[str, ManagedJob] = {}
         self._ledger = Ledger()
-        self._consolidator = Consolidator(settings)
+        self._surplus = SurplusObserver()
         self._resizer = Resizer()
-        self._migrator = OverloadMigrator(self._ledger)
+        self._overloads = OverloadObserver(self._ledger)
         self.node_speeds = NodeSpeeds()
-        self._transfers = TransferringNodes(self._ledger)
-        self._replacer = SlowNodeReplacer()
+        self._transfers = TransferringNodes()
+        self._slow_nodes = SlowNodeObserver()
         self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
-        self._plan = Plan()
+        self._plan = CyclePlan()
         self._changed_jobs: set[str] = set()  # their footprints in the ledger are out of date
         self._jobs_on_unknown_nodes: set[str] = set()
         self._resizing_jobs: set[str] = set()
+        self._pending_jobs: set[str] = set()
+        self._planned_growth_slots: dict[str, float] = {}  # by job
         self._outcomes: dict[str, Outcome] = {}  # by job: that of the latest decision that did not fit
         self._recorded_outcomes: dict[str, object] = {}
         self._shortage_ends_s: dict[str, float] = {}  # by the name of the underprovisioned job
@@ -85,10 +87,8 @@ class ControlLoop:
             if job is None or job.view.graph != view.graph:
                 self.jobs[view.name] = job = self._create_job(view, saved_state)
                 self._changed_jobs.add(view.name)
-            else:
-                self._migrator.detect_recovery(job.view, view)
-                if job.update_view(view, now_s):
-                    self._changed_jobs.add(view.name)
+            elif job.update_view(view, now_s):
+                self._changed_jobs.add(view.name)
             if needs_resizing(job):
                 self._resizing_jobs.add(view.name)
 
@@ -96,11 +96,12 @@ class ControlLoop:
         """Forget a job whose workers have stopped."""
         self.jobs.pop(name, None)
         self._outcomes.pop(name, None)
+        self._planned_growth_slots.pop(name, None)
         self._recorded_outcomes.pop(name, None)
-        self._migrator.remove_job(name)
+        self._overloads.remove_job(name)
         self.provisioner.spare_pool.remove_job(name)
         self._ledger.set_footprints(name, {})
-        for names in (self._changed_jobs, self._jobs_on_unknown_nodes, self._resizing_jobs):
+        for names in (self._changed_jobs, self._jobs_on_unknown_nodes, self._resizing_jobs, self._pending_jobs):
             names.discard(name)
 
     def evaluate_job(self, name: str, metrics: JobMetrics | None, now_s: float) -> None:
@@ -113,13 +114,14 @@ class ControlLoop:
                 metrics = self._normalize_metrics(job, metrics, now_s)
             if job.make_decision(metrics, now_s, self.settings):
                 self._changed_jobs.add(name)
+            self._planned_growth_slots[name] = get_total_slots(job.get_planned_demand()) - get_total_slots(job.demand)
             if needs_resizing(job):
                 self._resizing_jobs.add(name)
             if job.decision and job.decision.action != "rescale" and not job.view.manual_parallelism:
-                self._resizer.end_wait(job)
+                self._resizer.end_back_off(job)
                 self._record_outcome(name, Outcome.from_decision(job.decision))
 
-    def plan_cycle(self, nodes: Sequence[NodeView], now_s: float, max_start_count: float = math.inf) -> Plan:
+    def plan_cycle(self, nodes: Sequence[NodeView], now_s: float, max_start_count: float = math.inf) -> CyclePlan:
         """Return what to do now. nodes lists every node that is ready or requested.
 
         At most max_start_count pending jobs are started or given capacity. While others remain, no node is released.
@@ -131,21 +133,21 @@ class ControlLoop:
         if cycle.underprovisioned_jobs and self._reclaim_unused_slots(cycle.underprovisioned_jobs | refusals.keys()):
             # A partial rescale or a migration would be in flight when the slots become free.
             cycle.discard_moves()
-            self._update_footprints(now_s)
+            self._update_footprints()
             cycle = Cycle(self.settings, self._ledger, self.jobs, plan.errors, now_s, max_start_count)
             refusals = self._plan_moves(cycle)
         billed_node_ids = {node.node_id for node in nodes if now_s >= node.requested_at_s + self.settings.min_billing_s}
         releasable_node_ids = set() if cycle.deferred_starts else billed_node_ids
-        self._consolidator.consolidate_nodes(cycle, releasable_node_ids)
-        self._migrator.record_moves(cycle)
-        plan.withdrawn_jobs = self._migrator.list_withdrawals(cycle)
+        self._surplus.release_nodes(cycle, releasable_node_ids, sum(self._planned_growth_slots.values()))
+        for name in self._pending_jobs | cycle.pending.keys():
+            self.jobs[name].set_pending(name in cycle.pending, now_s)
+        self._pending_jobs = set(cycle.pending)
+        plan.withdrawn_jobs = self._overloads.list_withdrawals(cycle)
         for name in plan.withdrawn_jobs:
             self.jobs[name].withdraw_move()
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
-        if plan.node_request_count:
-            self._consolidator.record_growth(now_s)
-        self._plan = Plan()
+        self._plan = CyclePlan()
         return plan
 
     def _normalize_metrics(self, job: ManagedJob, metrics: JobMetrics, now_s: float) -> JobMetrics:
@@ -208,9 +210,9 @@ class ControlLoop:
             ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
         )
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
-        self._update_footprints(now_s)
+        self._update_footprints()
 
-    def _update_footprints(self, now_s: float) -> None:
+    def _update_footprints(self) -> None:
         ledger = self._ledger
         self._jobs_on_unknown_nodes -= self._changed_jobs
         for name in sorted(self._changed_jobs):
@@ -220,7 +222,7 @@ class ControlLoop:
                 ledger.set_footprints(name, footprints)
                 if not footprints.keys() <= ledger.nodes.keys():
                     self._jobs_on_unknown_nodes.add(name)
-                self._migrator.update_load(job, now_s)
+                self._overloads.update_load(job)
         self._changed_jobs.clear()
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
@@ -230,8 +232,8 @@ class ControlLoop:
         names = set(self._resizing_jobs)
         if shortages:
             names.update(name for name, job in self.jobs.items() if has_catch_up_subtasks(job))
-        jobs = sorted((self.jobs[name] for name in names), key=self._resizer.get_queue_position)
-        jobs = [job for job in jobs if not (self._migrator.must_shed_load(job) and job.is_scaling_down)]
+        jobs = sorted((self.jobs[name] for name in names), key=get_queue_position)
+        jobs = [job for job in jobs if not (self._overloads.must_shed_load(job) and job.is_scaling_down)]
         refusals: dict[str, RefusalReason] = {}
 
         def resize_jobs(is_catching_up: bool) -> None:
@@ -245,12 +247,12 @@ class ControlLoop:
                         refusals[job.view.name] = refusal
 
         resize_jobs(is_catching_up=False)
-        self._migrator.plan_migrations(cycle)
         for name in sorted(self._jobs_on_unknown_nodes):
-            with isolate_errors(name, cycle.errors):
-                reserve_replacement(cycle, self.jobs[name])
-        plan_evictions(cycle, self._terminating_node_ids)
-        self._replacer.plan_replacements(cycle, self.node_speeds.speeds)
+            reserve_replacement(cycle, self.jobs[name])
+        evict_jobs(cycle, self._terminating_node_ids)
+        self._overloads.relieve_workers(cycle)
+        self._overloads.relieve_nodes(cycle)
+        self._slow_nodes.replace_nodes(cycle, self.node_speeds.speeds)
         resize_jobs(is_catching_up=True)
         end_s = cycle.now_s + self.settings.timing.shortage_hold_s
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)
@@ -262,14 +264,15 @@ class ControlLoop:
         self._changed_jobs.update(names)
         for name in waiting_jobs if names else ():
             self._resizer.end_back_off(self.jobs[name])
-            self._migrator.end_back_off(self.jobs[name])
+        if names:
+            self._overloads.end_back_offs()
         return bool(names)
 
     def _collect_actions(self, cycle: Cycle, refusals: dict[str, RefusalReason]) -> None:
         for name, refusal in refusals.items():
             job = self.jobs[name]
             if job.decision:
-                is_refused = name not in cycle.accepted and name not in cycle.pending_jobs
+                is_refused = name not in cycle.accepted and name not in cycle.pending
                 reason = "The manual rescale does not fit." if job.view.manual_parallelism else job.decision.reason
                 self._outcomes[name] = Outcome(job.decision, "refuse" if is_refused else "rescale", reason, refusal)
                 if is_refused:
@@ -279,10 +282,9 @@ class ControlLoop:
             (self._plan.starts if action.cause == "start" else self._plan.rescales).append(action)
             if action.cause == "policy" and (outcome := self.get_outcome(action.job)):
                 self._plan.decisions.append((action.job, outcome))
-            self._resizer.end_wait(job)
             job.begin_move(action, cycle.now_s)
-        for name in cycle.accepted:
-            self._ledger.set_footprints(name, self.jobs[name].get_footprints(self._ledger.speeds))
+        for name in list(cycle.accepted):  # the job's view has the move now
+            cycle.remove_last_move(name)
 
     def _record_outcome(self, name: str, outcome: Outcome) -> None:
         """Add a deferral, refusal or recommendation to the plan, unless it repeats the job's previous one."""

@@ -32,7 +32,7 @@ class RequestLimiter:
         slots_per_node, cost_s = settings.node_capacity.slot_count, max(settings.node_startup_s, settings.min_billing_s)
         growths, postponed_slots = {}, 0.0
         for name, job in jobs.items():
-            if job.decision and job.decision.is_urgent:
+            if job.is_urgent and job.decision:
                 base_slots = max(sum(job.parallelism.values()), slots_per_node)
                 growths[name] = growth = self._growths.get(name) or _Growth(now_s, base_slots)
                 needed_slots = sum(job.decision.get_parallelism().values())

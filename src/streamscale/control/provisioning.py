@@ -5,7 +5,7 @@ from collections.abc import Collection
 import msgspec
 
 from streamscale.autoscaler.decision import Hold
-from streamscale.control.actions import Plan
+from streamscale.control.actions import CyclePlan
 from streamscale.control.cycle import Cycle
 from streamscale.control.node_requests import RequestLimiter
 from streamscale.control.spares import SparePool
@@ -48,7 +48,7 @@ class Provisioner:
             RETENTION_STARTUPS * settings.node_startup_s, MIN_RETENTION_S
         )
 
-    def plan_nodes(self, cycle: Cycle, releasable_node_ids: Collection[str], plan: Plan) -> None:
+    def plan_nodes(self, cycle: Cycle, releasable_node_ids: Collection[str], plan: CyclePlan) -> None:
         """Add node requests and releases to plan, and remove the cycle's pending moves from the ledger."""
         settings, nodes, now_s, pool = cycle.settings, cycle.ledger.nodes, cycle.now_s, self.spare_pool
         spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready

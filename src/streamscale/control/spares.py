@@ -20,18 +20,16 @@ class SparePool:
 
     def update_target(self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float) -> None:
         """Call it in every planning cycle."""
-        demand_slots, reserved_slots, spikes = 0.0, {}, {}
-        for name, job in jobs.items():
-            if decision := job.decision:
-                load_slots = sum([group.load_slots for group in decision.groups.values()])
-                demand_slots += load_slots / decision.headroom.target_utilization
-            if decision and decision.spike:
-                spikes[name] = decision.spike  # the job requests its slots itself
-            elif uses_spare_slots(job.view.settings):
-                groups = decision.groups if decision and decision.is_measured else job.demand
-                reserved_slots[name] = sum([group.reserved_slots for group in groups.values()])
+        demand_slots = sum([job.demand_slots for job in jobs.values()])
+        spikes = {name: job.spike for name, job in jobs.items() if job.spike}  # they request their slots themselves
         startup_s, timing = settings.node_startup_s, settings.policy_timing
         self.sizer = self.sizer.add_demand(now_s, demand_slots, spikes, startup_s, timing)
+        reserved_slots = {}
+        held_names = {name for incident in self.sizer.spikes.list_held(now_s) for name in incident.cause}
+        for name in held_names - spikes.keys():
+            if (job := jobs.get(name)) and uses_spare_slots(job.view.settings):
+                groups = job.decision.groups if job.decision and job.decision.is_measured else job.demand
+                reserved_slots[name] = sum([group.reserved_slots for group in groups.values()])
         self.holds = self.sizer.list_holds(now_s, reserved_slots)
         failover_slots = self.sizer.count_failover_slots(settings.node_capacity.slot_count, startup_s)
         # A spike and the loss of a node rarely coincide, so they share the slots.

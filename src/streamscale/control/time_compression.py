@@ -21,18 +21,7 @@ MIN_TIMING = Timing(
     evidence_s=20,
     day_s=0,
 )
-_MIN_CONTROL_TIMING = ControlTiming(
-    migration_delay_s=4,
-    slow_node_timeout_s=15,
-    refusal_back_off_s=2,
-    shortage_hold_s=15,
-    reservation_hold_s=15,
-    consolidation_interval_s=1,
-    consolidation_retry_s=3,
-    growth_cooldown_s=10,
-    small_job_cooldown_s=5,
-    large_job_cooldown_s=10,
-)
+_MIN_CONTROL_TIMING = ControlTiming(shortage_hold_s=15, reservation_hold_s=15)
 
 
 def compress_duration(curve_s: float, minimum_s: float, time_scale: float) -> float:

@@ -3,8 +3,8 @@
 import math
 
 from streamscale.control.job import ManagedJob
-from streamscale.scheduler.demand import WeightedPlacement, get_transfer_bytes
-from streamscale.scheduler.ledger import Ledger
+from streamscale.scheduler.demand import WeightedPlacement
+from streamscale.scheduler.objective import get_moved_bytes
 
 # Less than this takes a slot's core for under a tenth of a second.
 MIN_TRANSFER_BYTES_PER_SLOT = 4 * 2**20
@@ -13,20 +13,19 @@ TRANSFER_TAIL_S = 4.0
 
 
 class TransferringNodes:
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+    def __init__(self) -> None:
         self._end_times_s: dict[str, float] = {}  # by node ID
 
     def record_rescale(self, job: ManagedJob, now_s: float) -> None:
         """Call it for each of the job's samples."""
         if not job.view.pending_placement:
             return
-        nodes, target = self._ledger.nodes, WeightedPlacement(job.view.pending_placement, job.view.pending_shares)
-        state_bytes = {name: group.state_bytes for name, group in job.demand.items()}
+        target = WeightedPlacement(job.view.pending_placement, job.view.pending_shares)
         self._end_times_s = {key: end_s for key, end_s in self._end_times_s.items() if now_s < end_s}
-        for node_id, node_bytes in get_transfer_bytes(job.current, target, state_bytes).items():
-            if node_id in nodes and node_bytes >= MIN_TRANSFER_BYTES_PER_SLOT * nodes[node_id].capacity.slot_count:
-                self._end_times_s[node_id] = now_s + TRANSFER_TAIL_S
+        _, exchanged_bytes = get_moved_bytes(job.current, target, job.demand)
+        for slot, size_bytes in exchanged_bytes.items():
+            if size_bytes >= MIN_TRANSFER_BYTES_PER_SLOT:
+                self._end_times_s[slot.node_id] = now_s + TRANSFER_TAIL_S
 
     def is_transferring(self, node_id: str, now_s: float) -> bool:
         return now_s < self._end_times_s.get(node_id, -math.inf)

@@ -163,7 +163,7 @@ def _assign_group(
     owners = _balance_group(inherited, senders, targets, loads, sizes, budget_bytes, stats.moves_in_runs)
     if get_maximum(owners, sizes) > stats.max_subtask_bytes:
         owners = _balance_group(inherited, senders, targets, sizes, sizes, budget_bytes, stats.moves_in_runs)
-    if is_unchanged and get_maximum(inherited, sizes) <= stats.max_subtask_bytes:
+    if is_unchanged and not gained_fraction and get_maximum(inherited, sizes) <= stats.max_subtask_bytes:
         improves_load = get_maximum(owners, loads) < (1 - MIN_LOAD_GAIN) * get_maximum(inherited, loads)
         improves_size = get_maximum(owners, sizes) < (1 - MIN_SIZE_GAIN) * get_maximum(inherited, sizes)
         if not improves_load and not improves_size:

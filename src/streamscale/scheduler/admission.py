@@ -2,9 +2,7 @@
 
 import msgspec
 
-from streamscale.scheduler.demand import NodeCapacity
-
-_ROUNDING_TOLERANCE = 1e-6
+from streamscale.scheduler.demand import ROUNDING_TOLERANCE, NodeCapacity
 
 
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
@@ -24,6 +22,6 @@ def find_refusal(
         limits["cpu"] = capacity.slot_count
     for resource, limit in limits.items():
         amount, free = getattr(requested, resource), limit - getattr(others, resource)
-        if amount > max(getattr(held, resource), free) + _ROUNDING_TOLERANCE:
+        if amount > max(getattr(held, resource), free) + ROUNDING_TOLERANCE:
             return f"{resource}: {round(amount, 2)} requested, {round(max(free, 0), 2)} of {limit} free"
     return ""

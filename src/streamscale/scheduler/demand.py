@@ -1,7 +1,7 @@
 """What a job needs, what a node offers, and what a placement takes from each node."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import msgspec
@@ -9,6 +9,7 @@ import msgspec
 from streamscale.graph.assignment import Placement, Shares, Slot, get_slot_shares
 
 WORKER_MEMORY_BYTES = 64 * 2**20
+ROUNDING_TOLERANCE = 1e-6  # of a sum of slots
 
 
 class NodeCapacity(msgspec.Struct, frozen=True):
@@ -82,7 +83,7 @@ def get_worker_slots(
     reserved: dict[Slot, float] = defaultdict(float)
     for name, slots in weighted.placement.items():
         # Only more subtasks help a group that needs more than a slot for each.
-        group_slots = min(demand[name].reserved_slots, len(slots))
+        group_slots = min(demand[name].reserved_slots, max(len(slots), demand[name].parallelism))
         for slot, share in get_slot_shares(slots, weighted.shares.get(name)).items():
             reserved[slot] += min(max_subtask_slots, group_slots * share / speeds.get(slot.node_id, 1.0))
     return reserved
@@ -109,15 +110,10 @@ def get_transit_bytes(
     return node_bytes
 
 
-def get_transfer_bytes(
-    current: WeightedPlacement, target: WeightedPlacement, state_bytes: Mapping[str, int]
-) -> dict[str, int]:
-    """Return the state that each node's workers send and receive while a job moves from current to target."""
-    before, after = get_transit_bytes(current, current, state_bytes), get_transit_bytes(target, target, state_bytes)
-    return {
-        node_id: 2 * transit_bytes - before.get(node_id, 0) - after.get(node_id, 0)
-        for node_id, transit_bytes in get_transit_bytes(current, target, state_bytes).items()
-    }
+def divide_among_subtasks(slots: tuple[Slot, ...], slot_shares: Mapping[Slot, float]) -> tuple[float, ...]:
+    """Return each subtask's share. Those on one slot divide its share equally."""
+    counts = Counter(slots)
+    return tuple(round(slot_shares[slot] / counts[slot], 6) for slot in slots)
 
 
 def get_footprints(

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from streamscale.graph.fitting import DISK_FILL_LIMIT
-from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, Footprint, NodeCapacity
+from streamscale.scheduler.demand import ROUNDING_TOLERANCE, WORKER_MEMORY_BYTES, Footprint, NodeCapacity
 
 # A node below this speed gets new subtasks only if no other node can take them, and is replaced if it stays there.
 SLOW_NODE_SPEED = 0.7
@@ -48,6 +48,11 @@ class LedgerNode:
         return self.capacity.slot_count - self.total.reserved_slots
 
     @property
+    def final_free_slots(self) -> float:
+        """The free slots once the rescales in flight have completed."""
+        return self.capacity.slot_count - self.total.final_slots
+
+    @property
     def spare_slots(self) -> int:
         """The whole slots that any job could take once the rescales in flight have completed."""
         if not self.accepts_subtasks:
@@ -55,7 +60,7 @@ class LedgerNode:
         total = self.total
         # A job has one worker per slot, so it cannot use what its own workers leave free.
         used_slots = total.final_worker_count if len(self.footprints) == 1 else total.final_slots
-        return max(0, int(self.capacity.slot_count - used_slots + 1e-6))
+        return max(0, int(self.capacity.slot_count - used_slots + ROUNDING_TOLERANCE))
 
     @property
     def free_bytes(self) -> int:

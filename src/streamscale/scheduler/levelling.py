@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
@@ -11,23 +10,30 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.graph.assignment import Slot, get_slot_shares
-from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, JobDemand, NodeHeadroom, WeightedPlacement
-from streamscale.scheduler.shares import MIN_RELATIVE_SHARE, Floats, Subtasks, WorkerTable, compute_shares
+from streamscale.scheduler.demand import (
+    WORKER_MEMORY_BYTES,
+    JobDemand,
+    NodeHeadroom,
+    WeightedPlacement,
+    divide_among_subtasks,
+)
+from streamscale.scheduler.shares import (
+    LOAD_TOLERANCE,
+    MIN_RELATIVE_SHARE,
+    Floats,
+    Subtasks,
+    WorkerTable,
+    compute_shares,
+)
 
-# A load this far above the limit counts as within it.
-LOAD_TOLERANCE = 0.01
 # Each receiver of a lost subtask's key groups reads its segments, so only as many take part as keep their growth
 # below this fraction. See journal/wide-rescale.md.
 MAX_ABSORBED_GROWTH = 0.03
-# A subtask moves only if that lowers the norm of the excess loads by this many slots.
-_MIN_MOVE_GAIN = 0.005
-# In the ranking of moves, moving as much state as the average worker has counts as this much load.
-_MOVED_STATE_PENALTY = 0.3
+# Sending and receiving as much state as the average worker has counts as this much excess load.
+_MOVED_STATE_PENALTY = 0.08
 SMALL_STATE_BYTES = 16 * 2**20  # moves in a fraction of a second
 _MAX_MOVE_COUNT = 24
-_SOURCE_SUBTASK_COUNT = 12  # of the busiest workers, for which moves are ranked
 _TRIAL_COUNT = 6  # of the best-ranked moves, for which shares are computed
-_STEP_FRACTION = 0.95  # moves are ranked for lowering the peak load to this fraction
 
 
 class LevellingOptions(msgspec.Struct, frozen=True):
@@ -107,6 +113,9 @@ class _Leveller:
             for slot, share in get_slot_shares(current.placement.get(name, ()), current.shares.get(name)).items():
                 if slot in workers:
                     self._held_shares[group, workers[slot]] = share
+        self._state_penalty = _MOVED_STATE_PENALTY
+        self._held_bytes = self._group_bytes @ self._held_shares  # by worker
+        self._mean_bytes = max(self._group_bytes.sum() / len(self._slots), SMALL_STATE_BYTES)
         self._max_worker_counts = np.bincount(self._nodes, self._held_shares.any(axis=0), len(headrooms)) + np.array(
             [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in headrooms]
         )
@@ -119,10 +128,14 @@ class _Leveller:
             if not self._needs_moves(best):
                 break
             trials = map(self._solve_shares, itertools.islice(self._iterate_moves(best), _TRIAL_COUNT))
-            gains = (trial for trial in trials if trial.cost < best.cost - _MIN_MOVE_GAIN)
-            if (better := next(filter(self._fits_on_disks, gains), None)) is None:
+            gains = (trial for trial in trials if trial.cost < best.cost - LOAD_TOLERANCE / 2)
+            if better := next(filter(self._fits_on_disks, gains), None):
+                best = better
+            elif self._state_penalty and best.loads.max() > 1 + self._state_penalty / 2:
+                self._state_penalty = 0.0  # the caller decides whether such an overload is worth the transfer
+                best = self._solve_shares(best.subtasks)
+            else:
                 break
-            best = better
         return LevellingResult(self._build_placement(best), float(best.loads.max()))
 
     def _needs_moves(self, solution: _Solution) -> bool:
@@ -137,24 +150,53 @@ class _Leveller:
         limit, worker_loads = self._options.limit, np.zeros(len(self._slots))
         shares, loads = compute_shares(self._table, subtasks, self._group_loads, self._is_divisible, limit)
         worker_loads[subtasks.workers] = loads
-        return _Solution(subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limit, 0), 4)))
+        held_shares, group_bytes = (
+            self._held_shares[subtasks.groups, subtasks.workers],
+            self._group_bytes[subtasks.groups],
+        )
+        changes = np.bincount(
+            subtasks.workers, (np.abs(shares - held_shares) - held_shares) * group_bytes, len(self._slots)
+        )
+        transfer_cost = self._state_penalty * np.linalg.norm((self._held_bytes + changes) / self._mean_bytes, 4)
+        return _Solution(
+            subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limit, 0), 4) + transfer_cost)
+        )
 
     def _keep_subtasks(self) -> Subtasks:
-        """Return the current subtasks. A group with too many gives up those whose workers have the most other load."""
+        """Return the current subtasks. A group with too many leaves its busiest workers, then its fullest disks."""
         work = self._held_shares * self._group_loads[:, None]
-        is_kept = self._held_shares > 0
+        is_kept, free_bytes = self._held_shares > 0, self._free_bytes.copy()
         for group, demand in enumerate(self._demand.values()):
             workers = np.flatnonzero(is_kept[group])
             if len(workers) > demand.parallelism:
                 capacities = (self._table.speeds - work.sum(axis=0) + work[group])[workers]
-                surplus = workers[np.argsort(-capacities, kind="stable")[demand.parallelism :]]
+                surplus = workers[
+                    np.lexsort((-free_bytes[self._nodes[workers]], -capacities.round(2)))[demand.parallelism :]
+                ]
+                np.add.at(free_bytes, self._nodes[surplus], self._held_shares[group, surplus] * demand.state_bytes)
                 is_kept[group, surplus], work[group, surplus] = False, 0.0
         groups, workers = np.nonzero(is_kept)
-        if not self._options.lost_slots:
-            return Subtasks(groups, workers, np.ones(len(groups)))
-        # A recovery keeps the survivors' shares in proportion, since any other change prolongs the restore.
-        relative_shares = self._held_shares[groups, workers] * self._worker_counts[groups]
-        return Subtasks(groups, workers, relative_shares / self._table.speeds[workers])
+        # Shares stay in proportion, since any other change moves state.
+        held_counts = np.array([len(set(self._current.placement.get(name, ()))) for name in self._demand])
+        weights = np.where(self._is_divisible[groups], self._held_shares[groups, workers] * held_counts[groups], 1.0)
+        return self._remove_overflow(Subtasks(groups, workers, weights))
+
+    def _remove_overflow(self, subtasks: Subtasks) -> Subtasks:
+        """Remove the subtasks whose disks cannot hold what they gain from the removed ones of their groups."""
+        groups, workers, weights = subtasks
+        added_bytes = (self._estimate_shares(subtasks) - self._held_shares[groups, workers]) * self._group_bytes[groups]
+        free_bytes, is_kept = self._free_bytes.copy(), np.ones(len(groups), bool)
+        for index in np.flatnonzero(added_bytes > 0.5).tolist():
+            node = self._nodes[workers[index]]
+            is_kept[index] = added_bytes[index] <= free_bytes[node] + 0.5
+            free_bytes[node] -= added_bytes[index] * is_kept[index]
+        return Subtasks(groups[is_kept], workers[is_kept], weights[is_kept])
+
+    def _estimate_shares(self, subtasks: Subtasks) -> Floats:
+        """Return the shares by weight alone, once the missing subtasks have been added with a weight of 1."""
+        total_weights = np.bincount(subtasks.groups, subtasks.weights - 1, len(self._demand)) + self._worker_counts
+        shares: Floats = subtasks.weights / total_weights[subtasks.groups]
+        return shares
 
     def _add_missing_subtasks(self, subtasks: Subtasks) -> Subtasks | None:
         table, limit = self._table, self._options.limit
@@ -167,7 +209,7 @@ class _Leveller:
             if self._options.lost_slots and count < worker_count:
                 weight = (1 - self._held_shares[group].sum()) * worker_count / (worker_count - count)
             while count < worker_count and not (count and name in self._options.absorbing_groups):
-                shares = equal_shares[subtasks.groups]
+                shares = self._estimate_shares(subtasks)
                 work = self._group_loads[subtasks.groups] * shares
                 loads = self._predict_loads(table.sum_thread_loads(subtasks.workers, work), demand.subtask_slots)
                 is_allowed = self._find_allowed_workers(subtasks, shares, group, equal_shares[group])
@@ -182,6 +224,9 @@ class _Leveller:
                 # A worker is a process, so an existing one is preferred. A job below one slot never gets a second.
                 is_preferred = np.bincount(subtasks.workers, minlength=len(loads)) > 0
                 is_preferred &= is_allowed if self._group_loads.sum() <= limit else is_fitting
+                # Of equally loaded workers, that with the emptiest disk is preferred, which spreads the transfer too.
+                free_bytes = (self._free_bytes - self._sum_added_bytes(subtasks, shares))[self._nodes]
+                loads -= 1e-4 * bool(demand.state_bytes) * free_bytes / max(1.0, free_bytes.max())
                 worker = np.where(next(filter(np.any, (is_preferred, is_fitting, is_allowed))), loads, np.inf).argmin()
                 subtasks = subtasks.append_subtask(group, int(worker))
                 subtasks.weights[-1] = max(weight, MIN_RELATIVE_SHARE)
@@ -196,36 +241,44 @@ class _Leveller:
         """Yield solution with one subtask of a busy worker moved or swapped, the most promising first."""
         table, (subtasks, shares, loads, _) = self._table, solution
         groups, workers, weights = subtasks
-        level = max(self._options.limit, _STEP_FRACTION * float(loads.max()))
+        level = (self._options.limit + float(loads.max())) / 2
         fixed_work = self._estimate_fixed_work(subtasks, self._group_loads[groups] * shares, level)
         fixed_loads, speeds = table.sum_thread_loads(workers, fixed_work), table.speeds[workers]
         # Shares equalize a group's workers. Among those, the slow and the shared ones cause its load.
         priorities = loads + LOAD_TOLERANCE * ((np.bincount(workers)[workers] > 1) - 4 * speeds)
-        moves: list[tuple[float, list[int], list[int]]] = []  # (predicted change of load, subtasks, their new workers)
-        for source in np.argsort(-priorities, kind="stable")[:_SOURCE_SUBTASK_COUNT].tolist():
+        before = self._predict_loads(fixed_loads, 0.0)
+        # Moving as much state as the average worker has doubles the price of a move.
+        prices = 1 + self._group_bytes[groups] * shares / self._mean_bytes
+
+        def get_cost(load: Floats) -> Floats:
+            return np.maximum(load - self._options.limit, 0) ** 4
+
+        moves: list[tuple[float, list[int], list[int]]] = []  # (predicted gain per price, subtasks, their new workers)
+        for source in np.argsort(-priorities, kind="stable")[: 2 * _TRIAL_COUNT].tolist():
             if loads[source] <= self._options.limit:
                 continue
             group, worker, work = groups[source], workers[source], fixed_work[source]
             is_allowed = self._find_allowed_workers(subtasks, shares, group, shares[source])
-            move_loads = np.where(is_allowed, self._predict_loads(fixed_loads, work), np.inf)
-            target = int(move_loads.argmin())
-            remaining_load = fixed_loads[worker] - work / speeds[source]
-            moves.append((max(move_loads[target], remaining_load) - loads[source], [source], [target]))
+            remaining_load, costs = (
+                fixed_loads[worker] - work / speeds[source],
+                get_cost(before) + get_cost(before[worker]),
+            )
+            if is_allowed.any():
+                move_loads = np.where(is_allowed, self._predict_loads(fixed_loads, work), np.inf)
+                target = int(move_loads.argmin())
+                gain = costs[target] - get_cost(move_loads[target]) - get_cost(remaining_load)
+                moves.append((min(gain, gain / prices[source]), [source], [target]))
             can_swap = self._is_accepting[worker] & is_allowed[workers] & ~np.isin(groups, groups[workers == worker])
-            swap_loads = np.maximum(
-                remaining_load + fixed_work / speeds[source], fixed_loads[workers] + (work - fixed_work) / speeds
-            )
-            other = int((swap_loads := np.where(can_swap, swap_loads, np.inf)).argmin())
-            moves.append(
-                (swap_loads[other] + LOAD_TOLERANCE - loads[source], [source, other], [workers[other], worker])
-            )
-        mean_bytes = max(self._group_bytes.sum() / len(self._slots), SMALL_STATE_BYTES)
-        penalties = _MOVED_STATE_PENALTY * self._group_bytes[groups] * shares / mean_bytes
-        for change, moved, targets in sorted(moves, key=lambda move: move[0] + penalties[move[1]].sum()):
-            if change < math.inf:
-                changed_workers = workers.copy()
-                changed_workers[moved] = targets
-                yield Subtasks(groups, changed_workers, weights)
+            if can_swap.any():
+                gains = costs[workers] - get_cost(remaining_load + fixed_work / speeds[source])
+                gains -= get_cost(fixed_loads[workers] + (work - fixed_work) / speeds)
+                gains = np.where(can_swap, np.minimum(gains, gains / (prices + prices[source])), -np.inf)
+                other = int(gains.argmax())
+                moves.append((gains[other], [source, other], [workers[other], worker]))
+        for _, moved, targets in sorted(moves, key=lambda move: -move[0]):
+            changed_workers = workers.copy()
+            changed_workers[moved] = targets
+            yield Subtasks(groups, changed_workers, weights)
 
     def _estimate_fixed_work(self, subtasks: Subtasks, work: Floats, level: float) -> Floats:
         """Return the part of each subtask's work that its group's other workers cannot take without exceeding level."""
@@ -247,9 +300,9 @@ class _Leveller:
         is_running = np.bincount(subtasks.workers, minlength=len(self._slots)) > 0
         has_memory = np.bincount(self._nodes, is_running, len(self._free_bytes)) < self._max_worker_counts
         free_bytes = np.maximum(self._free_bytes - self._sum_added_bytes(subtasks, shares), 0)
-        has_disk = free_bytes + 0.5 >= self._group_bytes[group] * share
+        has_disk = free_bytes[self._nodes] + 0.5 >= self._group_bytes[group] * (share - self._held_shares[group])
         is_allowed: NDArray[np.bool_] = self._is_accepting & (is_running | has_memory[self._nodes])
-        is_allowed &= has_disk[self._nodes]
+        is_allowed &= has_disk
         is_allowed[subtasks.workers[subtasks.groups == group]] = False
         return is_allowed
 
@@ -277,6 +330,5 @@ class _Leveller:
                 slots = tuple(by_index.get(index) or next(others) for index in range(demand.parallelism))
             result.placement[name] = slots
             if np.ptp(shares) * len(shares) > LOAD_TOLERANCE:
-                counts = Counter(slots)
-                result.shares[name] = tuple(round(slot_shares[slot] / counts[slot], 6) for slot in slots)
+                result.shares[name] = divide_among_subtasks(slots, slot_shares)
         return result

@@ -6,15 +6,15 @@ from streamscale.errors import InvalidInputError
 from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.scheduler.demand import JobDemand, NodeCapacity, WeightedPlacement, get_footprints, get_total_slots
 from streamscale.scheduler.ledger import Ledger
-from streamscale.scheduler.placement import PlacementOptions, place_job
+from streamscale.scheduler.placement import NodeFilter, place_job
 
 
 def count_required_nodes(demands: Iterable[JobDemand], capacity: NodeCapacity) -> int:
     """Return the nodes that the scheduler uses for demands when it places the largest job first."""
     ledger = Ledger()
-    options = PlacementOptions(add_node=lambda: ledger.add_node(str(len(ledger.nodes)), capacity))
+    nodes = NodeFilter(add_node=lambda: ledger.add_node(str(len(ledger.nodes)), capacity))
     for index, demand in enumerate(sorted(demands, key=get_total_slots, reverse=True)):
-        placement = place_job(ledger, str(index), demand, None, options)
+        placement = place_job(ledger, demand, nodes)
         if placement is None:
             name = max(demand, key=lambda name: demand[name].subtask_bytes)
             raise InvalidInputError(

@@ -12,7 +12,8 @@ Indexes = NDArray[np.int64]
 MIN_RELATIVE_SHARE = 0.15
 _MAX_ITERATION_COUNT = 60
 _STEP_EXPONENT = 1.5  # 2 and above oscillate
-_LOAD_RESOLUTION = 1e-3
+# A load this far above the limit counts as within it.
+LOAD_TOLERANCE = 0.01
 
 
 class WorkerTable(NamedTuple):
@@ -38,7 +39,7 @@ class Subtasks(NamedTuple):
 
     groups: Indexes
     workers: Indexes
-    weights: Floats  # relative shares, before speeds and limits apply
+    weights: Floats  # relative shares, before limits apply
 
     def append_subtask(self, group: int, worker: int) -> "Subtasks":
         return Subtasks(np.append(self.groups, group), np.append(self.workers, worker), np.append(self.weights, 1.0))
@@ -49,13 +50,12 @@ def compute_shares(
 ) -> tuple[Floats, Floats]:
     """Return each subtask's share of its group, and the load of its worker or node, whichever is higher.
 
-    This is iterative proportional fitting. Shares start in proportion to speed, and only workers above limit are
+    This is iterative proportional fitting. Shares start in proportion to weights, and only workers above limit are
     discounted, so no state moves unless a worker needs it. A group that is not divisible keeps equal shares.
     """
     groups, workers, weights = subtasks
     totals, is_weighted = group_loads[groups], is_divisible[groups]
     min_shares = MIN_RELATIVE_SHARE / np.bincount(groups)[groups]
-    weights = weights * table.speeds[workers]
     discounts, loads = np.ones(len(workers)), np.zeros(len(workers))
     for _ in range(_MAX_ITERATION_COUNT):
         shares = np.where(is_weighted, weights * discounts, 1.0)
@@ -65,7 +65,7 @@ def compute_shares(
         shares /= np.bincount(groups, shares)[groups]
         thread_loads = table.sum_thread_loads(workers, totals * shares)
         previous_loads, loads = loads, np.maximum(thread_loads, table.sum_node_loads(thread_loads))[workers]
-        if np.abs(loads - previous_loads).max() < _LOAD_RESOLUTION:
+        if np.abs(loads - previous_loads).max() < LOAD_TOLERANCE / 10:
             break
         discounts = np.minimum(1.0, discounts * (limit / loads.clip(limit / 100, limit * 100)) ** _STEP_EXPONENT)
     return shares, loads

@@ -166,3 +166,20 @@ def test_command_refuses_state_larger_than_the_cluster(tmp_path, capsys):
     path = write_scenario(tmp_path, counter=counter, cluster={"max_nodes": 2, "disk_per_node_mb": 100})
     assert main(["simulate", str(path), "--output", str(tmp_path)]) == 2
     assert "max_nodes is 2" in capsys.readouterr().err
+
+
+def test_job_with_large_state_releases_the_nodes_that_unequal_shares_save(tmp_path):
+    keys = {"cost_us": 850, "preload_state": True, "state_bytes_per_key": 5000}
+    operators = [build_operator(f"stage{index}", "keyed", "events:hash", **keys) for index in range(8)]
+    operators += [build_operator(f"store{index}", "sink", f"stage{index}:forward") for index in range(8)]
+    run = simulate_scenario(
+        tmp_path,
+        job={"key_groups": 1024, "operators": operators},
+        source={"key_count": 100_000},
+        cluster={"max_nodes": 20, "slots_per_node": 2},
+        target_utilization=0.75,
+        duration_s=900,
+    )
+    assert (len(run.nodes), sum(node.released_s is None for node in run.nodes)) in ((8, 5), (8, 6))
+    assert len(run.rescales) <= 3
+    assert run.freshness_s.max() < 5

@@ -191,7 +191,7 @@ class AutoscalingDriver:
             if rescale.old_parallelism and (previous is None or previous.duration_s is None):
                 self.outcome_counts[entry.outcome] += 1
                 if entry.outcome == "committed" and job.name in self.loop.jobs:
-                    self.loop.jobs[job.name].autoscaler.record_rescale(entry.duration_s or 0.0, rescale.pause_s)
+                    self.loop.jobs[job.name].record_rescale(entry.duration_s or 0.0, rescale.pause_s)
         if job.clear_ended_request(now_s):
             self.resolve_ended_requests(job)
 

@@ -8,7 +8,7 @@ REWRITTEN_BYTE_COST_US = 0.011  # for each byte of state_update_bytes
 PIPELINE_LATENCY_S = 0.5
 MAX_EPOCH_S = 1.0
 MIN_EPOCH_S = 0.1
-EPOCH_S_PER_NODE = 0.00015  # the coordinator's messages lengthen the epochs of the widest jobs
+EPOCH_S_PER_NODE = 0.00022  # the coordinator's messages lengthen the epochs of the widest jobs
 EXCHANGE_S_PER_SUBTASK = 0.0001  # a sender serves the subtasks of the next stage in turn
 # A job with a backlog shortens its checkpoint interval, to at least this fraction, if that keeps it within its target.
 MIN_INTERVAL_FRACTION = 0.25

@@ -6,7 +6,7 @@ from collections import Counter
 import msgspec
 import numpy as np
 
-from streamscale.control.actions import Plan
+from streamscale.control.actions import CyclePlan
 from streamscale.control.loop import ControlLoop
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.errors import InvalidInputError
@@ -93,7 +93,7 @@ class Controller:
     def get_target_utilizations(self) -> dict[str, float]:
         return {name: job.target_utilization for name, job in self._loop.jobs.items()}
 
-    def _plan_cycle(self, now_s: float) -> Plan:
+    def _plan_cycle(self, now_s: float) -> CyclePlan:
         plan = self._loop.plan_cycle(list(self._nodes.views.values()), now_s)
         for name, error in plan.errors.items():
             raise RuntimeError(f"the control loop failed for job {name!r} at {now_s} s:\n{error}")
@@ -118,7 +118,7 @@ class Controller:
             job = self._coordinator.jobs[name]
             self._loop.update_job(self._build_view(name), now_s)
             if job.last_rescale_cost:
-                self._loop.jobs[name].autoscaler.record_rescale(*job.last_rescale_cost)
+                self._loop.jobs[name].record_rescale(*job.last_rescale_cost)
                 job.last_rescale_cost = None
         self._coordinator.changed_jobs.clear()
 

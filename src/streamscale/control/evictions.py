@@ -1,0 +1,93 @@
+"""Proposes moves off nodes that are lost, draining, slow or out of disk."""
+
+from collections.abc import Collection, Mapping
+
+from streamscale.control.cycle import Cycle, Move
+from streamscale.control.horizons import Horizons
+from streamscale.control.job import ManagedJob
+from streamscale.control.reconciler import reconcile_moves
+from streamscale.graph.assignment import get_slot_shares
+from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
+
+MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are replaced as slow at one time
+
+
+class SlowNodeObserver:
+    def __init__(self) -> None:
+        self._horizons = Horizons()
+
+    def replace_nodes(self, cycle: Cycle, measured_speeds: Mapping[str, float]) -> None:
+        """Only the time in which a node is measured as slow counts, not the time in which it is still planned so."""
+        ledger, settings = cycle.ledger, cycle.settings
+        remaining_count = max(1, int(MAX_REPLACED_NODE_FRACTION * len(ledger.nodes))) * settings.can_replace_nodes
+        for speed, node_id in sorted((speed, key) for key, speed in ledger.speeds.items() if speed < SLOW_NODE_SPEED):
+            is_slow = measured_speeds.get(node_id, 1.0) < SLOW_NODE_SPEED
+            horizon_s = self._horizons.observe_condition(node_id, is_slow, cycle.now_s)
+            node = ledger.nodes[node_id]
+            # It takes 1 / speed such nodes to do the work of its replacement.
+            cost = cycle.node_request_cost - horizon_s * node.capacity.slot_count * (1 / speed - 1)
+            if cost < 0 and remaining_count and node.footprints:
+                remaining_count -= 1
+                reason = f"Node {node_id} stays at {speed:.0%} of normal speed and is replaced."
+                moves = [
+                    Move(job, "drain", reason, job.demand, {node_id}, max_load=job.overload_limit)
+                    for job in filter(cycle.is_movable, cycle.list_jobs(node))
+                ]
+                if moves and not reconcile_moves(cycle, moves, horizon_s, cost) and cycle.is_full:
+                    self._horizons.back_off(node_id)
+        self._horizons.remove_ended_conditions(cycle.now_s)
+
+
+def reserve_replacement(cycle: Cycle, job: ManagedJob) -> None:
+    """Request nodes for subtasks on lost nodes. The coordinator moves them, and may find no capacity elsewhere."""
+    if job.view.placement and not job.view.is_running:
+        reconcile_moves(cycle, [Move(job, "drain", "A node was lost.", job.demand)])
+
+
+def evict_jobs(cycle: Cycle, terminating_node_ids: Collection[str]) -> None:
+    for node in list(cycle.ledger.nodes.values()):
+        if node.is_cordoned:
+            _drain_node(cycle, node, node.node_id in terminating_node_ids)
+        elif node.total.state_bytes > node.capacity.disk_bytes * DISK_OVERLOAD_LIMIT:
+            _evict_excess_state(cycle, node)
+
+
+def _drain_node(cycle: Cycle, node: LedgerNode, is_terminating: bool) -> None:
+    """A terminating node may stop before its replacement is ready, so its load moves at once if others can carry it."""
+    reason = f"Node {node.node_id} is being drained."
+    for job in cycle.list_jobs(node):
+        if cycle.is_movable(job):
+            _require_move(cycle, Move(job, "drain", reason, job.demand, max_load=job.overload_limit))
+        if is_terminating and job.can_rescale(cycle.now_s) and job.view.name not in cycle.accepted:
+            move = Move(job, "drain", reason, job.demand, max_load=1 / job.target_utilization)
+            reconcile_moves(cycle, [move], may_wait=False)
+
+
+def _evict_excess_state(cycle: Cycle, node: LedgerNode) -> None:
+    """Move one worker off a node whose state has grown. A single subtask that outgrows a disk is the policy's."""
+    jobs = cycle.list_jobs(node)
+    is_changing = any(job.view.pending_placement or job.view.name in cycle.accepted for job in jobs)
+    if is_changing or node.total.worker_count < 2:
+        return
+    reason = f"State fills more than {DISK_OVERLOAD_LIMIT:.0%} of the disk of node {node.node_id}."
+    excess_bytes = node.total.state_bytes - node.capacity.disk_bytes * DISK_FILL_LIMIT
+    subtasks = [
+        (abs(job.demand[name].state_bytes * share - excess_bytes), job.view.name, slot)
+        for job in filter(cycle.is_movable, jobs)
+        for name, slots in job.current.placement.items()
+        for slot, share in get_slot_shares(slots, job.current.shares.get(name)).items()
+        if slot.node_id == node.node_id
+        and job.demand[name].state_bytes * share >= excess_bytes / node.total.worker_count
+    ]
+    for _, name, slot in sorted(subtasks):
+        job = cycle.jobs[name]
+        if _require_move(cycle, Move(job, "drain", reason, job.demand, (), {slot}, job.overload_limit)):
+            return
+
+
+def _require_move(cycle: Cycle, move: Move) -> bool:
+    is_placed = reconcile_moves(cycle, [move])
+    if not is_placed:
+        cycle.underprovisioned_jobs.add(move.job.view.name)
+    return is_placed

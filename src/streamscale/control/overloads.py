@@ -1,0 +1,139 @@
+"""Proposes moves for overloaded workers and nodes."""
+
+import math
+from collections.abc import Iterator
+
+from streamscale.control.cycle import Cycle, Move
+from streamscale.control.horizons import Horizons
+from streamscale.control.job import ManagedJob
+from streamscale.control.reconciler import reconcile_moves
+from streamscale.scheduler.demand import compute_peak_worker_load
+from streamscale.scheduler.ledger import Ledger, LedgerNode
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
+
+
+class OverloadObserver:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._peak_loads: dict[str, float] = {}  # of each overloaded job's busiest worker
+        self._overload_limits: dict[str, float] = {}  # by job
+        self._job_horizons, self._node_horizons = Horizons(), Horizons()
+
+    def update_load(self, job: ManagedJob) -> None:
+        """Call it when the job's footprints have changed."""
+        self.remove_job(job.view.name)
+        self._overload_limits[job.view.name] = job.overload_limit
+        may_be_overloaded = self._ledger.speeds or not job.fits_one_slot
+        if may_be_overloaded and job.view.placement and (job.is_measured or job.view.initial_demand):
+            peak_load = compute_peak_worker_load(job.current, job.demand, self._ledger.speeds)
+            if peak_load > job.overload_limit:
+                self._peak_loads[job.view.name] = peak_load
+
+    def remove_job(self, name: str) -> None:
+        self._peak_loads.pop(name, None)
+        self._overload_limits.pop(name, None)
+
+    def end_back_offs(self) -> None:
+        self._job_horizons.end_back_offs()
+        self._node_horizons.end_back_offs()
+
+    def must_shed_load(self, job: ManagedJob) -> bool:
+        """Return whether a slow node saturates one of the job's workers."""
+        return self._peak_loads.get(job.view.name, 0.0) > job.saturation_limit and bool(self._list_slow_nodes(job))
+
+    def list_withdrawals(self, cycle: Cycle) -> list[str]:
+        """Return the jobs whose optional rescale, which still moves state, delays a migration off a slow node."""
+        jobs = (cycle.jobs[name] for name in self._peak_loads)
+        return [
+            job.view.name
+            for job in jobs
+            if job.view.pending_placement and job.is_move_optional
+            if cycle.now_s - job.moved_at_s > RESCALE_OVERHEAD_S and self.must_shed_load(job)
+        ]
+
+    def relieve_workers(self, cycle: Cycle) -> None:
+        for name, peak_load in sorted(self._peak_loads.items()):
+            job = cycle.jobs[name]
+            if name in cycle.accepted or job.view.pending_placement or not job.view.placement:
+                continue
+            severity = job.build_objective(job.demand).price_overload(peak_load)
+            if horizon_s := self._job_horizons.observe_condition(name, severity, cycle.now_s):
+                self._relieve_job(cycle, job, horizon_s)
+        self._job_horizons.remove_ended_conditions(cycle.now_s)
+
+    def relieve_nodes(self, cycle: Cycle) -> None:
+        limit = min(self._overload_limits.values(), default=1.0)
+        nodes = [
+            each for each in self._ledger.nodes.values() if each.total.final_slots > limit * each.capacity.slot_count
+        ]
+        for node in nodes:
+            jobs = [job for name in node.footprints if (job := cycle.jobs[name]).is_measured]
+            if len(node.footprints) < 2 or not jobs or node.is_cordoned:
+                continue
+            load = sum([node.footprints[job.view.name].final_slots for job in jobs]) / node.capacity.slot_count
+            strictest = min(jobs, key=lambda job: job.overload_limit)
+            if load > strictest.overload_limit:
+                severity = strictest.build_objective({}).price_overload(load)
+                horizon_s = self._node_horizons.observe_condition(node.node_id, severity, cycle.now_s)
+                if horizon_s and not _relieve_node(cycle, node, jobs, horizon_s):
+                    self._node_horizons.back_off(node.node_id)
+                    if load > strictest.saturation_limit and cycle.is_full:
+                        cycle.underprovisioned_jobs.add(strictest.view.name)
+        self._node_horizons.remove_ended_conditions(cycle.now_s)
+
+    def _relieve_job(self, cycle: Cycle, job: ManagedJob, horizon_s: float) -> None:
+        name = job.view.name
+        reason = "A lost node is replaced." if job.has_lost_node else "A worker's subtasks need more than its slot."
+        if slow_ids := self._list_slow_nodes(job):
+            reason = f"Node {slow_ids[0]} runs at {self._ledger.speeds[slow_ids[0]]:.0%} of normal speed."
+        is_planned = name not in cycle.pending and reconcile_moves(
+            cycle, [Move(job, "overload", reason, job.get_planned_demand())], horizon_s
+        )
+        if name in cycle.pending and job.can_rescale(cycle.now_s) and not job.lacks_metrics:
+            horizon_s = min(horizon_s, cycle.get_interim_horizon_s(job))
+            if horizon_s:
+                reconcile_moves(cycle, [Move(job, "overload", reason, job.demand)], horizon_s, may_wait=False)
+        if not is_planned:
+            self._job_horizons.back_off(name)
+        placed = cycle.pending.get(name) or cycle.accepted.get(name)
+        remaining_load = compute_peak_worker_load(
+            placed.steps[-1] if placed else job.current, job.demand, self._ledger.speeds
+        )
+        if remaining_load > job.saturation_limit and cycle.is_full:
+            cycle.underprovisioned_jobs.add(name)
+
+    def _list_slow_nodes(self, job: ManagedJob) -> list[str]:
+        node_ids = self._ledger.speeds.keys() & self._ledger.get_footprints(job.view.name)
+        return sorted(node_id for node_id in node_ids if self._ledger.nodes[node_id].is_slow)
+
+
+def _relieve_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob], horizon_s: float) -> bool:
+    """On a full cluster, the free capacity may hold only one small job."""
+    jobs = [
+        job
+        for job in jobs
+        if cycle.is_movable(job) and not job.lacks_metrics and node.footprints[job.view.name].final_slots
+    ]
+    smallest = sorted(jobs, key=lambda job: node.footprints[job.view.name].final_slots)[:1]
+    return reconcile_moves(cycle, _iterate_evictions(cycle, node, jobs), horizon_s) or (
+        cycle.is_full and reconcile_moves(cycle, _iterate_evictions(cycle, node, smallest), horizon_s)
+    )
+
+
+def _iterate_evictions(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> Iterator[Move]:
+    """Yield moves of jobs for as long as the earlier ones leave node overloaded."""
+    reason = f"Node {node.node_id} has {node.total.final_slots:.2f} of {node.capacity.slot_count} slots reserved."
+
+    def get_order(job: ManagedJob) -> tuple[bool, bool, float]:
+        """Prefer a job that runs only on this node, and that leaves it as far below its slots as it is above."""
+        mismatch = node.footprints[job.view.name].final_slots / (-2 * node.final_free_slots)
+        is_distributed = len(cycle.ledger.get_footprints(job.view.name)) > 1
+        return job.view.restarts_to_rescale or job.awaits_scale_up, is_distributed, abs(math.log(mismatch))
+
+    while jobs and node.final_free_slots < 0:
+        job = min(jobs, key=get_order)
+        jobs.remove(job)
+        if job.fits_one_slot:
+            yield Move(job, "overload", reason, job.get_planned_demand(), {node.node_id}, max_load=1.0)
+        else:
+            yield Move(job, "overload", reason, job.get_planned_demand())

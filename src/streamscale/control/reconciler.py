@@ -1,0 +1,128 @@
+"""The one path from a proposed move to a placement: compare the candidates, and apply the best if it pays."""
+
+import math
+from collections.abc import Iterable
+
+from streamscale.control.cycle import Cycle, Move, PlacedMove, isolate_errors
+from streamscale.graph.assignment import get_node_ids, has_repeated_slot
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
+from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, list_candidates
+from streamscale.scheduler.demand import get_total_slots
+from streamscale.scheduler.placement import NodeFilter
+from streamscale.scheduler.shares import LOAD_TOLERANCE
+from streamscale.scheduler.steps import plan_steps
+
+# A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
+LIFETIME_RANGE_S = (30.0, 1800.0)
+# Where nodes start slowly, a job is packed only as far as the loss of one leaves the others this busy on average.
+DEGRADED_BUSY_FRACTION = 0.8
+
+
+def reconcile_moves(
+    cycle: Cycle, moves: Iterable[Move], horizon_s: float = math.inf, fixed_cost: float = 0.0, may_wait: bool = True
+) -> bool:
+    """Add the best placement of each of moves to cycle, or none of them, and return whether they were added.
+
+    They are added if all have a placement, and what they save within horizon_s exceeds their price plus fixed_cost.
+    An infinite horizon_s makes them required. may_wait allows nodes that are not ready.
+    """
+    names, gain = [], -fixed_cost
+    for move in moves:
+        name, move_gain = move.job.view.name, None
+        with isolate_errors(name, cycle.errors):
+            cycle.ledger.set_footprints(name, {})
+            move_gain = _add_best_placement(cycle, move, horizon_s, may_wait)
+        if move_gain is None:
+            cycle.update_footprints(name)
+            break
+        names.append(name)
+        gain += move_gain
+    else:
+        if names and gain > 0:
+            return True
+    for name in names:
+        cycle.remove_last_move(name)
+    return False
+
+
+def has_placement(cycle: Cycle, move: Move, may_wait: bool) -> bool:
+    cycle.ledger.set_footprints(move.job.view.name, {})
+    try:
+        return bool(_list_move_candidates(cycle, move, may_wait))
+    finally:
+        cycle.update_footprints(move.job.view.name)
+
+
+def _list_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> list[Candidate]:
+    """Two subtasks of one group share a worker only to relieve an overload, or if move may overcommit and must."""
+    candidates = list_candidates(cycle.ledger, move.demand, move.job.current, _build_options(cycle, move, may_wait))
+    separate = [each for each in candidates if not has_repeated_slot(each.weighted.placement)]
+    may_share = move.cause == "overload" or (not separate and move.max_load > move.job.overload_limit)
+    return candidates if may_share else separate
+
+
+def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bool) -> float | None:
+    """Return the slot seconds that the move gains within horizon_s, or None if it has no placement."""
+    job, ledger, is_required = move.job, cycle.ledger, horizon_s == math.inf
+    current = job.current
+    objective = job.build_objective(move.demand, ledger.speeds)
+    candidates = _list_move_candidates(cycle, move, may_wait)
+    if not candidates:
+        return None
+
+    def price_second(candidate: Candidate) -> float:
+        return candidate.held_slots + objective.price_overload(candidate.peak_load)
+
+    current_price = price_second(unchanged := evaluate_placement(ledger, current, move.demand))
+    lifetime_s = min(max(min(horizon_s, cycle.now_s - job.moved_at_s), LIFETIME_RANGE_S[0]), LIFETIME_RANGE_S[1])
+
+    def price_candidate(candidate: Candidate) -> float:
+        """The current placement stays until the move has ended."""
+        duration_s, price = objective.estimate_move_s(current, candidate.weighted), price_second(candidate)
+        request_count = sum(ledger.nodes[key].is_hypothetical for key in get_node_ids(candidate.weighted.placement))
+        move_price = objective.price_move(duration_s) + request_count * cycle.node_request_cost
+        return lifetime_s * price + move_price + duration_s * max(0.0, current_price - best_price)
+
+    best_price = min(map(price_second, candidates))
+    changes = candidates if is_required else [each for each in candidates if price_second(each) < current_price]
+    best = min(changes or candidates, key=price_candidate) if len(candidates) > 1 else candidates[0]
+    is_blocked = not job.can_rescale(cycle.now_s) or (job.lacks_metrics and not is_required)
+    steps, must_wait = [best.weighted], (is_blocked and move.cause != "start") or not cycle.is_ready(best.weighted)
+    # The policy plans most scale-ups early enough for one rescale.
+    is_urgent = job.is_urgent if move.cause == "policy" else unchanged.peak_load > job.saturation_limit
+    if is_urgent and not (must_wait or job.view.restarts_to_rescale):
+        steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count)
+    cycle.add_move(PlacedMove(move, steps), must_wait)
+    if is_required:
+        return math.inf
+    duration_s = objective.estimate_move_s(current, steps[0])
+    # A smaller relief of an overload is within the noise of the loads.
+    price = price_second(best._replace(peak_load=best.peak_load + LOAD_TOLERANCE * (best.peak_load > 1)))
+    return horizon_s * (current_price - price) - objective.price_move(duration_s)
+
+
+def _build_options(cycle: Cycle, move: Move, may_wait: bool) -> SearchOptions:
+    # A job that does not run is not made to wait for a node that cannot be requested yet.
+    may_wait &= not (move.cause == "start" and cycle.settings.is_growth_blocked)
+    return SearchOptions(
+        NodeFilter(move.excluded_node_ids, move.cause != "consolidation", cycle.add_node if may_wait else None),
+        move.evicted_slots,
+        move.max_load,
+        _count_loss_tolerant_slots(cycle, move),
+        keeps_nodes=move.cause == "overload",
+    )
+
+
+def _count_loss_tolerant_slots(cycle: Cycle, move: Move) -> float:
+    """Return the slots on which the job catches up after losing a node, but no more than equal shares need."""
+    job, settings = move.job, cycle.settings
+    if settings.node_startup_s <= job.view.settings.freshness_target_s or (slots := get_total_slots(move.demand)) <= 1:
+        return 0.0
+    node_slots, utilization = settings.node_capacity.slot_count, job.target_utilization
+    own_slots = node_slots * len(get_node_ids(job.current.placement))
+    others_idle_slots = max(0, cycle.used_slot_count - own_slots) * max(0.0, MAX_BUSY_FRACTION - utilization)
+    return min(
+        slots * utilization / DEGRADED_BUSY_FRACTION + node_slots - others_idle_slots,
+        sum(each.parallelism if each.subtask_slots > 0.5 else each.reserved_slots for each in move.demand.values()),
+        own_slots if move.cause == "drain" else math.inf,
+    )
