@@ -9,6 +9,7 @@ import argparse
 import gc
 import os
 import shutil
+import statistics
 import sys
 import traceback
 from collections import Counter
@@ -45,8 +46,8 @@ def check_seed(arguments, seed):
         path.write_bytes(msgspec.msgpack.encode(recording))
     recording = msgspec.msgpack.decode(path.read_bytes(), type=Recording)
     violations = find_violations(recording)
-    loads = sorted(load for _, load in recording.load_samples)
-    heading = f"seed {seed}: load average per core: median {loads[len(loads) // 2]:.1f}, maximum {loads[-1]:.1f}"
+    loads = statistics.quantiles((load for _, load in recording.load_samples), n=100)
+    heading = f"seed {seed}: CPU utilization: median {loads[49]:.0%}, 95th percentile {loads[94]:.0%}"
     print(heading, *format_violations(recording, violations), sep="\n  ", flush=True)
     if not violations:
         for name in ("minio", "etcd", "input", "output"):

@@ -4,9 +4,10 @@ import shutil
 import subprocess
 import time
 
-from benchmarks.promise_check.recording import Restore
+from benchmarks.promise_check.recording import Restore, TableLoss
 from benchmarks.promise_check.workload import JOBS
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
+from tests.support.services import run_sql
 
 RESTORE_ACTIONS = ("restore-both-stores", "restore-metadata", "restore-both-stores", "lose-metadata")
 
@@ -23,7 +24,24 @@ class BackupOperator:
         self._observer = observer
         self._administrator = administrator
         self._directory = deployment.cluster.directory.root.parent
-        self._backup_time_s = 0.0
+        self._backup_time_s = self._database_copy_time_s = 0.0
+        [(self._database_directory,)] = run_sql(deployment.dsn, "SHOW data_directory")
+
+    def copy_database(self):
+        self._deployment.postgres.stop()
+        self._database_copy_time_s = time.time()
+        copy_directory(self._database_directory, self._directory / "backup/postgres")
+        self._deployment.postgres.start()
+
+    def fail_over_database(self):
+        """Continue from the copy, as an asynchronous replica would."""
+        recording = self._recording
+        with self._observer.table_lock:
+            self._deployment.postgres.stop()
+            loss = TableLoss(self._database_copy_time_s, time.time(), len(recording.table_snapshots))
+            recording.table_losses.append(loss)
+        copy_directory(self._directory / "backup/postgres", self._database_directory)
+        self._deployment.postgres.start()
 
     def stop_cluster(self):
         cluster = self._deployment.cluster

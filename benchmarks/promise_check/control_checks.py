@@ -118,6 +118,23 @@ def check_reported_rescales(recording):
                 yield "P4 report", f"{job}: history has no reason for the abort: {entry}"
 
 
+def check_single_outcome(recording):
+    """All jobs are cancelled by now, so every request has ended, in the log and in the history."""
+    for previous, entry in recording.outcome_changes:
+        if not is_abandoned(recording, previous.time_s + (previous.duration_s or 0.0)):
+            yield "one outcome", f"history said {previous.outcome}, and later {entry}"
+    for job, entries in recording.history.items():
+        for entry in entries:
+            if entry.outcome == "requested":
+                yield "one outcome", f"{job}: history has no outcome of {entry}"
+    reported_ids = {entry.entry_id for entries in recording.history.values() for entry in entries if entry.outcome}
+    for job, rescale in list_rescales(recording):
+        if rescale.outcome == "in_flight":
+            yield "one outcome", f"{job}: the log has no outcome of {rescale}"
+        elif rescale.rescale_id not in reported_ids:
+            yield "one outcome", f"{job}: history never had an outcome of {rescale}"
+
+
 def check_aborted_rescales(recording):
     """An aborted rescale has a cause, and its assignment is never committed."""
     causes = [(fault.start_s, fault.end_s) for fault in recording.faults]
@@ -179,6 +196,7 @@ CONTROL_CHECKS = (
     check_aborted_rescales,
     check_single_rescale,
     check_reported_rescales,
+    check_single_outcome,
     check_state_fit,
     check_deferral,
     check_liveness,

@@ -31,9 +31,10 @@ FAULT_KINDS = [
     ("etcd-leader", 7, (*PROCESS_ACTIONS, "wipe")),
     ("etcd-cluster", 1.5, ("kill",)),
     ("minio", 6, ("kill", "pause", "full-disk")),
-    ("postgres", 4, ("kill",)),
+    ("postgres", 7, ("kill", "failover")),
     ("output", 3, ("full-disk",)),
     ("input", 5, ("rename", "copytruncate")),
+    ("input", 3, ("costly-burst",)),
     ("everything", 1.5, ("kill", "wipe")),
 ]
 # (role, action). In "first+second", all processes of the first role are killed, and the action applies to the second.

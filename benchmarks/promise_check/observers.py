@@ -1,6 +1,5 @@
 """Records what `streamscale read`, the API, PostgreSQL and the file sink's directory return over time."""
 
-import os
 import subprocess
 import sys
 import threading
@@ -11,10 +10,11 @@ from contextlib import contextmanager, suppress
 from functools import partial
 
 import msgspec
+import psutil
 import psycopg
 
 from benchmarks.promise_check.follower import Follower
-from benchmarks.promise_check.operations import list_compactions, list_prefetch_rounds
+from benchmarks.promise_check.operations import list_compactions, list_logged_operations
 from benchmarks.promise_check.recording import JobSample, Output
 from benchmarks.promise_check.workload import DEAD_LETTERS, JOBS
 from streamscale.checkpoint.manifest import Checkpoint
@@ -81,7 +81,7 @@ class Observer:
             self._recording.liveness_failures.append(f"no output within 60 s of a restore from {commands}")
 
     def sample_jobs(self):
-        self._recording.load_samples.append((time.time(), os.getloadavg()[0] / os.cpu_count()))
+        self._recording.load_samples.append((time.time(), psutil.cpu_percent() / 100))
         with suppress(ClusterUnavailableError, InvalidInputError):  # no job exists after a loss of the metadata
             for job in JOBS:
                 requested_at_s, detail = time.time(), self._client.get_job(job)
@@ -96,8 +96,13 @@ class Observer:
         """The API keeps only a job's last 200 entries."""
         with suppress(*(() if client else (ClusterUnavailableError, InvalidInputError))):
             for job, entries in self._history.items():
-                entries.update({entry.entry_id: entry for entry in (client or self._client).get_history(job)})
-                self._recording.history[job] = list(entries.values())
+                current = {entry.entry_id: entry for entry in (client or self._client).get_history(job)}
+                for entry_id, entry in current.items():
+                    if entry.outcome != "requested":
+                        if entries.get(entry_id, entry).outcome != entry.outcome:
+                            self._recording.outcome_changes.append((entries[entry_id], entry))
+                        entries[entry_id] = entry
+                self._recording.history[job] = list((entries | current).values())
 
     def sample_sinks(self):
         for path in self._list_files():
@@ -135,7 +140,7 @@ class Observer:
         client = self._deployment.cluster.create_client()
         self.sample_history(client)
         store = open_store(self._deployment.cluster.access.store_url)
-        operation_counts = Counter(list_prefetch_rounds(self._deployment.cluster.coordinators))
+        operation_counts = Counter(list_logged_operations(self._deployment.cluster.coordinators))
         for shard in {client.get_output_location(job).shard for job in JOBS}:
             commits = list(CommitReader(store, shard).read_commits())
             operation_counts.update(list_compactions(commits))

@@ -5,10 +5,12 @@ import re
 PREFETCH_MESSAGE = re.compile(r"prefetch round (\d+) loads from ([a-z ]+)")
 
 
-def list_prefetch_rounds(coordinators):
-    """Yield the kind of each round in the coordinators' logs."""
+def list_logged_operations(coordinators):
+    """Yield the kind of each prefetch round and abandoned epoch in the coordinators' logs."""
     for process in coordinators:
-        for number, source in PREFETCH_MESSAGE.findall(process.log_path.read_text()):
+        log = process.log_path.read_text()
+        yield from ["abandoned epochs"] * log.count("retrying with smaller epochs")
+        for number, source in PREFETCH_MESSAGE.findall(log):
             yield f"prefetch rounds from {source}: {'first' if number == '1' else 'later'}"
 
 

@@ -225,7 +225,8 @@ def check_tables(recording):
         for key, (row_count, highest_count, _) in snapshot.items():
             if row_count != highest_count:
                 yield "PostgreSQL", f"a query saw {row_count} rows of key {key}, with counts up to {highest_count}"
-        for key, old_values in previous.items():
+        follows_loss = any(loss.snapshot_count == index for loss in recording.table_losses)
+        for key, old_values in () if follows_loss else previous.items():
             values = snapshot.get(key, (0, 0, 0))
             abandoned = [restore.table_snapshot.get(key, (0, 0, 0)) for restore in restores]
             if any(restore.snapshot_count == index for restore in restores):

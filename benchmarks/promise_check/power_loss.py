@@ -18,6 +18,7 @@ from pathlib import Path
 from benchmarks.promise_check.administrator import JOB_WEIGHTS, Administrator
 from benchmarks.promise_check.background import repeat_in_background
 from benchmarks.promise_check.deployment import NODE_SIZE, Deployment, create_tables
+from benchmarks.promise_check.ledger_checks import LEDGER_CHECKS
 from benchmarks.promise_check.observers import Observer
 from benchmarks.promise_check.output_checks import OUTPUT_CHECKS
 from benchmarks.promise_check.recording import Recording, get_event_outputs
@@ -127,7 +128,8 @@ def main():
         recording, earlier_outputs = record_power_losses(directory, postgres, arguments.count, arguments.seed)
     finally:
         postgres.remove()
-    violations = [f"{promise}: {description}" for check in OUTPUT_CHECKS for promise, description in check(recording)]
+    checks = (*OUTPUT_CHECKS, *LEDGER_CHECKS)
+    violations = [f"{promise}: {description}" for check in checks for promise, description in check(recording)]
     violations += recording.liveness_failures
     for name, output in earlier_outputs:
         if output.followed != recording.outputs[name].followed[: len(output.followed)]:

@@ -17,6 +17,14 @@ class Event(msgspec.Struct):
     time_ms: int
     is_in_new_partition: bool = False  # the watermark does not wait for a partition that is yet to be discovered
     is_final: bool = False  # advances the watermark at the end of the run; its own window stays open
+    cost_ms: int = 0  # in the ledger job
+    ordered_time_ms: int = 0  # increases with each append to any file
+
+
+class Price(msgspec.Struct):
+    item: int
+    price: int  # unique
+    ordered_time_ms: int = 0
 
 
 class Fault(msgspec.Struct):
@@ -57,6 +65,14 @@ class Restore(msgspec.Struct):
     table_snapshot: dict[int, tuple[int, int, int]]  # its values stay until a sink is rewound, and may then fall
 
 
+class TableLoss(msgspec.Struct):
+    """A failover of PostgreSQL to a replica that lacks the transactions between copied_at_s and time_s."""
+
+    copied_at_s: float
+    time_s: float
+    snapshot_count: int  # the table snapshots that precede it
+
+
 class AbandonedOutput(msgspec.Struct):
     """The lines that were at followed[index:] until a restore replaced them."""
 
@@ -79,13 +95,15 @@ class Recording(msgspec.Struct):
     steady_rate: int  # events/s
     events: list[Event] = []  # indexed by ID
     appended_at_s: list[float] = []  # when each event's fsync returned
+    prices: list[Price] = []  # in time order
     malformed_lines: list[str] = []
     faults: list[Fault] = []
     requests: list[Request] = []
     steady_periods: list[tuple[float, float]] = []  # constant rate, no fault and no request
     outputs: dict[str, Output] = {}  # by "job/sink"
     samples: list[JobSample] = []
-    history: dict[str, list[HistoryEntry]] = {}
+    history: dict[str, list[HistoryEntry]] = {}  # by job: every entry that had an outcome, and those still open
+    outcome_changes: list[tuple[HistoryEntry, HistoryEntry]] = []  # an entry with an outcome, and its replacement
     commits: list[JobCommit] = []  # their checkpoints have only the epoch, generation and time
     operation_counts: dict[str, int] = {}  # of compactions and prefetch rounds, by kind
     file_checksums: dict[str, set[int]] = {}  # every content that was seen under each name; -1 once it is missing
@@ -97,9 +115,10 @@ class Recording(msgspec.Struct):
     upserted_rows: list[dict[str, Any]] = []
     # Per query: key -> (inserted rows, their highest count, the count of the upserted row).
     table_snapshots: list[dict[int, tuple[int, int, int]]] = []
+    table_losses: list[TableLoss] = []
     liveness_failures: list[str] = []
     restores: list[Restore] = []
-    load_samples: list[tuple[float, float]] = []  # (time, the machine's one-minute load average per core)
+    load_samples: list[tuple[float, float]] = []  # (time, the machine's CPU utilization since the previous sample)
 
 
 def is_abandoned(recording, time_s):
@@ -120,5 +139,5 @@ def decode_records(recording, name):
 
 def get_event_outputs(recording):
     """Return, by job, the output that has one record per event."""
-    suffixes = ("count-output", "user-output")
+    suffixes = ("count-output", "user-output", "join-output")
     return {name.split("/")[0]: output for name, output in recording.outputs.items() if name.endswith(suffixes)}

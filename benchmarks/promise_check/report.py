@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 from benchmarks.promise_check.control_checks import CONTROL_CHECKS, list_rescales
 from benchmarks.promise_check.freshness_checks import check_reported_freshness
+from benchmarks.promise_check.ledger_checks import LEDGER_CHECKS
 from benchmarks.promise_check.output_checks import OUTPUT_CHECKS, count_expired_records
 from benchmarks.promise_check.timing_checks import TIMING_CHECKS, list_catch_ups, measure_gaps, measure_latencies
 from benchmarks.promise_check.workload import JOBS
@@ -17,6 +18,7 @@ TIMING_PROMISES = (
     "output gap",
     "freshness understated",
     "freshness overstated",
+    "reader delay",
     "aborted rescale",
 )
 
@@ -24,7 +26,7 @@ TIMING_PROMISES = (
 def find_violations(recording):
     """Return the descriptions of all violations, by promise."""
     violations = defaultdict(list)
-    for check in (*OUTPUT_CHECKS, *CONTROL_CHECKS, *TIMING_CHECKS, check_reported_freshness):
+    for check in (*OUTPUT_CHECKS, *LEDGER_CHECKS, *CONTROL_CHECKS, *TIMING_CHECKS, check_reported_freshness):
         for promise, description in check(recording):
             violations[promise].append(description)
     return dict(violations)
@@ -34,7 +36,7 @@ def append_machine_load(recording, description):
     """description names a Unix time, after "at"."""
     time_s = float(re.findall(r"at (\d+\.\d+)", description)[-1])
     _, load = min(recording.load_samples, key=lambda sample: abs(sample[0] - time_s))
-    return f"{description} (load average per core: {load:.1f})"
+    return f"{description} (CPU utilization: {load:.0%})"
 
 
 def format_violations(recording, violations):

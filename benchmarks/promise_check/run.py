@@ -63,7 +63,7 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
                     observers.enter_context(observer.follow_output(name, sink))
             observers.enter_context(repeat_in_background(observer.sample_jobs, 0.5))
             observers.enter_context(repeat_in_background(observer.sample_sinks, 2))
-            observers.enter_context(repeat_in_background(observer.sample_history, 15))
+            observers.enter_context(repeat_in_background(observer.sample_history, 5))
             observers.enter_context(repeat_in_background(administrator.rewind_sinks, 1))
             with repeat_in_background(producer.append_due_events, 0.1):
                 run_steady_period()

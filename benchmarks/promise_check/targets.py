@@ -64,6 +64,10 @@ class TargetCatalog:
                 return [combine_targets("etcd", members)]
             case "minio" | "output" if action == "full-disk":
                 return [create_context_target(role, fill_disk(cluster.directory.root.parent / role))]
+            case "postgres" if action == "failover":
+                return [Target(role, self._backups.copy_database, self._backups.fail_over_database)]
+            case "input" if action == "costly-burst":
+                return [Target(role, self._producer.request_costly_burst)]
             case "input":
                 rotate_file = partial(self._producer.rotate_file, action=action)
                 return [

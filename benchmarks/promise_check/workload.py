@@ -12,12 +12,15 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.promise_check.recording import Event
+from benchmarks.promise_check.recording import Event, Price
 
 INITIAL_PARTITION_COUNT = 6
 MAX_PARTITION_COUNT = 10
 ACCOUNT_COUNT = 10_000
 ITEM_COUNT = 200
+PRICE_PARTITION_COUNT = 3
+PRICES_PER_APPEND = 5
+COSTLY_EVENT_COUNT, COSTLY_EVENT_MS = 60, 50
 TRAFFIC_PERIOD_S = 70
 MAX_PARALLELISM = 4
 NODE_DISK_MB = 96
@@ -70,6 +73,11 @@ JOBS = {
         checkpoint_interval_s=0.5,
         busy_slots=0.3,
     ),
+    "ledger": JobDefinition(
+        "ledger.py",
+        groups=(("events",), ("balances", "balance-output"), ("prices",), ("join", "join-output")),
+        sinks=("balance-output", "join-output", DEAD_LETTERS),
+    ),
     "autoscaled": JobDefinition(is_autoscaled=True, busy_slots=1.2),
     # It has its own shard, and its state exceeds one node's disk.
     "large": JobDefinition(key_groups=4096, payload_bytes=10_500, parallelism=3),
@@ -91,7 +99,11 @@ class Producer:
         self._partition_count = INITIAL_PARTITION_COUNT
         self._produced_until_s = None
         self._file_lock = threading.Lock()
-        directory.mkdir()
+        self._ordered_time_ms = 0
+        self._has_costly_burst = False
+        (directory / "prices").mkdir(parents=True)
+        for partition in range(PRICE_PARTITION_COUNT):
+            self._append_prices(partition)
         self._append_events([self._create_event(partition) for partition in range(self._partition_count)])
 
     def append_due_events(self):
@@ -104,7 +116,12 @@ class Producer:
         event_count = round(rate * (now_s - (self._produced_until_s or now_s)))
         self._produced_until_s = now_s
         partitions = self._random.choices(range(self._partition_count), k=event_count)
+        if self._has_costly_burst:
+            self._append_costly_events()
         self._append_events(list(map(self._create_event, partitions)))
+
+    def request_costly_burst(self):
+        self._has_costly_burst = True
 
     def append_final_events(self):
         """Advance the watermark past all windows and timers. It cannot pass the clock, so this waits for them."""
@@ -142,20 +159,43 @@ class Producer:
         self._recording.appended_at_s.append(0.0)
         return event
 
+    def _append_costly_events(self):
+        """They have one key, so one worker finds its work in flight far over the plan at any parallelism."""
+        self._has_costly_burst = False
+        events = [self._create_event(0) for _ in range(COSTLY_EVENT_COUNT)]
+        for event in events:
+            event.account, event.cost_ms = 0, COSTLY_EVENT_MS
+        self._append_events(events)
+
+    def _append_prices(self, partition):
+        first_price = len(self._recording.prices)
+        prices = [Price(self._draw_skewed(ITEM_COUNT), first_price + index) for index in range(PRICES_PER_APPEND)]
+        self._recording.prices += prices
+        self._append_records(f"prices/{partition}.jsonl", prices)
+
     def _append_events(self, events):
         by_partition = defaultdict(list)
         for event in events:
             by_partition[event.partition].append(event)
         for partition, appended in by_partition.items():
-            content = msgspec.json.Encoder().encode_lines(appended)
+            suffix = ""
             if self._random.random() < 0.01:
                 self._recording.malformed_lines.append(f"malformed after {appended[-1].id}")
-                content += f"{self._recording.malformed_lines[-1]}\n".encode()
-            split_index = self._random.randrange(len(content))
-            with self._file_lock, (self._directory / f"{partition}.jsonl").open("ab") as file:
-                for chunk in (content[:split_index], content[split_index:]):
-                    file.write(chunk)
-                    file.flush()
-                    os.fsync(file.fileno())
+                suffix = f"{self._recording.malformed_lines[-1]}\n"
+            self._append_records(f"{partition}.jsonl", appended, suffix)
             for event in appended:
                 self._recording.appended_at_s[event.id] = time.time()
+            if self._random.random() < 0.3:
+                self._append_prices(self._random.randrange(PRICE_PARTITION_COUNT))
+
+    def _append_records(self, file_name, records, suffix=""):
+        with self._file_lock, (self._directory / file_name).open("ab") as file:
+            self._ordered_time_ms = max(self._ordered_time_ms + 1, round(time.time() * 1000))
+            for record in records:
+                record.ordered_time_ms = self._ordered_time_ms
+            content = msgspec.json.Encoder().encode_lines(records) + suffix.encode()
+            split_index = self._random.randrange(len(content))
+            for chunk in (content[:split_index], content[split_index:]):
+                file.write(chunk)
+                file.flush()
+                os.fsync(file.fileno())
