@@ -160,8 +160,15 @@ def check_timers(recording):
             yield "event time", f"timer {result} is not the one that its first event set"
     for key_results in group_by_key(results).values():
         for previous, result in pairwise(key_results):
+            # The key's record next to the firing causes it if that is max_delay_s past the timer.
+            trigger_ms = previous["end_ms"] + SOURCE_MAX_DELAY_MS
+            adjacent = events[previous["ids"][-1]], events[result["ids"][0]]
+            triggered_at_ms = min(
+                (each.ordered_time_ms for each in adjacent if each.time_ms >= trigger_ms), default=math.inf
+            )
             for event in (events[event_id] for event_id in result["ids"]):
-                if limits_ms[event.id] < previous["end_ms"]:
+                follows_trigger = event.ordered_time_ms > triggered_at_ms or event.time_ms >= trigger_ms
+                if limits_ms[event.id] < previous["end_ms"] and not follows_trigger:
                     yield "event time", f"the timer of {previous['end_ms']} ms fired before {event}"
 
 

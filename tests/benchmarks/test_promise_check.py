@@ -9,15 +9,18 @@ from msgspec.structs import replace
 
 from benchmarks.promise_check import output_checks as oracle
 from benchmarks.promise_check.freshness_checks import check_reported_freshness
+from benchmarks.promise_check.ledger_checks import compute_balance_records
 from benchmarks.promise_check.recording import (
     AbandonedOutput,
     Event,
     Fault,
     JobSample,
     Output,
+    Price,
     Recording,
     Request,
     Restore,
+    TableLoss,
 )
 from benchmarks.promise_check.report import find_violations
 from benchmarks.promise_check.timing_checks import check_catch_up
@@ -58,7 +61,7 @@ def build_count_records(events):
 
 
 def build_recording():
-    events = [Event(index, 0, "user", 0, 7, 1000 * index) for index in range(6)]
+    events = [Event(index, 0, "user", 0, 7, 1000 * index, ordered_time_ms=1000 * index) for index in range(6)]
     users = oracle.compute_user_records(events)
     items = oracle.compute_item_records(events, oracle.list_item_inputs(events))
     outputs = {
@@ -73,6 +76,12 @@ def build_recording():
             {"key": 7, "end_ms": 6000, "ids": [4, 5]},
         ],
         "pipeline/dead-letters": [{"record": "malformed"}],
+        "ledger/balance-output": compute_balance_records(events).values(),
+        "ledger/join-output": [
+            {"key": 7, "id": index, "price": price, "expiry_count": expiry_count}
+            for index, (price, expiry_count) in enumerate([(None, 0), (1, 0), (None, 1), (None, 2), (3, 2), (None, 3)])
+        ],
+        "ledger/dead-letters": [{"record": "malformed"}, {"record": {"id": 0}}],
         "small-0/count-output": build_count_records(events),
         "small-1/count-output": build_count_records(events),
     }
@@ -83,6 +92,7 @@ def build_recording():
         steady_rate=10,
         events=events,
         appended_at_s=[0.5, *[1.0] * 5],
+        prices=[Price(7, price, time_ms) for price, time_ms in enumerate([100, 799, 2300, 3301])],
         malformed_lines=["malformed"],
         steady_periods=[(0, 1)],
         outputs={name: build_output(records) for name, records in outputs.items()},
@@ -116,9 +126,17 @@ def reject_on_time_event(recording):
     get_lines(recording, "dead-letters").append({"record": {"record": {"id": event_id}}})
 
 
-def fire_timer_early(recording):
-    get_record(recording, "timer-output", 1).update(end_ms=5000, ids=[3, 4, 5])
+def fire_timer_before_record(recording, time_ms):
+    """Event 3 has time_ms, and is the first after the timer of 2000 ms."""
+    recording.events[3].time_ms = time_ms
+    get_record(recording, "timer-output", 1).update(end_ms=time_ms + 2000, ids=[3, 4, 5])
     get_record(recording, "timer-output", 0)["ids"].pop()
+    update_checksums(recording)
+
+
+def update_checksums(recording):
+    for output in recording.outputs.values():
+        output.reread_checksums = [zlib.crc32(msgspec.json.encode(line)) for line in output.followed]
 
 
 def insert_rescale(recording, index, **fields):
@@ -150,8 +168,7 @@ def reject_delayed_event(recording, latest_time_ms):
     get_record(recording, "window-output", 1)["ids"].pop()
     letter = {"record": {"record": {"id": 5}}}
     get_lines(recording, "dead-letters").append(letter)
-    for output in recording.outputs.values():
-        output.reread_checksums = [zlib.crc32(msgspec.json.encode(line)) for line in output.followed]
+    update_checksums(recording)
 
 
 def set_worker_pids(recording, *worker_pids):
@@ -178,7 +195,14 @@ def restore_backup(recording, backup_s, abandoned_indexes=(4, 5)):
     recording.table_snapshots += [{7: (3, 3, 6)}, {7: (4, 4, 4)}]
 
 
+def lose_table_rows(recording, snapshot_count):
+    recording.table_losses.append(TableLoss(0.7, 0.9, snapshot_count))
+    recording.table_snapshots.append({7: (3, 3, 3)})
+
+
 PERMITTED_MUTATIONS = [
+    lambda recording: fire_timer_before_record(recording, 3000),
+    lambda recording: lose_table_rows(recording, 2),
     abort_rescale,
     lambda recording: reject_delayed_event(recording, 4000),
     lambda recording: restore_backup(recording, 0.7),
@@ -206,7 +230,15 @@ MUTATIONS = [
     ("P2 order", lambda recording: get_record(recording, "window-output", 0)["ids"].reverse()),
     ("P2 order", lambda recording: get_lines(recording, "timer-output").reverse()),
     ("event time", reject_on_time_event),
-    ("event time", fire_timer_early),
+    ("event time", lambda recording: fire_timer_before_record(recording, 2999)),
+    ("P1 lost", lambda recording: recording.outputs["ledger/dead-letters"].followed.pop()),
+    ("P1 wrong", lambda recording: recording.outputs["ledger/balance-output"].followed[2]["record"].update(digest=0)),
+    ("replay equality", lambda recording: recording.prices.pop()),
+    ("one outcome", lambda recording: recording.commits.pop()),
+    ("one outcome", lambda recording: recording.history.clear()),
+    ("one outcome", lambda recording: abort_rescale(recording, entry_id="unlogged", outcome="requested")),
+    ("one outcome", lambda recording: recording.outcome_changes.append(recording.history["autoscaled"] * 2)),
+    ("PostgreSQL", lambda recording: lose_table_rows(recording, 1)),
     ("immutable output", lambda recording: recording.outputs["pipeline/user-output"].reread_checksums.pop(0)),
     ("immutable output", lambda recording: recording.file_checksums["part.jsonl"].add(2)),
     ("PostgreSQL", lambda recording: recording.upserted_rows[0].update(count=1)),
@@ -266,13 +298,18 @@ def test_violation_is_detected(promise, mutate_recording):
     assert promise in verify_recording(recording)
 
 
-def build_steady_recording(compute_lag):
+def build_steady_recording(compute_lag, reader_delay_s=0):
     """Return 100 s of steady load in which the event of time_s is received after compute_lag(time_s)."""
     times_s = [1 + index / 10 for index in range(1000)]
-    lines = [msgspec.json.encode({"record": {"id": index}}) for index in range(len(times_s))]
+    lines = [msgspec.json.encode({"epoch": index, "record": {"id": index}}) for index in range(len(times_s))]
     output = Output(lines, [time_s + compute_lag(time_s) for time_s in times_s])
     events = [Event(index, 0, "user", 0, 7, 0) for index in range(len(times_s))]
-    return Recording(10, events, times_s, steady_periods=[(0.9, 100)], outputs={"small-0/count-output": output})
+    commits = [
+        JobCommit("small-0", 1, time_s - reader_delay_s, Checkpoint(epoch, 1, 0.0))
+        for epoch, time_s in enumerate(output.received_at_s)
+    ]
+    outputs = {"small-0/count-output": output}
+    return Recording(10, events, times_s, steady_periods=[(0.9, 100)], outputs=outputs, commits=commits)
 
 
 @pytest.mark.parametrize(
@@ -288,10 +325,17 @@ def test_lag_must_fall_before_a_job_has_caught_up(compute_lag, is_violation):
 
 
 @pytest.mark.parametrize(
-    ("lag_s", "reported_s", "expected_promises"),
-    [(1, 2, []), (8, 8, []), (8, 2, ["freshness understated"]), (1, 6, ["freshness overstated"])],
+    ("lag_s", "reader_delay_s", "reported_s", "expected_promises"),
+    [
+        (1, 0, 2, []),
+        (8, 0, 8, []),
+        (3.5, 0, 2, ["freshness understated"]),
+        (8, 0, 2, ["freshness understated"]),
+        (8, 6, 2, ["reader delay"]),
+        (1, 0, 6, ["freshness overstated"]),
+    ],
 )
-def test_reported_freshness_is_compared_with_the_output(lag_s, reported_s, expected_promises):
-    recording = build_steady_recording(lambda _: lag_s)
+def test_reported_freshness_is_compared_with_the_output(lag_s, reader_delay_s, reported_s, expected_promises):
+    recording = build_steady_recording(lambda _: lag_s, reader_delay_s)
     recording.samples.append(JobSample(50.0, "small-0", "running", "", {}, {}, reported_s, 50.0))
     assert [promise for promise, _ in check_reported_freshness(recording)] == expected_promises
