@@ -49,6 +49,22 @@ def test_backlog_is_merged_by_time_across_workers_within_the_record_limit(tmp_pa
     assert len({(each.partition, each.offset) for each in job.dead_letters}) == len(job.dead_letters) == malformed_count
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_merge_of_unordered_partitions_depends_on_no_record_limit_or_restart(tmp_path, monkeypatch, seed):
+    # Record limits as small as these would otherwise shorten the search for outliers.
+    monkeypatch.setattr("streamscale.engine.operators.source_merge._MIN_LOOKAHEAD_COUNT", series_times.LOOKAHEAD_COUNT)
+    generator = random.Random(seed)
+    for index in range(5):
+        start_s, step_s = START_S + generator.randrange(30), generator.choice([0.1, 1, 3])
+        times_s = [round(start_s + step_s * count) - generator.randrange(5) for count in range(500)]
+        append_times(tmp_path / f"{index}.jsonl", times_s)
+    job, received = start_job(tmp_path, 1 + seed % 3), []
+    for _ in range(30):
+        received += job.run_epoch(generator.randint(1, 40))
+        generator.choice([job.restart, job.rescale, *[lambda: None] * 8])()
+    assert received + job.read_records(30) == start_job(tmp_path).read_records()
+
+
 def test_daily_files_give_the_order_of_one_file_at_any_parallelism(tmp_path):
     expected = []
     for day in range(3):
