@@ -82,7 +82,8 @@ def test_hold_ends_with_its_job():
 
 
 @pytest.mark.parametrize(
-    ("slot_count", "node_startup_s", "expected_slots"), [(20, 90, 0), (50, 120, 4), (50, 0, 0), (70, 0, 4)]
+    ("slot_count", "node_startup_s", "expected_slots"),
+    [(20, 90, 0), (50, 120, 4), (50, 0, 0), (70, 0, 4), (650, 120, 12)],
 )
-def test_only_a_large_cluster_holds_a_spare_node(slot_count, node_startup_s, expected_slots):
+def test_only_a_large_cluster_holds_spare_nodes(slot_count, node_startup_s, expected_slots):
     assert Fleet(slot_count, node_startup_s).run_for(300) == expected_slots

@@ -53,7 +53,8 @@ def forecast_demand(
     # A step of sqrt(2 * cost * growth) minimizes the sum of idle capacity and the cost of the rescales.
     step = min(math.sqrt(2 * timing.rescale_cost_s * abs(growth)), MAX_TREND_LEAD)
     if growth > 0:
-        step = max(step, math.sqrt(2 * get_pause_cost_s(config, estimate) * growth))
+        # The band adds to the step, since the next scale-up comes only at its top.
+        step = max(step - (band_ratio - 1), step / 2, math.sqrt(2 * get_pause_cost_s(config, estimate) * growth))
         led_rate = trend.predict_rate(lead_s) * (1 + min(step, 1.0))
         # The new size must also last until the scale-up after it could be ready.
         horizon_s = get_request_lead_s(lead_s)

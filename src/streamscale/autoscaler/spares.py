@@ -13,6 +13,7 @@ from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.autoscaler.timing import Timing
 
 NODE_LIFETIME_DAYS = 365  # the mean time until a node is lost
+CORRELATED_LOSS_FRACTION = 0.1  # of the losses of some number of nodes, those that take at least one more
 # Without a spare node, the survivors restore the lost state and then move it again, however fast nodes start.
 MIN_LOSS_LATENESS_S = 60.0
 # A spike of more jobs at once is attributed to those with the largest shares.
@@ -73,11 +74,14 @@ class SpareSizer(msgspec.Struct, frozen=True):
         return max(candidates, key=lambda holds: sum([hold.slots for hold in holds]), default=[])
 
     def count_failover_slots(self, slots_per_node: int, node_startup_s: float) -> int:
-        """Return the slots of one node if the budget of a lost node pays for them until the next loss, and else 0."""
+        """Return the slots of as many nodes as the budgets of lost nodes pay for until the next such loss."""
         mean_slots = self.mean_slots.value
         losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * DAY_S)
         budget_slot_s = mean_slots * compute_budget_s(max(node_startup_s, MIN_LOSS_LATENESS_S), MAX_RECURRENCE_COUNT)
-        return slots_per_node if slots_per_node <= budget_slot_s * losses_per_s else 0
+        node_count = 0
+        while slots_per_node <= budget_slot_s * losses_per_s * CORRELATED_LOSS_FRACTION**node_count:
+            node_count += 1
+        return node_count * slots_per_node
 
     def _get_level_ratio(self) -> float:
         """Return the slots to hold per missing slot. The more recent spikes have varied, the higher the next can be."""
