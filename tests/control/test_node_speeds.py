@@ -13,6 +13,7 @@ from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import Slot, get_node_ids
 from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import WeightedPlacement
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 WIDE = {"wide": "a0 a1 b0 b1 c0 c1"}
 DEEP = {f"group-{slot}": slot for slot in WIDE["wide"].split()}
@@ -92,6 +93,13 @@ def test_nodes_that_differ_from_the_start_are_compared_with_the_median():
     job.set_node_speed("a", 0.75)
     job.set_node_speed("c", 1.4)
     assert job.run_for(60) == pytest.approx({"a": 0.75, "c": 1.4}, rel=0.08)
+
+
+def test_processors_of_nodes_with_one_worker_are_compared_but_none_is_declared_slow():
+    job = ScriptedJob(ONE_WORKER_PER_NODE)
+    job.cost_factors.update(a0=1.7, c0=0.7)
+    assert job.run_for(60) == pytest.approx({"a": SLOW_NODE_SPEED, "c": 1.4}, rel=0.15)
+    assert all(job.run_for(1)["a"] >= SLOW_NODE_SPEED for _ in range(100))
 
 
 def test_policy_sees_the_cost_at_normal_speed_from_the_first_slow_sample():

@@ -91,7 +91,9 @@ class NodeSpeeds:
         self.speeds = {node_id: speed for node_id, speed in self.speeds.items() if node_id in self._evidence}
         if self.speeds and (median := get_median_near_one([self.speeds.get(key, 1.0) for key in used_node_ids])) != 1:
             for node_id in self._evidence:
-                self._set_speed(node_id, self.speeds.get(node_id, 1.0) / median)
+                # Only its own observations may make a node slow.
+                speed = self.speeds.get(node_id, 1.0)
+                self._set_speed(node_id, max(speed / median, min(speed, SLOW_NODE_SPEED)))
             if median < SLOW_NODE_SPEED:  # what was slow has become normal
                 self._lowest_speeds.clear()
         for node_id, speed in self.speeds.items():

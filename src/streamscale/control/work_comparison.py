@@ -1,7 +1,7 @@
 """Compares the time per record of one job's workers, which is the evidence for the speed of their nodes."""
 
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
@@ -29,6 +29,8 @@ SATURATED_LOAD = 0.9
 MAX_OVERHEAD_FRACTION = 0.1
 # A group's usual cost is the median of this many samples, so the few that precede a detection do not change it.
 COST_HISTORY_LENGTH = 21
+# Processors differ by less than this, so a worker that has its core and is slower has costly keys.
+_MIN_PROCESSOR_SPEED = 0.5
 
 
 class _Interval(NamedTuple):
@@ -80,6 +82,10 @@ def _compute_ratios(samples: Mapping[tuple[str, int | str], list[_Comparison]]) 
     return ratios
 
 
+def _get_core_fraction(parts: list[_Comparison]) -> float:
+    return sum(part.interval.cpu_s for part in parts) / sum(part.interval.work_s for part in parts)
+
+
 class WorkComparison:
     def __init__(self, graph: JobGraph) -> None:
         self._graph = graph
@@ -88,6 +94,7 @@ class WorkComparison:
         self._intervals: dict[str, list[_Interval]] = {}  # by forward group, of the last sample
         self._fired_counts: dict[str, int] = {}  # by operator
         self._firing_groups: set[str] = set()
+        self._transferring_ids: Container[str] = ()
         self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
         self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
         self._excess_busy_s: dict[str, float] = {}  # by forward group: above that at normal speed, in this execution
@@ -98,7 +105,7 @@ class WorkComparison:
         """transferring_ids are the nodes that send or receive the state of a rescale."""
         if (execution := (metrics.attempt, metrics.generation)) != self._execution:
             self._execution, self._counters, self._excess_busy_s = execution, {}, {}
-        self._intervals = defaultdict(list)
+        self._intervals, self._transferring_ids = defaultdict(list), transferring_ids
         for work in metrics.work:
             previous = self._counters.setdefault((work.slot, work.group), work)
             if (elapsed_s := work.elapsed_s - previous.elapsed_s) >= MIN_INTERVAL_S:
@@ -153,9 +160,16 @@ class WorkComparison:
             common_change = get_median_near_one(changes)
             for values in (*computing.values(), *waiting.values()):
                 values[:] = [value / common_change for value in values]
+            worker_counts = Counter(slot.node_id for slot in {slot for slot, _ in self._counters})
             for (node_id, _), parts in samples.items():
                 if (core_fraction := self._observe_throttling(node_id, parts)) is not None:
                     computing[node_id].append(core_fraction / min(common_change, 1.0))
+                elif (
+                    worker_counts[node_id] == 1
+                    and all(part.has_peers for part in parts)
+                    and _get_core_fraction(parts) >= SLOW_NODE_SPEED
+                ):
+                    computing[node_id][:] = self._judge_sole_worker(node_id, computing[node_id], speeds)
         return observations
 
     def normalize_metrics(
@@ -193,11 +207,20 @@ class WorkComparison:
                 )
         return msgspec.structs.replace(metrics, operators=operators)
 
+    def _judge_sole_worker(self, node_id: str, values: list[float], speeds: Mapping[str, float]) -> list[float]:
+        """Count the observation twice, since one alone cannot move a speed away from 1.
+
+        Costly keys look like a slow core here. A smaller share relieves both, but the node must not be replaced.
+        """
+        if node_id in self._transferring_ids:
+            return [speeds.get(node_id, 1.0) for _ in values]
+        return 2 * [max(value, SLOW_NODE_SPEED) for value in values if value >= _MIN_PROCESSOR_SPEED] or values
+
     def _observe_throttling(self, node_id: str, parts: list[_Comparison]) -> float | None:
         """Return the fraction of its time that a saturated worker has a core, if low. No costly key causes that."""
         work_s = sum(part.interval.work_s for part in parts)
         elapsed_s = sum({part.interval.slot: part.interval.elapsed_s for part in parts}.values())
-        core_fraction = sum(part.interval.cpu_s for part in parts) / work_s
+        core_fraction = _get_core_fraction(parts)
         if work_s < SATURATED_LOAD * elapsed_s or core_fraction >= SLOW_NODE_SPEED:
             return None
         largest = max(parts, key=lambda part: part.interval.work_s)
