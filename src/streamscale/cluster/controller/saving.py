@@ -13,7 +13,7 @@ from streamscale.cluster.api import SavingBasis
 from streamscale.cluster.controller.timeline import Timeline
 
 # A level that is not sustained for this fraction of a job's history, within this range, is an incident.
-INCIDENT_FRACTION = 1 / 12
+INCIDENT_FRACTION = 0.05
 INCIDENT_RANGE_S = (60.0, 600.0)
 
 
