@@ -121,3 +121,12 @@ def test_backlog_that_drains_more_slowly_than_predicted_gets_more_capacity():
     job = create_job(core_shares={"sessions": 0.74}).run_for(100)
     job.backlogs = {"events": 100_000}
     assert job.run_for(55).backlogs["events"] < 25_000
+
+
+@pytest.mark.parametrize("shares", [(0.7,), (0.1, 0.6), (0.2, 0.8, 1.3)])
+def test_input_that_begins_over_several_samples_is_not_extrapolated(shares):
+    job = create_job(rates={"events": 0}).run_for(10)
+    for share in (*shares, 1):
+        job.rates = {"events": 10_000 * share}
+        job.run_for(1)
+    assert job.run_for(15).rescales == []

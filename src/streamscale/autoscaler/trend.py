@@ -17,6 +17,7 @@ OUTLIER_DEVIATIONS = 3.0
 CONFIDENCE_DEVIATIONS = 2.0
 MIN_LINE_SAMPLE_COUNT = 4  # a step that spans one sample resembles a line through three
 MIN_RISE_SAMPLE_COUNT = 8  # noise often resembles a steep line through fewer
+STEP_FRACTION = 0.15  # a line that rises by more of the rate in one sample may be a step
 
 # (end time, duration_s, mean rate)
 Sample = tuple[float, float, float]
@@ -50,7 +51,9 @@ class Trend(msgspec.Struct, frozen=True):
         # Random arrivals have at least this variance, however even the few samples so far were.
         min_variance = 1 / max(self.rate, sample[2], 1 / sample[1])
         assumed = max(variance, min_variance)
-        line = _fit_line(samples, assumed) or self._follow_step(samples, assumed)
+        line = _fit_line(samples, assumed)
+        if line is None or _has_step_ended(samples, slope=line[1]):
+            line = self._follow_step(samples, assumed)
         return Trend(*line, variance, self.sample_count + 1, samples)
 
     def _estimate_noise(self, samples: tuple[Sample, ...]) -> float:
@@ -78,11 +81,17 @@ class Trend(msgspec.Struct, frozen=True):
         if min(rates[:count]) - deficit > rate:
             rate = min(rates[: max(count - 1, 1)]) - deficit  # the oldest sample can contain the step
         margin = CONFIDENCE_DEVIATIONS * rate * math.sqrt(variance / sum(recent))
-        if rate > self.rate and len(rates) > 1 and rates[0] - max(rates[1], self.rate) > 2 * margin:
-            # The rise has not ended yet.
+        if rate > self.rate > 0 and rates[0] - max(rates[1], self.rate) > 2 * margin:
+            # The rise has not ended yet. That of an input that begins only shows how its readers start.
             return rate, (rates[0] - max(rates[1], self.rate)) / recent[0], margin, 0.0, recent[0]
         is_step = len(samples) >= MIN_LINE_SAMPLE_COUNT  # otherwise the history has only begun
         return rate, 0.0, margin, 0.0, 0.0 if is_step else sum(recent)
+
+
+def _has_step_ended(samples: tuple[Sample, ...], slope: float) -> bool:
+    """Subtasks report at different times, so a step spans several samples. Unlike a ramp, it then levels off."""
+    (_, duration_s, rate), (_, _, previous_rate), *_ = samples
+    return slope * duration_s > max(STEP_FRACTION * rate, OUTLIER_DEVIATIONS * (rate - previous_rate))
 
 
 def _merge_samples(samples: tuple[Sample, ...], max_age_s: float) -> tuple[Sample, ...]:
