@@ -1,9 +1,12 @@
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, OriginReport, StartEpoch
 from streamscale.graph.assignment import Slot
+from streamscale.graph.balancing import build_assignment
 from tests.cluster.coordinator.simulation.worker import GRAPH
 
 PARALLELISM = {"events": 1, "count": 2}
@@ -70,3 +73,18 @@ def test_differences_that_chance_explains_do_not_count_as_load():
     measurements = JobMeasurements({}, None)
     measurements.add_loads(build_loads(range(6), [1, 3, 2, 0, 4, 2]), 6)
     assert measurements.get_key_group_stats(GRAPH, {})["count"].loads.tolist() == [2] * 6
+
+
+@pytest.mark.parametrize("has_load_by_size", [True, False])
+def test_rescales_by_few_records_leave_subtasks_equal(has_load_by_size):
+    graph, generator = replace(GRAPH, key_group_count=16384), np.random.default_rng(0)
+    sizes = generator.poisson(5, graph.key_group_count)
+    loads = sizes / sizes.sum() if has_load_by_size else np.full(len(sizes), 1 / len(sizes))
+    measurements, assignment = JobMeasurements({}, None), None
+    for parallelism in (20, 19, 17, 15, 13, 11, 8, 7, 6, 5):
+        for _ in range(3):
+            arrays = np.arange(len(sizes), dtype="<u2"), generator.poisson(2000 * loads).astype("<f4"), sizes
+            measurements.add_loads({"count": KeyGroupLoad(*(array.tobytes() for array in arrays))}, len(sizes))
+        placement = {"count": tuple(Slot("node", index) for index in range(parallelism))}
+        assignment = build_assignment(1, placement, len(sizes), assignment, measurements.get_key_group_stats(graph, {}))
+        assert np.bincount(assignment.get_owners("count"), loads).max() * parallelism < 1.06

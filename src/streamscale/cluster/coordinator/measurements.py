@@ -33,6 +33,7 @@ class JobMeasurements:
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
         self._key_groups: dict[str, KeyGroupStats] = {}
+        self._noise_variances: dict[str, float] = {}  # by forward group: of a key group's load, for Poisson arrivals
         self._rate_sample: JobMetrics | None = None
         # By (attempt, generation), then by origin: the records of the epochs that every worker has reported.
         self._processed_counts: dict[tuple[int, int], Counter[str]] = {}
@@ -64,7 +65,9 @@ class JobMeasurements:
             previous = self._key_groups.get(group)
             loads = previous.loads * _LOAD_DECAY if previous else np.zeros(key_group_count, np.float32)
             key_groups = np.frombuffer(report.key_groups, "<u2")
-            loads[key_groups] += np.frombuffer(report.record_counts, "<f4")
+            loads[key_groups] += (record_counts := np.frombuffer(report.record_counts, "<f4"))
+            decayed_variance = self._noise_variances.get(group, 0.0) * _LOAD_DECAY**2
+            self._noise_variances[group] = decayed_variance + float(record_counts.sum()) / key_group_count
             sizes = np.zeros(key_group_count, np.int64)
             sizes[key_groups] = np.frombuffer(report.state_bytes, "<i8")
             self._key_groups[group] = KeyGroupStats(loads, sizes)
@@ -82,7 +85,11 @@ class JobMeasurements:
             sizes: NDArray[Any] = np.full(count, self.state_bytes.get(name, 0) // count)
             if name in self._key_groups:
                 counts, sizes = self._key_groups[name].loads, self._key_groups[name].state_bytes
-                loads = loads + counts if loads.any() else _remove_sampling_noise(counts)
+                loads = (
+                    loads + counts
+                    if loads.any()
+                    else _remove_sampling_noise(counts, sizes, self._noise_variances[name])
+                )
             result[name] = KeyGroupStats(loads, sizes)
         return result
 
@@ -129,11 +136,15 @@ class JobMeasurements:
         self.store_bytes_per_s = size_bytes / duration_s if duration_s else None
 
 
-def _remove_sampling_noise(record_counts: NDArray[Any]) -> NDArray[Any]:
-    """Shrink record_counts towards their mean as far as chance explains their variance.
+def _remove_sampling_noise(record_counts: NDArray[Any], sizes: NDArray[Any], noise_variance: float) -> NDArray[Any]:
+    """Shrink record_counts towards their regression on sizes, as far as chance explains the difference.
 
-    Balancing 11 subtasks by the counts of a job's first 1,000 records leaves one with 25% more load than the mean.
+    Raw counts of few records leave subtasks unequal. So does their mean, since moves select key groups by size.
     """
-    mean, variance = float(record_counts.mean()), float(record_counts.var())
-    noise_share = mean / max(variance, mean) if mean else 0.0
-    return record_counts if noise_share < _MIN_NOISE_SHARE else record_counts + noise_share * (mean - record_counts)
+    if not (mean := float(record_counts.mean())):
+        return record_counts
+    deviations = sizes / (sizes.mean() or 1) - bool(sizes.any())
+    slope = np.clip(record_counts @ deviations / (deviations @ deviations or 1), 0, mean)
+    residuals = record_counts - mean - slope * deviations
+    noise_share = noise_variance / max(float(residuals.var()), noise_variance, 1e-30)
+    return record_counts if noise_share < _MIN_NOISE_SHARE else np.maximum(record_counts - noise_share * residuals, 0)
