@@ -17,6 +17,7 @@ class JobContext:
     # Changeable while the job runs.
     variables: dict[str, str] = field(default_factory=dict)
     dropped_state: tuple[str, ...] = ()  # see JobProgram
+    submitted_at_s: float = 0.0  # the Unix time of the job's first submission; 0 if it is unknown
     attempt: int = 0
     generation: int = 0
     # By operator name: its parallelism, and the indexes of its subtasks in this worker.

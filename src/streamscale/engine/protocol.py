@@ -78,6 +78,7 @@ class Deploy(Message):
     # With it, assignment is empty, and addresses omits the workers that have run the base.
     delta: DeployDelta | None = None
     shares_reads: bool = False  # see exchange/shared_reads.py
+    submitted_at_s: float = 0.0  # see JobContext
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):

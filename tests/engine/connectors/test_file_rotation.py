@@ -1,8 +1,10 @@
 """JSON Lines files that are renamed, copied, truncated or deleted while a job reads them, or while it is stopped."""
 
+import bz2
 import gzip
 import itertools
 import json
+import lzma
 import os
 import random
 import shutil
@@ -15,6 +17,7 @@ import pytest
 from streamscale.connectors import JsonLinesSource
 from streamscale.engine.connectors import followed_file
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError
+from streamscale.engine.context import get_context
 from streamscale.engine.operators import source
 from streamscale.engine.operators.source_verification import verify_positions
 from tests.support.source_job import SourceJob
@@ -50,6 +53,7 @@ class Log(SourceJob):
 @pytest.fixture
 def log(tmp_path, monkeypatch):
     monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(get_context(), "submitted_at_s", time.time())
     return Log(tmp_path / "input")
 
 
@@ -91,9 +95,9 @@ def test_new_reader_does_not_continue_in_an_older_file_with_the_same_start(log, 
     assert log.read_ids() == [1]
 
 
-def compress_file(path):
-    Path(f"{path}.gz").write_bytes(gzip.compress(path.read_bytes()))
-    shutil.copystat(path, f"{path}.gz")
+def compress_file(path, suffix="gz"):
+    Path(f"{path}.{suffix}").write_bytes({"gz": gzip, "bz2": bz2, "xz": lzma}[suffix].compress(path.read_bytes()))
+    shutil.copystat(path, f"{path}.{suffix}")
     path.unlink()
 
 
@@ -141,6 +145,7 @@ def test_copytruncate_with_compression_does_not_stop_a_running_job(log):
 def test_compressed_daily_files_are_read_from_the_unfinished_one(log):
     paths = [log.directory / f"app-2024-01-1{day}.jsonl" for day in range(4)]
     log.append_ids(100, name=paths[0].name)
+    os.utime(paths[0], (1, 1))
     compress_file(paths[0])
     log.append_ids(101, name=paths[1].name)
     assert log.read_ids() == [101]
@@ -150,6 +155,55 @@ def test_compressed_daily_files_are_read_from_the_unfinished_one(log):
     compress_file(paths[2])
     log.restart()
     assert log.read_ids() == [1, 2, 3]
+
+
+@pytest.mark.parametrize("suffix", ["gz", "bz2", "xz"])
+@pytest.mark.parametrize("header", [[], [HEADER_ID]])
+@pytest.mark.parametrize("name_format", ["events.jsonl-202401{}", "events-2024-01-{}.jsonl", "events.{}.jsonl"])
+def test_generations_that_were_compressed_before_any_worker_opened_them_are_read(log, name_format, header, suffix):
+    generator, received = random.Random(name_format + suffix), []
+    for value in range(10, 20):
+        log.append_ids(*header, value)
+        rotated_path = log.path.rename(log.directory / name_format.format(value))
+        if value == 10:
+            received += log.read_ids()
+        compress_file(rotated_path, suffix)
+        if value % 3 == 1:
+            for _ in range(6):
+                received += [record["id"] for record in log.run_epoch(generator.randint(1, 3))]
+                generator.choice([log.restart, log.rescale, lambda: None])()
+            received += log.read_ids()
+            log.restart()
+    assert [value for value in received + log.read_ids() if value != HEADER_ID] == list(range(10, 20))
+
+
+@pytest.mark.parametrize("compresses", [False, True])
+def test_first_file_of_a_series_is_read_if_it_was_rotated_after_the_submission(log, compresses):
+    for count in (2, 1):
+        log.append_ids(count, name=f"other.jsonl.{count}")
+    os.utime(log.directory / "other.jsonl.2", (1, 1))
+    for path in list(log.directory.glob("other*")) if compresses else ():
+        compress_file(path)
+    log.append_ids(5, name="other.jsonl")
+    log.restart()
+    assert log.read_ids() == [1, 5]
+
+
+def test_copy_of_a_gzip_file_that_is_older_than_the_job_is_ignored(log):
+    Path(f"{log.path}.1.gz").write_bytes(gzip.compress(b'{"id": 1}\n', mtime=1))
+    assert log.read_ids() == []
+
+
+def test_new_compressed_file_is_reported_unless_it_was_read(log, capsys):
+    log.append_ids(1, name="upload.jsonl")
+    for path in (log.directory / "upload.jsonl", log.path):
+        compress_file(path)
+    assert log.read_ids() == []
+    (warning,) = set(capsys.readouterr().err.splitlines()) - {
+        f"warning: {log.directory}: file 'upload.jsonl' was removed before the job had opened it, "
+        "so any records in it were not read"
+    }
+    assert "'upload.jsonl.gz' was never read" in warning
 
 
 def test_incomplete_compressed_file_is_named(log):

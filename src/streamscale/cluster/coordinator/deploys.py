@@ -31,6 +31,7 @@ def build_deploy(context: JobContext, assignment: Assignment, partitions: Partit
         segments=[],
         unpublished=[],
         variables=context.record.variables,
+        submitted_at_s=context.record.submitted_at_s,
         lineage=committed.lineage,
         partition_states={source: dict(states) for source, states in committed.partition_states.items()},
     )

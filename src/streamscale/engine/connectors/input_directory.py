@@ -6,8 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
 
-from streamscale.engine.connectors.base import DELETED_OFFSET, Position
-from streamscale.engine.connectors.compressed_files import COMPRESSED_SUFFIX, DecompressedEntry, Entry
+from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, Position
+from streamscale.engine.connectors.compressed_files import (
+    DecompressedEntry,
+    Entry,
+    get_decompressed_name,
+    read_original_time_s,
+)
 from streamscale.engine.connectors.file_names import (
     PartitionName,
     find_input_name,
@@ -17,13 +22,23 @@ from streamscale.engine.connectors.file_names import (
     is_numbered_name,
     parse_partition_name,
 )
-from streamscale.engine.connectors.followed_file import FollowedFile
+from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, FollowedFile
 from streamscale.engine.connectors.input_warnings import InputWarnings
-from streamscale.engine.connectors.line_files import Prefix, has_prefix, open_descriptor, read_fingerprint, read_prefix
+from streamscale.engine.connectors.line_files import (
+    CHECKSUM_BYTES,
+    Prefix,
+    has_prefix,
+    open_descriptor,
+    read_fingerprint,
+    read_prefix,
+)
+from streamscale.engine.context import get_context
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
+# In the name of a partition that was discovered in a compressed file. Each worker's copy of it has another inode.
+_DECOMPRESSED_INODE = 1
 
 
 class InputDirectory:
@@ -47,6 +62,8 @@ class InputDirectory:
         self._proposed: dict[str, FollowedFile] = {}  # discovered, but not registered yet
         self._admitted: dict[str, FollowedFile] = {}  # they stay open if this worker also acquires them
         self._fingerprints: dict[tuple[int, int, int], tuple[str, Prefix]] = {}  # by inode, change time and size
+        # The compressed files that need no further check: inode, modification time, and is_primary at the check.
+        self._checked_archives: set[tuple[int, int, bool]] = set()
         # By path, as of the last discovery: the directory, and the input files that had no first line yet.
         self._watched_versions: dict[str, tuple[int, int, int] | None] = {}
 
@@ -62,15 +79,20 @@ class InputDirectory:
         self._warnings.record_discovery(name.file_name)
         if file := self._proposed.pop(partition, None):
             self._admitted[partition] = file
+            entries = self.decompressed_entries.items()
+            self.decompressed_entries = {key: each for key, each in entries if each.stat().st_ino != file.proof.inode}
         if name.inode and name.generation < self._generation_counts[name.fingerprint, name.inode]:
             self.duplicates.add(partition)
         else:
+            self._generation_counts[name.fingerprint, _DECOMPRESSED_INODE] += 1
             self._generation_counts[name.fingerprint, name.inode] = name.generation + 1
             self._latest_partitions.update(dict.fromkeys(_list_relation_keys(name), partition))
         return get_series(name.file_name)
 
     def acquire_partition(self, partition: str, position: Position) -> None:
         self._owned.add(partition)
+        if partition not in self._admitted:
+            self._checked_archives.clear()  # This worker is now responsible for those of the partition's series.
         if partition not in self.duplicates and (position.proof or position.offset != DELETED_OFFSET):
             file = self._admitted.pop(partition, None) if position.offset is None else None
             self.files[partition] = file or FollowedFile(parse_partition_name(partition), position)
@@ -88,10 +110,10 @@ class InputDirectory:
                 if not is_generation(entry.name, file.partition.file_name)
             }
 
-    def locate_files(self) -> list[Entry]:
+    def locate_files(self, entries: list[Entry] | None = None) -> list[Entry]:
         """Attach each partition to its file, and return the entries of the other files."""
         self._admitted.clear()
-        entries = self._list_entries()
+        entries = self._list_entries() if entries is None else entries
         unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
         for file in self.files.values():
             if not (file.is_open or file.is_finished) and self._decompress_generations(file, entries):
@@ -100,13 +122,9 @@ class InputDirectory:
 
     def _decompress_generations(self, missing: FollowedFile, entries: list[Entry]) -> bool:
         """Return whether missing was compressed. If so, add it and its successors to decompressed_entries."""
-        input_name, names = missing.partition.file_name, {entry.name for entry in entries}
-        generations = []
-        for entry in entries:
-            name, modified_ns = entry.name.removesuffix(COMPRESSED_SUFFIX), entry.stat().st_mtime_ns
-            # gzip deletes the original only once its output is complete.
-            if name in names or (entry.stat().st_ino, modified_ns) in self.decompressed_entries:
-                continue
+        input_name, generations = missing.partition.file_name, []
+        for name, entry in self._list_archives(entries):
+            modified_ns = entry.stat().st_mtime_ns
             if (
                 is_generation(name, input_name)
                 and modified_ns // 10**9 >= (missing.proof.first_modified_ns or 0) // 10**9
@@ -118,8 +136,57 @@ class InputDirectory:
             with open_descriptor(decompressed.path) as descriptor:
                 is_found = is_found or missing.verify_proof(descriptor)
             if is_found:
-                self.decompressed_entries[entry.stat().st_ino, entry.stat().st_mtime_ns] = decompressed
+                self.decompressed_entries[_get_archive_key(entry)] = decompressed
         return is_found
+
+    def _list_archives(self, entries: list[Entry]) -> list[tuple[str, Entry]]:
+        """Return the compressed files that are not in decompressed_entries, each with its original's name."""
+        names = {entry.name for entry in entries}
+        return [
+            (name, entry)
+            for entry in entries
+            # gzip deletes the original only once its output is complete.
+            if (name := get_decompressed_name(entry.name)) and name not in names
+            if _get_archive_key(entry) not in self.decompressed_entries
+        ]
+
+    def _decompress_missed_files(self, entries: list[Entry], is_primary: bool) -> None:
+        """Add the files that were written and compressed before any worker opened them to decompressed_entries."""
+        for name, entry in self._list_archives(entries):
+            if (key := (*_get_archive_key(entry), is_primary)) in self._checked_archives:
+                continue
+            input_name = None if self._is_selected(entry) else find_input_name(name, self._pattern)
+            try:
+                if input_name and _is_after_submission(read_original_time_s(entry)):
+                    self._check_archive(entry, input_name, is_primary)
+            except FileNotFoundError:
+                continue
+            except (InputDeletedError, PermissionError):
+                if time.time() - entry.stat().st_mtime < ROTATION_TIMEOUT_S:
+                    continue  # It is still being written.
+                if is_primary:
+                    self._warnings.add_warning(entry.name, "may have unread records, but cannot be decompressed")
+            self._checked_archives.add(key)
+
+    def _check_archive(self, entry: Entry, input_name: str, is_primary: bool) -> None:
+        head = DecompressedEntry(entry, CHECKSUM_BYTES)
+        fingerprint, prefix = _identify_content(head)
+        name = PartitionName(input_name, fingerprint, _DECOMPRESSED_INODE, 0, prefix)
+        if not (fingerprint and self._is_responsible(head, name, is_primary)):
+            return
+        if (fingerprint, 0) in self._latest_partitions and not self._select_files(fingerprint):
+            return  # Release 0.1 finished it, and stored no proof.
+        with open_descriptor(head.path) as descriptor:
+            if any(has_prefix(descriptor, file.proof.prefix) for file in self._select_files(fingerprint)):
+                return
+        known_names = {parse_partition_name(each).file_name for each in self._latest_partitions.values()}
+        if head.name != input_name or any(is_generation(head.name, each) for each in known_names):
+            self.decompressed_entries[_get_archive_key(entry)] = DecompressedEntry(entry)
+        else:
+            self._warnings.add_warning(entry.name, "was never read, because it is compressed; decompress or remove it")
+
+    def _select_files(self, fingerprint: str) -> list[FollowedFile]:
+        return [file for file in (self.files | self._proposed).values() if file.partition.fingerprint == fingerprint]
 
     def _attach_files(self, entries: list[Entry]) -> list[Entry]:
         by_inode, by_input_name = defaultdict[int, list[Entry]](list), defaultdict[str | None, list[Entry]](list)
@@ -181,7 +248,8 @@ class InputDirectory:
         Only the owner of a related partition has the proof that tells whether a file is new.
         """
         self._watched_versions = {self.path: _read_version(self.path)}
-        identified = self._identify_entries(self.locate_files())
+        self._decompress_missed_files(entries := self._list_entries(), is_primary)
+        identified = self._identify_entries(self.locate_files(entries))
         rotated_names = self._list_numbered_inputs([name for _, name in identified])
         found: dict[tuple[int, int], tuple[Entry, PartitionName]] = {}
         for entry, name in identified:
@@ -256,7 +324,8 @@ class InputDirectory:
             with suppress(FileNotFoundError):
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
                 if fingerprint:
-                    identified.append((entry, PartitionName(input_name, fingerprint, attributes.st_ino, 0, prefix)))
+                    inode = _DECOMPRESSED_INODE if isinstance(entry, DecompressedEntry) else attributes.st_ino
+                    identified.append((entry, PartitionName(input_name, fingerprint, inode, 0, prefix)))
                 else:
                     self._watched_versions[entry.path] = version
         return identified
@@ -270,7 +339,7 @@ class InputDirectory:
         return is_primary if partition is None else partition in self._owned
 
     def _was_missed(self, rotated: Entry, name: PartitionName) -> bool:
-        """Return whether a rotated file was written after the job began to read its name, and is not a copy."""
+        """Return whether a rotated file was written after the job began, and is not a copy."""
         legacy_partition = f"{name.file_name}@{name.fingerprint}"
         if legacy_partition in self._owned and legacy_partition not in self.files:
             return False  # Release 0.1 finished it, and stored no proof.
@@ -285,6 +354,8 @@ class InputDirectory:
                 if partition in self.files and file.proof.copies != previous_copies:
                     self.changed_partitions.add(partition)
                 return False
+        if _is_after_submission(rotated.stat().st_mtime):
+            return True
         if not files:  # The file has the first line of a partition of another series.
             return get_series(name.file_name) in self._latest_partitions
         times_ns = [file.proof.first_modified_ns for key, file in files.items() if key in self.files]
@@ -321,6 +392,14 @@ def _read_version(path: str) -> tuple[int, int, int] | None:
 
 def _get_identity(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_dev, entry.stat().st_ino
+
+
+def _get_archive_key(entry: Entry) -> tuple[int, int]:
+    return entry.stat().st_ino, entry.stat().st_mtime_ns
+
+
+def _is_after_submission(time_s: float) -> bool:
+    return 0 < get_context().submitted_at_s < time_s
 
 
 def _identify_content(entry: Entry) -> tuple[str, Prefix]:

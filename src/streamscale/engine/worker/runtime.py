@@ -110,7 +110,7 @@ class WorkerRuntime:
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
         self._bases.add_generation(deploy.attempt, deploy.assignment, dict(deploy.addresses))
         self._environment.segment_reader.route_segments(deploy, self._environment.graph)
-        get_context().variables = deploy.variables
+        get_context().variables, get_context().submitted_at_s = deploy.variables, deploy.submitted_at_s
         self._attempt = Attempt(self._environment, deploy, self._timer, self._report_progress)
         early_messages, self._early_messages = self._early_messages, []
         for message in early_messages:
