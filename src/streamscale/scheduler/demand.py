@@ -9,6 +9,8 @@ import msgspec
 from streamscale.graph.assignment import Placement, Shares, Slot, get_slot_shares
 
 WORKER_MEMORY_BYTES = 64 * 2**20
+# The part of a subtask's load that a smaller share does not lower: its tasks and messages in every epoch.
+FIXED_LOAD_FRACTION = 0.08
 ROUNDING_TOLERANCE = 1e-6  # of a sum of slots
 
 
@@ -84,8 +86,10 @@ def get_worker_slots(
     for name, slots in weighted.placement.items():
         # Only more subtasks help a group that needs more than a slot for each.
         group_slots = min(demand[name].reserved_slots, max(len(slots), demand[name].parallelism))
-        for slot, share in get_slot_shares(slots, weighted.shares.get(name)).items():
-            reserved[slot] += min(max_subtask_slots, group_slots * share / speeds.get(slot.node_id, 1.0))
+        shares = get_slot_shares(slots, weighted.shares.get(name))
+        for slot, share in shares.items():
+            fraction = share + FIXED_LOAD_FRACTION * (1 / len(shares) - share)
+            reserved[slot] += min(max_subtask_slots, group_slots * fraction / speeds.get(slot.node_id, 1.0))
     return reserved
 
 

@@ -5,6 +5,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from streamscale.scheduler.demand import FIXED_LOAD_FRACTION
+
 Floats = NDArray[np.float64]
 Indexes = NDArray[np.int64]
 
@@ -55,7 +57,8 @@ def compute_shares(
     """
     groups, workers, weights = subtasks
     totals, is_weighted = group_loads[groups], is_divisible[groups]
-    min_shares = MIN_RELATIVE_SHARE / np.bincount(groups)[groups]
+    equal_shares = 1 / np.bincount(groups)[groups]
+    min_shares = MIN_RELATIVE_SHARE * equal_shares
     discounts, loads = np.ones(len(workers)), np.zeros(len(workers))
     for _ in range(_MAX_ITERATION_COUNT):
         shares = np.where(is_weighted, weights * discounts, 1.0)
@@ -63,7 +66,9 @@ def compute_shares(
         discounts *= np.maximum(1.0, min_shares / shares)
         shares = np.maximum(shares, min_shares)
         shares /= np.bincount(groups, shares)[groups]
-        thread_loads = table.sum_thread_loads(workers, totals * shares)
+        thread_loads = table.sum_thread_loads(
+            workers, totals * (shares + FIXED_LOAD_FRACTION * (equal_shares - shares))
+        )
         previous_loads, loads = loads, np.maximum(thread_loads, table.sum_node_loads(thread_loads))[workers]
         if np.abs(loads - previous_loads).max() < LOAD_TOLERANCE / 10:
             break

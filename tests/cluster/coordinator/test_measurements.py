@@ -6,7 +6,6 @@ from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, OriginReport, StartEpoch
 from streamscale.graph.assignment import Slot
-from streamscale.graph.balancing import build_assignment
 from tests.cluster.coordinator.simulation.worker import GRAPH
 
 PARALLELISM = {"events": 1, "count": 2}
@@ -76,15 +75,14 @@ def test_differences_that_chance_explains_do_not_count_as_load():
 
 
 @pytest.mark.parametrize("has_load_by_size", [True, False])
-def test_rescales_by_few_records_leave_subtasks_equal(has_load_by_size):
+def test_few_records_tell_whether_load_follows_state_size(has_load_by_size):
+    """Moves select key groups by size, so an error of the small ones' load accumulates over rescales."""
     graph, generator = replace(GRAPH, key_group_count=16384), np.random.default_rng(0)
-    sizes = generator.poisson(5, graph.key_group_count)
-    loads = sizes / sizes.sum() if has_load_by_size else np.full(len(sizes), 1 / len(sizes))
-    measurements, assignment = JobMeasurements({}, None), None
-    for parallelism in (20, 19, 17, 15, 13, 11, 8, 7, 6, 5):
-        for _ in range(3):
-            arrays = np.arange(len(sizes), dtype="<u2"), generator.poisson(2000 * loads).astype("<f4"), sizes
-            measurements.add_loads({"count": KeyGroupLoad(*(array.tobytes() for array in arrays))}, len(sizes))
-        placement = {"count": tuple(Slot("node", index) for index in range(parallelism))}
-        assignment = build_assignment(1, placement, len(sizes), assignment, measurements.get_key_group_stats(graph, {}))
-        assert np.bincount(assignment.get_owners("count"), loads).max() * parallelism < 1.06
+    sizes, measurements = generator.poisson(5, graph.key_group_count), JobMeasurements({}, None)
+    true_loads = sizes / sizes.sum() if has_load_by_size else np.full(len(sizes), 1 / len(sizes))
+    for _ in range(20):
+        arrays = np.arange(len(sizes), dtype="<u2"), generator.poisson(2000 * true_loads).astype("<f4"), sizes
+        measurements.add_loads({"count": KeyGroupLoad(*(array.tobytes() for array in arrays))}, len(sizes))
+    loads = measurements.get_key_group_stats(graph, {})["count"].loads
+    for is_selected in (sizes <= 3, loads <= np.quantile(loads, 0.25)):
+        assert loads[is_selected].sum() / loads.sum() == pytest.approx(true_loads[is_selected].sum(), rel=0.05)
