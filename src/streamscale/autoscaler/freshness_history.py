@@ -110,7 +110,7 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
             level = config.environment.max_busy_fraction / DEFAULT_TARGET_UTILIZATION - 1
             incident = Incident(None, stall.start_time_s, now_s, level)
             lateness_s = min(stall.late_s, lead_s)
-            late_stalls = late_stalls.add_incident(incident, 1.0, lateness_s, config.timing, must_recur=True)
+            late_stalls = late_stalls.add_incident(incident, 1.0, lateness_s, must_recur=True)
         return msgspec.structs.replace(
             self, late_stalls=late_stalls, outages_s=outages_s, max_busy_fractions=busy_fractions
         )

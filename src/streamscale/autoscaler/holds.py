@@ -10,8 +10,6 @@ from typing import Generic, Self, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from streamscale.autoscaler.timing import Timing
-
 # One second of lateness from an incident that has not recurred is worth this many seconds of the mean capacity.
 LATENESS_PRICE = 9.0
 # Each recurrence doubles the price. At this count, being late for 0.1% of the time is worth half the capacity.
@@ -44,7 +42,7 @@ class IncidentHistory(msgspec.Struct, Generic[Cause], frozen=True):
     incidents: tuple[Incident[Cause], ...] = ()  # oldest first
 
     def add_incident(
-        self, incident: Incident[Cause], mean_level: float, lateness_s: float, timing: Timing, *, must_recur: bool
+        self, incident: Incident[Cause], mean_level: float, lateness_s: float, *, must_recur: bool
     ) -> Self:
         """Record incident, whether or not capacity absorbed it, and set the end of its hold.
 
@@ -54,7 +52,7 @@ class IncidentHistory(msgspec.Struct, Generic[Cause], frozen=True):
             earlier = self.incidents[:-1]
         else:
             earlier = _drop_superseded(self.incidents)
-        hold_s = _compute_recurring_hold_s(earlier, incident, mean_level, lateness_s, timing)
+        hold_s = _compute_recurring_hold_s(earlier, incident, mean_level, lateness_s)
         if not must_recur:
             single_hold_s = mean_level * compute_budget_s(lateness_s) / incident.level
             # Nodes that are held for less would spend most of that time starting.
@@ -66,14 +64,14 @@ class IncidentHistory(msgspec.Struct, Generic[Cause], frozen=True):
 
 
 def _compute_recurring_hold_s(
-    earlier: Sequence[Incident[Cause]], incident: Incident[Cause], mean_level: float, lateness_s: float, timing: Timing
+    earlier: Sequence[Incident[Cause]], incident: Incident[Cause], mean_level: float, lateness_s: float
 ) -> float:
     """Return the hold for the longest series of similar incidents whose budget lasts for its mean interval, or 0."""
     similar = [each for each in earlier if each.level >= RECURRENCE_LEVEL_FRACTION * incident.level]
     for count in range(min(len(similar), MAX_RECURRENCE_COUNT), 0, -1):
         series_s = incident.start_time_s - similar[-count].start_time_s
-        # Incidents within one reversal window probably have one cause, so they double the price once.
-        recurrence_count = min(count, 1 + int(abs(series_s) / timing.reversal_window_s))
+        # Incidents within the budget of a single one probably have one cause, so they double the price once.
+        recurrence_count = min(count, 1 + int(abs(series_s) / max(compute_budget_s(lateness_s), 1.0)))
         hold_s = _spend_budget(earlier, incident, mean_level * compute_budget_s(lateness_s, recurrence_count))
         if incident.time_s + hold_s >= incident.start_time_s + series_s / count:
             return min(hold_s, MAX_GAP_INTERVALS * series_s / count)

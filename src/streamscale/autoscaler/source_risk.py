@@ -66,7 +66,7 @@ class SourceRisk(msgspec.Struct, frozen=True):
         if rise and rise.time_s == time_s and rise.peak_rate > rise.normal_rate:
             incident = Incident(rise.peak_rate, rise.start_time_s, time_s, rise.peak_rate - rise.normal_rate)
             # The spare pool holds the capacity for a spike that has not recurred.
-            spikes = spikes.add_incident(incident, mean_rate.value, lateness_s, timing, must_recur=True)
+            spikes = spikes.add_incident(incident, mean_rate.value, lateness_s, must_recur=True)
         normal_rate = self.normal_rate.add_value(trend.rate, duration_s, timing.trend_s)
         # A hold falls with the normal rate, so that it never exceeds the level that it has paid for.
         held = [

@@ -44,7 +44,7 @@ class SpareSizer(msgspec.Struct, frozen=True):
                     incident = replace(highest, start_time_s=last.start_time_s, time_s=now_s)
             lateness_s = max(node_startup_s - STEADY_LAG_S, 0.0)
             history = history.add_incident(
-                incident, mean_slots.value / self._get_level_ratio(), lateness_s, timing, must_recur=False
+                incident, mean_slots.value / self._get_level_ratio(), lateness_s, must_recur=False
             )
         return SpareSizer(now_s, mean_slots, history)
 
