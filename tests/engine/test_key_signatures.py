@@ -1,10 +1,14 @@
 from functools import partial
 from operator import itemgetter
 
+import pytest
+
 from streamscale import Job
 from streamscale.cluster.controller.compatibility import find_data_losses
 from streamscale.connectors import JsonLinesSource
 from streamscale.engine.key_signatures import describe_key
+from streamscale.engine.program import load_job
+from streamscale.engine.protocol import JobProgram
 
 FIELD = "viewer"
 
@@ -30,6 +34,40 @@ def test_different_selectors_differ_and_show_no_constant():
     signatures = set(map(describe_key, selectors))
     assert len(signatures) == len(selectors)
     assert "secret" not in str(signatures)
+
+
+@pytest.mark.parametrize(
+    ("definition", "selector"),
+    [
+        ("SETTINGS = {'key': FIELD, 'limit': LIMIT}", "lambda r: r[SETTINGS['key']]"),
+        ("class Settings: key, limit = FIELD, LIMIT", "lambda r: r[Settings.key]"),
+        ("settings = types.SimpleNamespace(key=FIELD, limit=LIMIT)", "lambda r: r[settings.key]"),
+        ("PATTERN = re.compile(FIELD)", "lambda r: PATTERN.search(r['url'])[0]"),
+        ("ACCOUNTS = {'device-1': FIELD}", "lambda r: ACCOUNTS[r['device']]"),
+        ("NAMES = {'x', 'y', FIELD}", "lambda r: int(r['name'] in NAMES)"),
+        ("from helpers import get_key", "lambda r: get_key(r)"),
+        ("import helpers", "lambda r: helpers.get_key(r)"),
+        ("", "lambda r: r[streamscale.get_context().parameters['key']]"),
+        ("class Key(types.SimpleNamespace):\n def __call__(self, r): return r[self.name]", "Key(name=FIELD, n=LIMIT)"),
+    ],
+)
+def test_signature_follows_only_the_settings_and_helpers_that_the_function_uses(definition, selector):
+    def load_graph(field, limit):
+        code = f"""
+import re, types, streamscale.connectors
+FIELD, LIMIT = {field!r}, {limit}
+{definition}
+job = streamscale.Job("job")
+job.source("events", streamscale.connectors.JsonLinesSource("input", key={selector})).process("sum", print, state=int)
+"""
+        files = {"helpers.py": f"LIMIT = {limit}\ndef get_key(record): return record[{field!r}]".encode()}
+        return load_job(
+            JobProgram("job.py", code, {"key": field, "limit": str(limit)}, files=files, dropped_state=())
+        ).build_graph()
+
+    graph = load_graph("viewer", 1)
+    assert [loss.kind for loss in find_data_losses(graph, load_graph("title", 1))] == ["key"]
+    assert list(find_data_losses(graph, load_graph("viewer", 2))) == []
 
 
 def build_graph(source_key, rekey=None, second_key=None):
