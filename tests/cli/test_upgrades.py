@@ -185,6 +185,15 @@ def test_undone_rollback_restores_or_explicitly_drops_state(project, options, ex
     project.assert_output(expected, "counts")
 
 
+def test_rollback_of_a_rename_does_not_silently_start_with_empty_state(project):
+    project.submit_job("--drop-state=sum", code=JOB.replace('"sum"', '"renamed"'))
+    project.wait_for_savepoint()
+    assert "`rollback --to 1 --state` restores it" in project.run_command("rollback", expected_status=2)
+    project.run_command("rollback", "--state")
+    project.append_amount(2)
+    project.assert_output("1eur 3eur")
+
+
 def test_dropped_source_and_state_both_start_again(project):
     project.submit_job(code=JOB + ADDED_BRANCH)
     project.assert_output("1", "counts")

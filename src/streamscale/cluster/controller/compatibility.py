@@ -12,7 +12,7 @@ from streamscale.graph.spec import JobGraph, OperatorSpec
 
 
 class DataLoss(NamedTuple):
-    # "return" is the addition of an operator whose data a rollback has removed.
+    # "return" is the addition of an operator whose data a rollback has removed, or a rollback to a dropped one.
     kind: Literal["removal", "type", "key", "return"]
     operator: str
     path: str  # the argument of --drop-state that accepts it: the operator, or a field. Empty if none does
@@ -42,7 +42,7 @@ def plan_data_change(
     # The old code can still store data before it stops. The savepoint keeps that of a removed operator, but a changed
     # one would misread it.
     is_stopped = record.desired_state != "running" and not logged.committed.deployment.assignment.placement
-    losses = list(_find_returning_operators(record, logged, graph, dropped_paths))
+    losses = list(_find_returning_operators(record, logged, graph, dropped_paths, is_rollback))
     for loss in changes:
         is_empty = logged.has_version(record.version) and loss.operator not in logged.operators_with_data
         if loss.kind == "removal":
@@ -66,6 +66,11 @@ def get_removed_operators(record: JobRecord) -> dict[str, int]:
     if record.origin.removed_operators is not None:
         return record.origin.removed_operators
     # Release 0.2 did not record them, and kept the offsets of every removed source.
+    return _find_last_versions(record)
+
+
+def _find_last_versions(record: JobRecord) -> dict[str, int]:
+    """Return the last version of each source and stateful operator that the current code lacks."""
     versions = {name: code.version for code in record.versions for name in _select_operators_with_data(code.graph)}
     return {name: version for name, version in versions.items() if name not in record.graph.operators_by_name}
 
@@ -114,12 +119,13 @@ def accept_data_losses(job_name: str, losses: Collection[DataLoss], accepted_pat
 
 
 def _find_returning_operators(
-    record: JobRecord, logged: LoggedJob, graph: JobGraph, dropped_paths: Collection[str]
+    record: JobRecord, logged: LoggedJob, graph: JobGraph, dropped_paths: Collection[str], is_rollback: bool
 ) -> Iterator[DataLoss]:
     """Yield the added operators whose empty state or offsets do not match what the rest of the job has consumed."""
     added = graph.operators_by_name.keys() - record.graph.operators_by_name
     resumed_sources = added.intersection(logged.committed.offsets).difference(dropped_paths)
-    removed = get_removed_operators(record)
+    # A rollback is expected to undo the --drop-state of a submission too.
+    removed = (_find_last_versions(record) if is_rollback else {}) | get_removed_operators(record)
     savepoints = {savepoint.version: savepoint for savepoint in logged.committed.savepoints}
     for name in sorted(added - resumed_sources):
         operator = graph.operators_by_name[name]
