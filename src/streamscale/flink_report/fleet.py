@@ -17,11 +17,12 @@ from streamscale.flink.options import FlinkOptions
 from streamscale.flink.report import JobReport
 from streamscale.flink_report.replay import FlinkReplay, JobPrediction
 from streamscale.flink_report.scenario_writer import write_scenario
-from streamscale.flink_report.traffic import FileTraffic, PrometheusTraffic, format_span
+from streamscale.flink_report.traffic import FileTraffic, PrometheusTraffic, format_span, is_complete_history
 from streamscale.scenario.reader import read_scenario
 from streamscale.web.pages import render_page
 
 MIN_WITHIN_TARGET = 0.999
+_SHORT_HISTORY = "Its traffic history is too short."
 
 
 class FleetReport(msgspec.Struct, kw_only=True):
@@ -63,14 +64,16 @@ async def predict_fleet(
             warnings += [(job, text) for text in texts]
             paths.append(write_scenario(output_directory, report, curves, options, restart_pause_s))
             reasons = [text for text in report.detail.messages if text.startswith(ADVICE_ONLY)]
-            exclusions.append(reasons if is_complete else [*reasons, "Its traffic history is too short."])
+            exclusions.append(reasons if is_complete else [*reasons, _SHORT_HISTORY])
         except InvalidInputError as error:
             skipped_jobs.append((job, str(error)))
             skipped_slot_counts[job] += report.slot_count
     with ProcessPoolExecutor(mp_context=get_context("spawn")) as executor:
         replays = executor.map(partial(_replay_file, policy=options.settings.policy), paths)
         jobs = [replace(job, exclusion_reasons=reasons) for job, reasons in zip(replays, exclusions, strict=True)]
-    return write_fleet_report(jobs, output_directory, skipped_jobs, skipped_slot_counts, warnings)
+    return write_fleet_report(
+        _exclude_short_histories(jobs), output_directory, skipped_jobs, skipped_slot_counts, warnings
+    )
 
 
 def _replay_file(path: Path, policy: PolicyName) -> JobPrediction:
@@ -82,6 +85,17 @@ def _exclude_late_job(job: JobPrediction) -> JobPrediction:
         return job
     reason = f"It would meet its freshness target {job.within_target:.2%} of the time, not {MIN_WITHIN_TARGET:.1%}."
     return replace(job, exclusion_reasons=[*job.exclusion_reasons, reason])
+
+
+def _exclude_short_histories(jobs: list[JobPrediction]) -> list[JobPrediction]:
+    """In a traffic file, the requested span is that of the longest column."""
+    longest_s = max((job.duration_s for job in jobs), default=0.0)
+    return [
+        job
+        if is_complete_history(job.duration_s, longest_s) or _SHORT_HISTORY in job.exclusion_reasons
+        else replace(job, exclusion_reasons=[*job.exclusion_reasons, _SHORT_HISTORY])
+        for job in jobs
+    ]
 
 
 def write_fleet_report(

@@ -63,8 +63,7 @@ class PrometheusTraffic:
             raise InvalidInputError(f"{shortfall}; lower --history-s to replay it")
         if span_s < _COMPLETE_HISTORY_FRACTION * self.history_s:
             warnings.append(shortfall)
-        is_complete = span_s >= _COMPLETE_HISTORY_FRACTION * min(self.history_s, DAY_S)
-        return Traffic(curves, list(dict.fromkeys(warnings)), is_complete)
+        return Traffic(curves, list(dict.fromkeys(warnings)), is_complete_history(span_s, self.history_s))
 
     async def _load_curve(self, report: JobReport, source: str, rate: float, warnings: list[str]) -> Curve:
         step_s, end_s = max(self.step_s, self.history_s / MAX_POINT_COUNT), time.time()
@@ -100,6 +99,10 @@ class FileTraffic:
             for name, rate in rates.items()
         }
         return Traffic(curves, [])
+
+
+def is_complete_history(span_s: float, requested_s: float) -> bool:
+    return span_s >= _COMPLETE_HISTORY_FRACTION * min(requested_s, DAY_S)
 
 
 def format_span(span_s: float) -> str:
