@@ -70,6 +70,49 @@ def test_dead_lettered_record_affects_neither_output_nor_state(start_workers, ad
     assert letters[0]["reason"].startswith("ZeroDivisionError for key 'a'")
 
 
+def pop_and_divide(record, _context=None):
+    return [divide(record.pop("divisor"))]
+
+
+async def pop_and_divide_asynchronously(record):
+    return pop_and_divide(record)
+
+
+@pytest.mark.parametrize(
+    "add_operator",
+    [
+        lambda stream: stream.map("bad", pop_and_divide, on_error="dead_letter"),
+        lambda stream: stream.map("bad", pop_and_divide_asynchronously, on_error="dead_letter"),
+        lambda stream: stream.process("bad", pop_and_divide, state=int, on_error="dead_letter"),
+    ],
+)
+def test_dead_letter_has_the_record_as_it_was_before_the_call(start_workers, add_operator):
+    harness = start_workers(
+        define_job(EVENTS, lambda stream: add_operator(stream.map("wrap", lambda value: {"divisor": value})))
+    )
+    harness.checkpoint()
+    assert [letter["record"] for letter in harness.output["dead-letters"]["bad"]] == [{"divisor": 0}] * 2
+
+
+@pytest.mark.parametrize("events", [EVENTS, EVENTS[1:3]])
+@pytest.mark.parametrize("get_key", [lambda record: divide(record) and "new", lambda record: "new" if record else None])
+def test_key_by_follows_on_error_of_the_receiving_operator(start_workers, get_key, events):
+    def add_operator(stream, **options):
+        return stream.key_by(get_key).process("bad", collect_records, state=list[int], **options)
+
+    with pytest.raises(WorkerFailedError, match="the key_by of operator 'bad' raised"):
+        start_workers(define_job(events, add_operator)).checkpoint()
+    harness = start_workers(define_job(events, lambda stream: add_operator(stream, on_error="dead_letter")))
+    harness.checkpoint()
+    assert harness.output["output"] == ({"new": [[1], [1, 2]]} if events == EVENTS else {})
+    assert [letter["record"] for letter in harness.output["dead-letters"]["bad"]] == [0, 0]
+
+
+def test_filter_refuses_a_generator_function(start_workers):
+    with pytest.raises(WorkerFailedError, match="the predicate returned a generator"):
+        start_workers(define_job(EVENTS, lambda stream: stream.filter("bad", emit_then_divide))).checkpoint()
+
+
 def add_failing_timer(stream, **options):
     def set_timer(record, context):
         context.timer_ms = 999

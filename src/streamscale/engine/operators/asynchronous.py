@@ -109,6 +109,7 @@ class AsyncMapOperator:
 
     def start_calls(self, records: OrderedBatch, step: OperatorStep, subtask_count: int) -> CallBatch:
         step.report_progress = lambda: None  # only the compute thread may report
+        step.save_input(records, self.on_error)
         batch = CallBatch(records, step, self._subtask_concurrency * subtask_count, [REJECTED] * len(records))
         coroutine = self._run_batch(batch, enumerate(records.batch.to_records()))
         batch.future = asyncio.run_coroutine_threadsafe(coroutine, get_call_thread().loop)

@@ -4,13 +4,12 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any, Generic, TypeVar
 
 from streamscale.engine.batch import Batch, Key
-from streamscale.engine.encoding import copy_value, decode_column, encode_column_ranges, get_column_type
 from streamscale.engine.nesting import validate_nesting
 from streamscale.engine.operators.batch_state import BatchState, read_patched_values
+from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.value_codec import VALUE_COLUMN, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
@@ -100,10 +99,7 @@ class UndoableKeyCalls(KeyCalls):
         self._calls = defaultdict[int, list[_Call]](list)
         self._durations_s = [0.0] * len(contexts)
         # A function may change its record.
-        self._encoded_columns = {
-            name: (get_column_type(column), encode_column_ranges(column, [(0, len(column))]))
-            for name, column in (records.batch.columns.items() if records else ())
-        }
+        self._record_snapshot = RecordSnapshot(records.batch) if records else None
 
     def call_function(self, function: RecordFunction[Any], key_index: int, index: int | None, record: Any) -> list[Any]:
         context, excess_s = self._contexts[key_index], self._durations_s[key_index] - _SNAPSHOT_INTERVAL_S
@@ -114,7 +110,7 @@ class UndoableKeyCalls(KeyCalls):
             outputs = validate_nesting(self._step.copy_emitted(function(record, context)))
         except Exception as error:
             self._replay_calls(key_index)
-            self._reject_call(error, context.key, index, time_ms, record)
+            self._reject_call(error, context.key, index, time_ms, self._copy_record(index))
             return []
         self._durations_s[key_index] += time.perf_counter() - start_s
         self._calls[key_index].append((function, index, time_ms, outputs))
@@ -133,12 +129,6 @@ class UndoableKeyCalls(KeyCalls):
             for key_index in list(self._calls):
                 self._take_snapshot(key_index)
             write_contexts()
-
-    @cached_property
-    def _original_records(self) -> list[Any]:
-        assert self._records is not None
-        columns = {name: decode_column(*encoded) for name, encoded in self._encoded_columns.items()}
-        return Batch(self._records.batch.keys, self._records.batch.times_ms, columns).to_records()
 
     def _take_snapshot(self, key_index: int) -> None:
         if calls := self._calls.pop(key_index, None):
@@ -184,7 +174,7 @@ class UndoableKeyCalls(KeyCalls):
         self._step.report_progress()
 
     def _copy_record(self, index: int | None) -> Any:
-        return None if index is None else copy_value(self._original_records[index])
+        return self._record_snapshot.copy_record(index) if self._record_snapshot and index is not None else None
 
     def _save_context(self, key_index: int) -> None:
         context = self._contexts[key_index]

@@ -37,9 +37,12 @@ class RecordMapOperator(Operator):
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         function, copy_emitted = self._function, step.copy_emitted
         call = (lambda record: copy_emitted(function(record))) if self._result_kind == "flat_map" else function
+        step.save_input(records, self.on_error)
         results = call_per_record(call, records, step, self.on_error)
         if inspect.iscoroutine(results[0]):
             raise TypeError("the function returned a coroutine; define it with `async def`")
+        if self._result_kind == "filter" and inspect.isgenerator(results[0]):
+            raise TypeError("the predicate returned a generator, which is always true; return a value, or use flat_map")
         return build_output(records, results, self._result_kind, step, self.on_error)
 
 

@@ -2,12 +2,14 @@
 
 import time
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from types import GeneratorType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.encoding import copy_value
+from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochWatermark
 
@@ -28,6 +30,8 @@ class SourceLocation(NamedTuple):
 class RecordError(Exception):
     """Its message identifies the record on which a function raised __cause__."""
 
+    subject = ""  # names the function, unless it is that of the running operator
+
 
 @dataclass(slots=True)
 class OperatorStep:
@@ -39,6 +43,7 @@ class OperatorStep:
     # Receives the number of calls that the current loop has completed, before each report_progress.
     count_calls: Callable[[int], None] | None = None
     dead_letters: list[DeadLetter] = field(default_factory=list)
+    input_snapshot: RecordSnapshot | None = None  # if set, dead letters take their records from it
     # The calls for records, windows and timers: completed, in total, and completed before the current loop.
     call_count: int = 0
     expected_call_count: int = 0
@@ -86,6 +91,12 @@ class OperatorStep:
                 self._report_progress()
         return copies
 
+    def save_input(self, records: OrderedBatch, on_error: ErrorPolicy) -> None:
+        """Keep records for dead letters, because a function may change its record before it raises."""
+        if on_error == "dead_letter":
+            with suppress(TypeError):  # Records of a forward edge have not been pickled yet.
+                self.input_snapshot = RecordSnapshot(records.batch)
+
     def reject_record(
         self, error: Exception, on_error: ErrorPolicy, records: OrderedBatch, index: int, record: Any
     ) -> None:
@@ -97,6 +108,7 @@ class OperatorStep:
         if on_error == "dead_letter":
             reason = f"{type(error).__name__} for {description}: {error}"[:_MAX_REASON_LENGTH]
             reason = reason.encode(errors="backslashreplace").decode()
+            record = self.input_snapshot.copy_record(index) if self.input_snapshot else record
             self.dead_letters.append(DeadLetter(reason, record, *(location[1:] if location else (None, None))))
             return
         if location:

@@ -8,8 +8,7 @@ import msgspec
 import xxhash
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
-from streamscale.engine.api import RecordKeyFunction
-from streamscale.engine.batch import Array, Batch, build_keys, fan_out_check
+from streamscale.engine.batch import Batch, fan_out_check
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks
@@ -19,7 +18,6 @@ from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_proposal, encode_proposal
 from streamscale.engine.operators.state_parts import split_by_state_size
-from streamscale.engine.operators.stateless import call_per_record
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.ordering import (
@@ -33,8 +31,8 @@ from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
 from streamscale.engine.tagged_values import encode_tagged
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
+from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import fire_due, read_source, start_reading
-from streamscale.engine.worker.plan import OutputEdge
 from streamscale.engine.worker.publisher import Publisher
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
@@ -265,13 +263,19 @@ class Executor:
         plan, counters = epoch.plan.operators[step.operator_index], epoch.meter.counters[step.operator_index]
         epoch.unprocessed_count -= 1
         counters.records_out += len(output or ())
+        vertices, step.input_snapshot = self._environment.job.vertices, None
+        outputs = [
+            replace_keys(output, edge.get_keys, vertices[edge.operator_index], step)
+            if output and edge.get_keys
+            else output or None
+            for edge in plan.outputs
+        ]
         counters.dead_letter_count += len(step.dead_letters)
         if step.dead_letters:
             epoch.dead_letters += [_complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
             epoch.done.output_load += estimate_bytes(step.dead_letters) / self._environment.memory_budget.epoch_bytes
         messages: list[tuple[str, PeerMessage]] = []
-        for edge in plan.outputs:
-            records = _replace_keys(output, edge, step) if output else None
+        for edge, records in zip(plan.outputs, outputs, strict=True):
             if edge.shuffle is None:
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1
@@ -306,31 +310,4 @@ def _complete_dead_letter(letter: DeadLetter, operator: str) -> DeadLetter:
         encode_tagged(record := letter.record)
     except (TypeError, ValueError, RecursionError):
         record = ascii(letter.record)
-    return msgspec.structs.replace(letter, record=record, operator=operator)
-
-
-def _replace_keys(records: OrderedBatch, edge: OutputEdge, step: OperatorStep) -> OrderedBatch:
-    if edge.get_keys is None:
-        return records
-    if isinstance(edge.get_keys, RecordKeyFunction):
-        keys = _build_record_keys(edge.get_keys, records, step)
-    else:
-        keys = build_keys(edge.get_keys(records.batch))
-    if keys.shape != (len(records),):
-        raise ValueError(f"the key function returned keys of shape {keys.shape} for {len(records)} records")
-    return OrderedBatch(
-        Batch(keys, records.batch.times_ms, records.batch.lazy_columns), records.positions, records.paths
-    )
-
-
-def _build_record_keys(function: RecordKeyFunction, records: OrderedBatch, step: OperatorStep) -> Array:
-    keys = call_per_record(function.get_key, records, step, "fail")
-    try:
-        return build_keys(keys)
-    except (TypeError, OverflowError):
-        for index, key in enumerate(keys):
-            try:
-                build_keys([key])
-            except (TypeError, OverflowError) as error:
-                step.reject_record(error, "fail", records, index, None)
-        raise
+    return msgspec.structs.replace(letter, record=record, operator=letter.operator or operator)

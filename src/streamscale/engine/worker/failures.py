@@ -14,5 +14,5 @@ def describe_failure(error: BaseException, operator: str = "") -> str:
     if isinstance(error, SetupError) and error.__cause__:
         subject, error = f"the setup of operator {str(error)!r}", error.__cause__
     elif isinstance(error, RecordError) and error.__cause__:
-        prefix, error = f"for {error}, ", error.__cause__
+        subject, prefix, error = error.subject or subject, f"for {error}, ", error.__cause__
     return f"{prefix}{subject} raised {describe_error(error)}\n{format_job_traceback(error)}"[:_MAX_REASON_LENGTH]

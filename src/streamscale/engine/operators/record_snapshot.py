@@ -1,0 +1,26 @@
+"""The records of a batch as they were before a function changed them."""
+
+from functools import cached_property
+from typing import Any
+
+from streamscale.engine.batch import Batch
+from streamscale.engine.encoding import copy_value, decode_column, encode_column_ranges, get_column_type
+
+
+class RecordSnapshot:
+    """It encodes the batch at once, and decodes it only if a record is needed."""
+
+    def __init__(self, batch: Batch) -> None:
+        self._batch = batch
+        self._encoded_columns = {
+            name: (get_column_type(column), encode_column_ranges(column, [(0, len(column))]))
+            for name, column in batch.columns.items()
+        }
+
+    def copy_record(self, index: int) -> Any:
+        return copy_value(self._records[index])
+
+    @cached_property
+    def _records(self) -> list[Any]:
+        columns = {name: decode_column(*encoded) for name, encoded in self._encoded_columns.items()}
+        return Batch(self._batch.keys, self._batch.times_ms, columns).to_records()
