@@ -81,8 +81,9 @@ def _iterate_member_tokens(value: object, visited: set[int], names: Collection[o
 
 
 def _iterate_attribute_tokens(value: object, visited: set[int], names: Collection[object]) -> Iterator[object]:
+    get_attribute = getattr if isinstance(value, ModuleType) else inspect.getattr_static  # No property may run.
     for name in names:
-        attribute = inspect.getattr_static(value, name, None) if isinstance(name, str) else None
+        attribute = get_attribute(value, name, None) if isinstance(name, str) else None
         attribute = attribute.__func__ if isinstance(attribute, staticmethod | classmethod) else attribute
         yield from _iterate_tokens(attribute, visited, names)
 
