@@ -117,6 +117,13 @@ def test_waits_for_a_core_that_have_ended_do_not_count_as_load():
     assert list_loads(job, 60)[-1] == pytest.approx(7)
 
 
+def test_waits_for_a_core_expire_if_no_busier_subtask_refutes_them():
+    job = create_job(core_shares={"sessions": 0.55})
+    assert list_loads(job, 8)[-1] > 7.5
+    job.core_shares, job.rates, job.backlogs = {}, {"events": 7000}, {"events": 0}
+    assert list_loads(job, 90)[-1] == pytest.approx(4.9)
+
+
 def test_backlog_that_drains_more_slowly_than_predicted_gets_more_capacity():
     job = create_job(core_shares={"sessions": 0.74}).run_for(100)
     job.backlogs = {"events": 100_000}

@@ -227,9 +227,8 @@ def _update_groups(
             load = sum([cost.cost_s * cost.input_rate for cost in costs])
             contention = contention.add_cost(count, load, costs[0].input_rate)
         if name == limits.bottleneck and limits.has_hidden_waits:
-            saturation = Saturation(
-                max(busiest, detector.current.busiest_fraction), time_s + config.timing.reversal_window_s, count
-            )
+            busy_fraction = max(busiest, detector.current.busiest_fraction)
+            saturation = saturation.add_finding(config, time_s, busy_fraction, count, lead_s)
         else:
             saturation = saturation.add_busy_fraction(time_s, busiest)
         is_reassigned = observation.is_new_execution or interval.starts_generation or measured_s == duration_s

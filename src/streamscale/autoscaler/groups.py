@@ -14,6 +14,7 @@ from streamscale.autoscaler.external_limit import (
     LimitDetector,
     limit_evidence_s,
 )
+from streamscale.autoscaler.holds import compute_budget_s
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MAX_COST_EXPONENT = 0.6  # a larger one means an external limit or a change of the cost
@@ -108,7 +109,18 @@ class Saturation(msgspec.Struct, frozen=True, gc=False):
     def add_busy_fraction(self, time_s: float, busiest_fraction: float) -> "Saturation":
         """A subtask that is clearly busier shows that the waits have ended, as after a move to a core of its own."""
         has_ended = time_s >= self.expiry_time_s or busiest_fraction > self.busy_fraction + COST_STEP_BUSY_FRACTION
-        return Saturation() if has_ended or busiest_fraction >= SATURATED_BUSY_FRACTION else self
+        if self.busy_fraction < 1 and (has_ended or busiest_fraction >= SATURATED_BUSY_FRACTION):
+            return Saturation(1.0, min(self.expiry_time_s, time_s))
+        return self
+
+    def add_finding(
+        self, config: JobConfig, time_s: float, busy_fraction: float, parallelism: int, lead_s: float
+    ) -> "Saturation":
+        """It is kept for as long as the lateness of its return is worth, and longer if it has returned before."""
+        window_s = config.timing.reversal_window_s
+        has_returned = 0 < self.expiry_time_s <= time_s < self.expiry_time_s + window_s
+        lifetime_s = window_s if has_returned else min(compute_budget_s(lead_s + CONFIRMATION_S), window_s)
+        return Saturation(busy_fraction, max(self.expiry_time_s, time_s + lifetime_s), parallelism)
 
 
 class GroupEstimate(msgspec.Struct, frozen=True):
