@@ -27,6 +27,7 @@ from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOp
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy
+from streamscale.engine.operators.time_sort import WaitingRecords, hold_record, release_records
 from streamscale.engine.operators.value_codec import ValueCodec
 from streamscale.engine.operators.window import (
     AddBatchFunction,
@@ -181,6 +182,10 @@ class Stream:
             else RecordKeyedOperator(function, codec, on_error)
         )
         return self._add_operator(name, "keyed", implementation, options, state_schema=encode_schema(state))
+
+    def sort_by_time(self, name: str, **options: Unpack[OperatorOptions]) -> "Stream":
+        """Emit each key's records in event-time order, when the watermark reaches them."""
+        return self.process(name, hold_record, state=WaitingRecords, on_timer=release_records, **options)
 
     def process_batches(
         self,

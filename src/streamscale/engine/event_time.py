@@ -9,6 +9,7 @@ from typing import NamedTuple
 from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
 from streamscale.engine.operators.keyed import TimerOperator
+from streamscale.engine.operators.time_sort import release_records
 
 
 class _Order(NamedTuple):
@@ -36,20 +37,41 @@ def find_related_sources(job: Job) -> dict[str, list[str]]:
 
 def find_timer_delays_ms(job: Job) -> dict[str, int]:
     """Return the largest max_delay of the inputs of each timer operator for which every record has a watermark."""
+    orders = _find_input_orders(job)
+    names = [vertex.spec.name for vertex in job.vertices if isinstance(vertex.implementation, TimerOperator)]
+    return {name: order.max_delay_ms for name in names if (order := orders[name])}
+
+
+def find_unordered_operators(job: Job) -> list[str]:
+    """Return the keyed operators without timers whose input has event times, but another order in a backlog."""
+    orders, untimed, names = _find_input_orders(job), set(), []
+    for vertex in job.vertices:
+        name, operator = vertex.spec.name, vertex.implementation
+        is_untimed_source = isinstance(operator, Source) and not operator.merges_by_event_time
+        if is_untimed_source or any(each.upstream in untimed for each in vertex.inputs):
+            untimed.add(name)
+        elif vertex.spec.kind == "keyed" and not (orders[name] or isinstance(operator, TimerOperator)):
+            names.append(name)
+    return names
+
+
+def _find_input_orders(job: Job) -> dict[str, _Order | None]:
+    input_orders: dict[str, _Order | None] = {}
     orders: dict[str, _Order | None] = {}
-    delays_ms = {}
     for vertex in job.vertices:
         name, operator = vertex.spec.name, vertex.implementation
         order = _merge_orders([(orders[each.upstream], each.get_keys is not None) for each in vertex.inputs])
+        input_orders[name] = order
         if isinstance(operator, Source) and operator.merges_by_event_time:
             order = _Order("", round(operator.max_delay_s * 1000))
         elif vertex.spec.kind == "window":
             order = _Order(name, 0)
         elif isinstance(operator, TimerOperator) and order:
-            delays_ms[name] = order.max_delay_ms
             order = order._replace(timer=name) if _may_emit(operator.on_timer) else order
+        elif isinstance(operator, TimerOperator) and operator.on_timer is release_records:
+            order = _Order(name, 0)  # As in a window, only the watermark emits.
         orders[name] = order
-    return delays_ms
+    return input_orders
 
 
 def _merge_orders(inputs: list[tuple[_Order | None, bool]]) -> _Order | None:

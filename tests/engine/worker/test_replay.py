@@ -8,6 +8,7 @@ from typing import NamedTuple
 import pytest
 
 from streamscale import Job, KeyContext
+from streamscale.engine.event_time import find_unordered_operators
 from streamscale.engine.exchange import relay
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import expire_state, fold_value, get_firing_order
@@ -176,3 +177,48 @@ def test_output_equals_that_of_one_record_at_a_time(start_workers, monkeypatch, 
     run = TrackedRun(harness, record_limits=[40, 100] if mode == "live" else [1, 2, 5, 10, 60])
     run.run_until_watermark(Watermark(FINAL_TIME_MS))
     assert harness.output == compute_expected_output(traffic.records)
+
+
+def fold_times(_value, context):
+    """Records with equal times can have either order, so only the times are folded."""
+    return fold_in_order(context.time_ms, context)
+
+
+def build_merging_job(traffic, sorts):
+    job = Job("job", key_groups=16)
+    prices, orders = (job.source(name, TrafficSource(traffic, name, 300)) for name in RATES)
+    merged = prices.union(orders)
+    sessions = merged.process("sessions", fold_with_timer, state=int, on_timer=expire_state)
+    windows = merged.window(
+        "windows", size_s=WINDOW_MS / 1000, state=int, add=fold_value, result=lambda _, state: state
+    )
+    for name, stream in {"merged": merged.union(windows), "rekeyed": sessions.key_by(get_new_key)}.items():
+        ordered = stream.sort_by_time(f"{name}-sorted") if sorts else stream
+        ordered.process(name, fold_times, state=int).sink(f"{name}-sink")
+    return job
+
+
+def test_operators_whose_input_order_depends_on_timing_are_found():
+    traffic = Traffic(0, 300, has_ties=False)
+    assert find_unordered_operators(build_merging_job(traffic, sorts=False)) == ["merged", "rekeyed"]
+    assert find_unordered_operators(build_merging_job(traffic, sorts=True)) == []
+    assert find_unordered_operators(build_job(traffic, 300)) == []
+
+
+@pytest.mark.usefixtures("immediate_confirmation")
+@pytest.mark.parametrize(("seed", "is_live"), list(enumerate([True, False, False])))
+def test_sort_by_time_orders_window_and_timer_results_among_other_records(start_workers, seed, is_live):
+    traffic = Traffic(seed, 300, has_ties=False)
+    if not is_live:
+        traffic.append_records(len(traffic.records))
+    harness = start_workers(partial(build_merging_job, traffic, sorts=True), range(1, 4), seed)
+    TrackedRun(harness, record_limits=[40, 100]).run_until_watermark(Watermark(FINAL_TIME_MS))
+    streams = {
+        "merged": traffic.records + run_window(traffic.records),
+        "rekeyed": replace_keys(run_function(traffic.records, fold_with_timer, expire_state)),
+    }
+    for name, records in streams.items():
+        expected, due = defaultdict(list), [each for each in records if each.time_ms <= FINAL_TIME_MS]
+        for record in run_function(sorted(due, key=lambda each: each.time_ms), fold_times):
+            expected[record.key].append(record.value)
+        assert harness.output[f"{name}-sink"] == expected
