@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
@@ -71,6 +72,8 @@ class _Search:
         self._resident = dict(get_footprints(current, current, demand))
         nodes = (ledger.nodes.get(key) for key in self._resident if key not in options.nodes.excluded_node_ids)
         self._own_nodes = sorted((node for node in nodes if node and not node.is_cordoned), key=self._get_release_order)
+        self._surplus_nodes = self._find_surplus_nodes()
+        self._own_nodes.sort(key=lambda node: (node.is_slow, node in self._surplus_nodes))
 
     def iterate_candidates(self) -> Iterator[Candidate]:
         options, own_nodes = self._options, self._own_nodes
@@ -99,9 +102,24 @@ class _Search:
                 added_count = 2 ** max(0, trial - 2) if added_slots and not is_stuck else 0
             if not 0 < added_count <= 2 * sum(group.parallelism for group in self._demand.values()):
                 break
-        for nodes in (own_nodes, healthy_nodes):
+        for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes, healthy_nodes):
             if options.keeps_nodes or self._sum_capacity(nodes) >= required_slots:
                 yield from self._level_on_nodes(nodes, tried)
+
+    def _find_surplus_nodes(self) -> set[LedgerNode]:
+        """Return nodes that a scale-down empties without moving any subtask that remains."""
+        placement, demand = self._current.placement, self._demand
+        surplus = +Counter({name: len(set(slots)) - demand[name].parallelism for name, slots in placement.items()})
+        node_groups: dict[str, Counter[str]] = defaultdict(Counter)
+        for name, slots in placement.items() if surplus else ():
+            for slot in set(slots):
+                node_groups[slot.node_id][name] += 1
+        nodes = set()
+        for node in reversed(self._own_nodes):
+            if surplus and not node.is_in_use and node_groups[node.node_id] <= surplus:
+                nodes.add(node)
+                surplus -= node_groups[node.node_id]
+        return nodes
 
     def _iterate_nodes(self) -> Iterator[LedgerNode]:
         """Yield the job's nodes, the free capacity of other nodes in use, empty nodes and new nodes."""
