@@ -437,6 +437,16 @@ def test_job_at_its_maximum_parallelism_on_a_full_cluster_is_levelled_within_sec
     assert compute_peak_worker_load(weighted, action.demand, action.node_speeds) < 1.015
 
 
+@pytest.mark.parametrize(("utilization", "expected_jobs"), [(0.9, []), (1.2, ["job"])])
+def test_long_scale_down_is_withdrawn_if_the_job_saturates_meanwhile(utilization, expected_jobs):
+    cluster = start_cluster({"job": (12, 11.4)})
+    for now_s, decided_utilization in ((100, 0.6), (110, utilization)):
+        cluster.set_decision("job", 10, 9.5, utilization=decided_utilization)
+        cluster.loop.evaluate_job("job", None, now_s)
+        plan = cluster.loop.plan_cycle(list(cluster.nodes.values()), now_s)
+    assert plan.withdrawn_jobs == expected_jobs
+
+
 def test_terminating_node_is_emptied_before_its_replacement_is_ready():
     cluster = start_cluster({"job": (10, 9.5)})
     cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_terminating=True)

@@ -15,7 +15,6 @@ from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import get_node_ids, get_parallelism, has_repeated_slot
 from streamscale.graph.fitting import count_subtasks_for_state, is_group_divisible
-from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -57,10 +56,10 @@ class ManagedJob:
         self.pending_since_s = math.inf  # since when its moves have been waiting for nodes
         self.later_steps: list[WeightedPlacement] = []  # of a move in steps that has begun
         self.has_lost_node = False  # since the last move
-        self._link_bytes_per_s = DEFAULT_LINK_BYTES_PER_S
+        self._transfer_slowdown = 1.0
         self._expected_transfer_s = self._earlier_steps_s = 0.0
         self.is_move_optional = False  # the last move only saves nodes
-        self._is_move_withdrawn = False
+        self._is_move_withdrawn = self._may_delay_scale_up = False
         self._held_until_s = self._retry_at_s = -math.inf
         self._held_demand = self.demand  # of a new or paused job; a later peak is not held
         self._failure_count = 0
@@ -105,6 +104,11 @@ class ManagedJob:
         return self.decision is not None and any(group.utilization > 1 for group in self.decision.groups.values())
 
     @property
+    def is_scale_up_delayed(self) -> bool:
+        """Whether a group has saturated during a move in flight that does not add subtasks."""
+        return self._may_delay_scale_up and self.min_peak_load > self.saturation_limit
+
+    @property
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 
@@ -122,16 +126,16 @@ class ManagedJob:
         }
 
     def build_objective(self, demand: JobDemand, speeds: Mapping[str, float] = {}) -> Objective:
-        return Objective(demand, self._utilization, self.saturation_limit, speeds, self._link_bytes_per_s)
+        return Objective(demand, self._utilization, self.saturation_limit, speeds, self._transfer_slowdown)
 
     def set_pending(self, is_pending: bool, now_s: float) -> None:
         self.pending_since_s = min(self.pending_since_s, now_s) if is_pending else math.inf
 
     def record_rescale(self, duration_s: float, pause_s: float) -> None:
         """Learn from a committed rescale. The policy's lead time must cover all steps of a move."""
-        if min(self._expected_transfer_s, duration_s - RESCALE_OVERHEAD_S) > RESCALE_OVERHEAD_S:
-            rate = self._link_bytes_per_s * self._expected_transfer_s / (duration_s - RESCALE_OVERHEAD_S)
-            self._link_bytes_per_s, self._expected_transfer_s = rate, 0.0
+        if self._expected_transfer_s > RESCALE_OVERHEAD_S / 2:
+            ratio, self._expected_transfer_s = (duration_s - RESCALE_OVERHEAD_S) / self._expected_transfer_s, 0.0
+            self._transfer_slowdown = max(1.0, self._transfer_slowdown * (1 + ratio) / 2)
         self._earlier_steps_s += duration_s
         if not self.later_steps:
             self.autoscaler.record_rescale(self._earlier_steps_s, pause_s)
@@ -165,16 +169,18 @@ class ManagedJob:
         """Assume that an action is applied, until the next view says otherwise."""
         current, target = self.view.placement, action.placement
         if current:
-            self._expect_transfer(action)
+            objective, weighted = self.build_objective(action.demand), WeightedPlacement(target, action.shares)
+            self._expected_transfer_s = objective.estimate_move_s(self.current, weighted) - RESCALE_OVERHEAD_S
             self.later_steps, self.has_lost_node = action.later_steps, False
             self._earlier_steps_s *= action.cause == "step"
             self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)
             self.moved_at_s, self._is_move_withdrawn = now_s, False
             if action.cause == "policy":  # its reservations replace those that were held for input that had not begun
                 self._held_until_s = now_s
-            self.is_move_optional = action.cause == "consolidation" or (
-                action.cause == "policy" and self.is_scaling_down
-            )
+            is_scale_down = action.cause == "policy" and self.is_scaling_down
+            self.is_move_optional = is_scale_down or action.cause == "consolidation"
+            is_saturated = self.min_peak_load > self.saturation_limit
+            self._may_delay_scale_up = (self.is_move_optional or action.cause == "overload") and not is_saturated
         else:
             self.view = msgspec.structs.replace(self.view, placement=target, shares=action.shares, is_running=False)
         self.demand, self._measured_slots = resize_demand(action.demand, current or target), {}
@@ -243,14 +249,8 @@ class ManagedJob:
         # The reserved fractions of a worker or node above which the job falls behind, and moves are considered.
         self.saturation_limit = 1 + max(headroom.saturation - self._utilization, MIN_HEADROOM) / self._utilization
         self.overload_limit = 1 + (self.saturation_limit - 1) / 4
-
-    def _expect_transfer(self, action: PlacementAction) -> None:
-        """Only a transfer that is limited by its link, not by idle cores, measures the link."""
-        objective = self.build_objective(action.demand, action.node_speeds)
-        target = WeightedPlacement(action.placement, action.shares)
-        duration_s = objective.estimate_move_s(self.current, target)
-        is_link_bound = duration_s > objective._replace(link_bytes_per_s=math.inf).estimate_move_s(self.current, target)
-        self._expected_transfer_s = (duration_s - RESCALE_OVERHEAD_S) * is_link_bound
+        # That of the busiest group's subtasks on workers of their own. Only the policy can lower it.
+        self.min_peak_load = max([each.utilization for each in groups], default=0.0) / self._utilization
 
     def _is_divisible(self, group: str, metrics: JobMetrics | None) -> bool:
         if metrics is None:

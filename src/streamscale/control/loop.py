@@ -50,6 +50,7 @@ class ControlLoop:
         self._jobs_on_unknown_nodes: set[str] = set()
         self._resizing_jobs: set[str] = set()
         self._pending_jobs: set[str] = set()
+        self._moving_jobs: set[str] = set()
         self._planned_growth_slots: dict[str, float] = {}  # by job
         self._outcomes: dict[str, Outcome] = {}  # by job: that of the latest decision that did not fit
         self._recorded_outcomes: dict[str, object] = {}
@@ -142,9 +143,7 @@ class ControlLoop:
         for name in self._pending_jobs | cycle.pending.keys():
             self.jobs[name].set_pending(name in cycle.pending, now_s)
         self._pending_jobs = set(cycle.pending)
-        plan.withdrawn_jobs = self._overloads.list_withdrawals(cycle)
-        for name in plan.withdrawn_jobs:
-            self.jobs[name].withdraw_move()
+        self._withdraw_moves(now_s)
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
         self._plan = CyclePlan()
@@ -268,6 +267,14 @@ class ControlLoop:
             self._overloads.end_back_offs()
         return bool(names)
 
+    def _withdraw_moves(self, now_s: float) -> None:
+        for name in sorted(self._moving_jobs):
+            if not (job := self.jobs.get(name)) or not job.view.pending_placement:
+                self._moving_jobs.remove(name)
+            elif self._overloads.must_withdraw_move(job, now_s):
+                self._plan.withdrawn_jobs.append(name)
+                job.withdraw_move()
+
     def _collect_actions(self, cycle: Cycle, refusals: dict[str, RefusalReason]) -> None:
         for name, refusal in refusals.items():
             job = self.jobs[name]
@@ -283,6 +290,7 @@ class ControlLoop:
             if action.cause == "policy" and (outcome := self.get_outcome(action.job)):
                 self._plan.decisions.append((action.job, outcome))
             job.begin_move(action, cycle.now_s)
+            self._moving_jobs.add(action.job)
         for name in list(cycle.accepted):  # the job's view has the move now
             cycle.remove_last_move(name)
 

@@ -41,15 +41,11 @@ class OverloadObserver:
         """Return whether a slow node saturates one of the job's workers."""
         return self._peak_loads.get(job.view.name, 0.0) > job.saturation_limit and bool(self._list_slow_nodes(job))
 
-    def list_withdrawals(self, cycle: Cycle) -> list[str]:
-        """Return the jobs whose optional rescale, which still moves state, delays a migration off a slow node."""
-        jobs = (cycle.jobs[name] for name in self._peak_loads)
-        return [
-            job.view.name
-            for job in jobs
-            if job.view.pending_placement and job.is_move_optional
-            if cycle.now_s - job.moved_at_s > RESCALE_OVERHEAD_S and self.must_shed_load(job)
-        ]
+    def must_withdraw_move(self, job: ManagedJob, now_s: float) -> bool:
+        """Return whether the transfer in flight delays a scale-up, or a migration off a slow node."""
+        if now_s - job.moved_at_s <= RESCALE_OVERHEAD_S:
+            return False
+        return job.is_scale_up_delayed or (job.is_move_optional and self.must_shed_load(job))
 
     def relieve_workers(self, cycle: Cycle) -> None:
         for name, peak_load in sorted(self._peak_loads.items()):

@@ -19,7 +19,7 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     get_worker_slots,
 )
-from streamscale.scheduler.ledger import Ledger, LedgerNode
+from streamscale.scheduler.ledger import MAX_REPLACED_NODE_FRACTION, Ledger, LedgerNode
 from streamscale.scheduler.levelling import SMALL_STATE_BYTES, LevellingOptions, level_job
 from streamscale.scheduler.placement import NodeFilter, place_job
 from streamscale.scheduler.shares import LOAD_TOLERANCE
@@ -102,7 +102,13 @@ class _Search:
                 added_count = 2 ** max(0, trial - 2) if added_slots and not is_stuck else 0
             if not 0 < added_count <= 2 * sum(group.parallelism for group in self._demand.values()):
                 break
-        for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes, healthy_nodes):
+        if self._current.placement and sum(group.state_bytes for group in self._demand.values()) > SMALL_STATE_BYTES:
+            # Idle workers load state sooner than running ones.
+            yield from self._level_on_nodes(self._extend_nodes(nodes, others, 0.0, 1), tried)
+        node_sets = [[node for node in own_nodes if node not in self._surplus_nodes], own_nodes]
+        if len(healthy_nodes) >= (1 - MAX_REPLACED_NODE_FRACTION) * len(own_nodes):
+            node_sets.append(healthy_nodes)
+        for nodes in node_sets:
             if options.keeps_nodes or self._sum_capacity(nodes) >= required_slots:
                 yield from self._level_on_nodes(nodes, tried)
 

@@ -116,6 +116,7 @@ class _Leveller:
         self._state_penalty = _MOVED_STATE_PENALTY
         self._held_bytes = self._group_bytes @ self._held_shares  # by worker
         self._mean_bytes = max(self._group_bytes.sum() / len(self._slots), SMALL_STATE_BYTES)
+        self._byte_costs = np.where(self._held_shares.any(axis=0), 1.0, 0.5) / self._mean_bytes  # less if it is idle
         self._max_worker_counts = np.bincount(self._nodes, self._held_shares.any(axis=0), len(headrooms)) + np.array(
             [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in headrooms]
         )
@@ -157,7 +158,7 @@ class _Leveller:
         changes = np.bincount(
             subtasks.workers, (np.abs(shares - held_shares) - held_shares) * group_bytes, len(self._slots)
         )
-        transfer_cost = self._state_penalty * np.linalg.norm((self._held_bytes + changes) / self._mean_bytes, 4)
+        transfer_cost = self._state_penalty * np.linalg.norm((self._held_bytes + changes) * self._byte_costs, 4)
         return _Solution(
             subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limit, 0), 4) + transfer_cost)
         )

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from streamscale.graph.assignment import Slot, get_slot_shares
 from streamscale.graph.transfer import (
-    DEFAULT_LINK_BYTES_PER_S,
     MAX_PEER_COPY_BYTES,
     estimate_transfer_s,
 )
@@ -15,13 +14,13 @@ from streamscale.scheduler.demand import JobDemand, WeightedPlacement, get_worke
 RESCALE_OVERHEAD_S = 2.0  # the duration of a rescale that moves no state
 # A job's lateness is priced by its slots plus this many, since a small job has the same target as a large one.
 _BASE_JOB_SLOTS = 4.0
-# A second with a saturated worker, and a second of a rescale, cost these multiples of that price.
+# That is the price of a second of transfer. One with a saturated worker, or of overhead, costs these multiples of it.
 _SATURATION_WEIGHT = 4.0
-_RESCALE_WEIGHT = 0.4
+_OVERHEAD_WEIGHT = 0.4
 
 
 def price_rescale(job_slots: float, duration_s: float = RESCALE_OVERHEAD_S) -> float:
-    return _RESCALE_WEIGHT * (job_slots + _BASE_JOB_SLOTS) * duration_s
+    return (job_slots + _BASE_JOB_SLOTS) * (duration_s - (1 - _OVERHEAD_WEIGHT) * RESCALE_OVERHEAD_S)
 
 
 def get_moved_bytes(
@@ -48,7 +47,7 @@ class Objective(NamedTuple):
     utilization: float  # the busy fraction of a fully reserved slot
     saturation_limit: float  # the reserved fraction of a worker or node above which the job falls behind
     speeds: Mapping[str, float] = {}  # by node ID, unless 1
-    link_bytes_per_s: float = DEFAULT_LINK_BYTES_PER_S
+    transfer_slowdown: float = 1.0  # the measured duration of the job's transfers over the modelled one
 
     def price_overload(self, peak_load: float) -> float:
         """Return the price of a second in which the busiest worker or node is reserved to peak_load.
@@ -72,9 +71,9 @@ class Objective(NamedTuple):
         for slot, size_bytes in worker_bytes.items():
             node_bytes[slot.node_id] += size_bytes
             busy_fraction = worker_slots.get(slot, 0.0) * self.utilization
-            worker_s = estimate_transfer_s(size_bytes, busy_fraction, link_bytes_per_s=self.link_bytes_per_s)
-            duration_s = max(duration_s, worker_s, node_bytes[slot.node_id] / self.link_bytes_per_s)
-        return RESCALE_OVERHEAD_S + duration_s
+            worker_s = estimate_transfer_s(size_bytes, busy_fraction)
+            duration_s = max(duration_s, worker_s, estimate_transfer_s(node_bytes[slot.node_id]))
+        return RESCALE_OVERHEAD_S + duration_s * self.transfer_slowdown
 
     def _sum_slots(self) -> float:
         return sum([group.reserved_slots for group in self.demand.values()])
