@@ -126,7 +126,12 @@ class ManagedJob:
         }
 
     def build_objective(self, demand: JobDemand, speeds: Mapping[str, float] = {}) -> Objective:
-        return Objective(demand, self._utilization, self.saturation_limit, speeds, self._transfer_slowdown)
+        is_migration = all(group.parallelism == self.demand[name].parallelism for name, group in demand.items())
+        # Beyond saturation the measured loads are unreliable, and levelling the reservations still helps.
+        min_peak_load = self.min_peak_load if is_migration and self.min_peak_load < self.saturation_limit else 0.0
+        return Objective(
+            demand, self._utilization, self.saturation_limit, speeds, self._transfer_slowdown, min_peak_load
+        )
 
     def set_pending(self, is_pending: bool, now_s: float) -> None:
         self.pending_since_s = min(self.pending_since_s, now_s) if is_pending else math.inf

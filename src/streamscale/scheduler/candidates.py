@@ -214,6 +214,8 @@ class _Search:
         move_limit = max_limit if all(node.node_id in self._resident for node in nodes) else limit
         headrooms = {node.node_id: self._get_headroom(node) for node in nodes}
         levelling = LevellingOptions(limit, options.evicted_slots, move_limit=move_limit)
+        if len(tried) > 1:  # the first candidate moves little state, and the others bring full relief
+            levelling = msgspec.structs.replace(levelling, max_load=1 + LOAD_TOLERANCE)
         if result := level_job(self._current, self._demand, headrooms, levelling):
             yield evaluate_placement(self._ledger, result.weighted, self._demand)
 

@@ -41,6 +41,7 @@ class LevellingOptions(msgspec.Struct, frozen=True):
     lost_slots: Collection[Slot] = ()  # their subtasks are placed again, although their nodes are listed
     absorbing_groups: Collection[str] = ()  # their other subtasks take over the missing ones, even if slots are idle
     move_limit: float = 0.0  # up to this load, workers above limit only get smaller shares, and no subtask moves
+    max_load: float = 1 + _MOVED_STATE_PENALTY / 2  # above it, subtasks move however much state they have
 
 
 class LevellingResult(NamedTuple):
@@ -132,7 +133,7 @@ class _Leveller:
             gains = (trial for trial in trials if trial.cost < best.cost - LOAD_TOLERANCE / 2)
             if better := next(filter(self._fits_on_disks, gains), None):
                 best = better
-            elif self._state_penalty and best.loads.max() > 1 + self._state_penalty / 2:
+            elif self._state_penalty and best.loads.max() > self._options.max_load:
                 self._state_penalty = 0.0  # the caller decides whether such an overload is worth the transfer
                 best = self._solve_shares(best.subtasks)
             else:

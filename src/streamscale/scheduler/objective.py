@@ -48,13 +48,14 @@ class Objective(NamedTuple):
     saturation_limit: float  # the reserved fraction of a worker or node above which the job falls behind
     speeds: Mapping[str, float] = {}  # by node ID, unless 1
     transfer_slowdown: float = 1.0  # the measured duration of the job's transfers over the modelled one
+    min_peak_load: float = 0.0  # no placement has less, although reservations, at most a slot per subtask, hide it
 
     def price_overload(self, peak_load: float) -> float:
         """Return the price of a second in which the busiest worker or node is reserved to peak_load.
 
         It rises with the cube of the used part of the saturation margin, and linearly beyond saturation.
         """
-        excess = max(0.0, peak_load - 1) / (self.saturation_limit - 1)
+        excess = max(0.0, peak_load - 1, self.min_peak_load - 1) / (self.saturation_limit - 1)
         return (
             _SATURATION_WEIGHT * (self._sum_slots() + _BASE_JOB_SLOTS) * (excess**3 if excess < 1 else 3 * excess - 2)
         )
