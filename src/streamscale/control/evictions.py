@@ -8,7 +8,9 @@ from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
 from streamscale.graph.assignment import get_slot_shares
 from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
-from streamscale.scheduler.ledger import MAX_REPLACED_NODE_FRACTION, SLOW_NODE_SPEED, LedgerNode
+from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
+
+MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at one time
 
 
 class SlowNodeObserver:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 
 from streamscale.control.cycle import Cycle, Move
+from streamscale.control.evictions import MAX_REPLACED_NODE_FRACTION
 from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
@@ -82,6 +83,8 @@ class OverloadObserver:
         reason = "A lost node is replaced." if job.has_lost_node else "A worker's subtasks need more than its slot."
         if slow_ids := self._list_slow_nodes(job):
             reason = f"Node {slow_ids[0]} runs at {self._ledger.speeds[slow_ids[0]]:.0%} of normal speed."
+            if _leave_slow_nodes(cycle, job, reason, slow_ids, horizon_s):
+                return
         is_planned = name not in cycle.pending and reconcile_moves(
             cycle, [Move(job, "overload", reason, job.get_planned_demand())], horizon_s
         )
@@ -101,6 +104,14 @@ class OverloadObserver:
     def _list_slow_nodes(self, job: ManagedJob) -> list[str]:
         node_ids = self._ledger.speeds.keys() & self._ledger.get_footprints(job.view.name)
         return sorted(node_id for node_id in node_ids if self._ledger.nodes[node_id].is_slow)
+
+
+def _leave_slow_nodes(cycle: Cycle, job: ManagedJob, reason: str, slow_ids: list[str], horizon_s: float) -> bool:
+    """A job that hardly needs them leaves them in one move, since the first estimate of a speed is often too high."""
+    max_count = MAX_REPLACED_NODE_FRACTION * len(cycle.ledger.get_footprints(job.view.name))
+    move = Move(job, "overload", reason, job.demand, slow_ids, max_load=job.saturation_limit)
+    may_leave = len(slow_ids) <= max_count and cycle.settings.can_replace_nodes and job.can_rescale(cycle.now_s)
+    return may_leave and not job.lacks_metrics and reconcile_moves(cycle, [move], horizon_s, may_wait=False)
 
 
 def _relieve_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob], horizon_s: float) -> bool:

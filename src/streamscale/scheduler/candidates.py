@@ -19,7 +19,7 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     get_worker_slots,
 )
-from streamscale.scheduler.ledger import MAX_REPLACED_NODE_FRACTION, Ledger, LedgerNode
+from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.levelling import SMALL_STATE_BYTES, LevellingOptions, level_job
 from streamscale.scheduler.placement import NodeFilter, place_job
 from streamscale.scheduler.shares import LOAD_TOLERANCE
@@ -33,7 +33,7 @@ class SearchOptions(msgspec.Struct, frozen=True):
     evicted_slots: Collection[Slot] = ()  # their subtasks must move
     max_load: float = math.inf  # no candidate has a higher peak_load
     min_slots: float = 0.0  # the capacity that the job should have even if it reserves less
-    keeps_nodes: bool = False  # only slow nodes may be given up
+    keeps_nodes: bool = False  # True if an overloaded job may stay on its nodes, but must not give any up
 
 
 class Candidate(NamedTuple):
@@ -105,10 +105,7 @@ class _Search:
         if self._current.placement and sum(group.state_bytes for group in self._demand.values()) > SMALL_STATE_BYTES:
             # Idle workers load state sooner than running ones.
             yield from self._level_on_nodes(self._extend_nodes(nodes, others, 0.0, 1), tried)
-        node_sets = [[node for node in own_nodes if node not in self._surplus_nodes], own_nodes]
-        if len(healthy_nodes) >= (1 - MAX_REPLACED_NODE_FRACTION) * len(own_nodes):
-            node_sets.append(healthy_nodes)
-        for nodes in node_sets:
+        for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes):
             if options.keeps_nodes or self._sum_capacity(nodes) >= required_slots:
                 yield from self._level_on_nodes(nodes, tried)
 

@@ -12,7 +12,6 @@ from streamscale.scheduler.demand import ROUNDING_TOLERANCE, WORKER_MEMORY_BYTES
 
 # A node below this speed gets new subtasks only if no other node can take them, and is replaced if it stays there.
 SLOW_NODE_SPEED = 0.7
-MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at one time
 # A new node is planned as if only this fraction of the nodes were slower, until its own speed is measured.
 UNMEASURED_SPEED_QUANTILE = 0.1
 
