@@ -172,6 +172,7 @@ def test_flink_report_lists_the_job_with_its_saving(page, tmp_path):
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.get_by_role("button", name=MARKUP)).to_be_visible()
     expect(page.get_by_role("cell", name="3.0 (75%)")).to_be_visible()
+    expect(page.get_by_role("region", name="freshness target of 5 s")).to_be_visible()
 
     job = msgspec.json.decode((tmp_path / "report.json").read_bytes(), type=FleetReport).jobs[0]
     jobs = [replace(job, job=f"job-{index}", peak_slot_count=index) for index in range(60)]

@@ -28,7 +28,7 @@ class JobPrediction(msgspec.Struct, kw_only=True):
     job: str
     slot_count: int  # today's allocation
     mean_slot_count: float
-    peak_slot_count: int
+    peak_slot_count: int  # from the first change on, since the replay starts with today's allocation
     saved_slot_count: float
     saving: float
     over_target_s_per_day: float
@@ -38,6 +38,8 @@ class JobPrediction(msgspec.Struct, kw_only=True):
     is_restart_pause_assumed: bool
     duration_s: float
     timeline: list[dict[str, float]]
+    freshness_target_s: float
+    start_time_of_day_s: float | None  # None unless a curve is replayed in real time
     exclusion_reasons: list[str] = []  # why its saving cannot be had, and is not in the fleet's total
 
 
@@ -69,11 +71,16 @@ class FlinkReplay:
                 self._run_cycle((step + 1) * step_s)
         _, _, slot_counts, freshness_s = samples.T
         day_s, late_fraction = 86400 / table.time_scale, float((freshness_s > table.freshness_target_s).mean())
+        starts_s = [
+            each.curve.time_of_day_s + each.table.curve_start_s
+            for each in self._job.sources.values()
+            if each.table.curve
+        ]
         return JobPrediction(
             job=table.name,
             slot_count=self._flink.slot_count,
             mean_slot_count=float(slot_counts.mean()),
-            peak_slot_count=int(slot_counts.max()),
+            peak_slot_count=int(slot_counts[(slot_counts != slot_counts[0]).argmax() :].max()),
             saved_slot_count=self._flink.slot_count - float(slot_counts.mean()),
             saving=1 - float(slot_counts.mean()) / self._flink.slot_count,
             over_target_s_per_day=late_fraction * day_s,
@@ -82,6 +89,8 @@ class FlinkReplay:
             restart_pause_s=self._pause_s,
             is_restart_pause_assumed=self._flink.restart_pause_s is None,
             duration_s=table.duration_s,
+            freshness_target_s=table.freshness_target_s,
+            start_time_of_day_s=starts_s[0] % 86400 if starts_s and table.time_scale == 1 else None,
             timeline=[
                 dict(zip(("t_s", "source_rate", "slot_count", "freshness_s"), part.max(axis=0).tolist(), strict=True))
                 for part in np.array_split(samples, min(TIMELINE_LENGTH, self._step_count))

@@ -42,15 +42,15 @@ def write_scenario(
         curve_name = f"{name}.{source}.csv"
         if curve := curves.get(source):
             rows = np.column_stack((curve.times_s - curve.times_s[0], curve.values * curve.peak_value))
-            np.savetxt(
-                directory / curve_name, rows * (options.time_scale, 1), "%.3f", ",", header="time_s,value", comments=""
-            )
+            rows = rows * (options.time_scale, 1) + (curve.time_of_day_s, 0)
+            np.savetxt(directory / curve_name, rows, "%.3f", ",", header="time_s,value", comments="")
         group = detail.graph.group_names[source]
         sources.append(
             SourceTable(
                 name=source,
                 peak_rate=curve.peak_value if curve else 0,
                 curve=curve_name if curve else None,
+                curve_start_s=round(curve.time_of_day_s, 3) if curve else 0.0,
                 partitions=report.partition_counts.get(source) or bounds[group][1],
                 key_count=KEY_COUNT,
                 zipf_exponent=0,

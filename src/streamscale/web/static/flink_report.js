@@ -4,11 +4,17 @@
 TIMELINE_CHARTS.slot_count = { ...TIMELINE_CHARTS.node_count, title: "Slots held", name: "slots" };
 
 function showFleetReport(report) {
-  const charts = new TimelineCharts(["source_rate", "slot_count", "freshness_s"], TIME_AXES.elapsed);
+  const hasCurves = report.jobs.every((job) => job.start_time_of_day_s != null);
+  const charts = new TimelineCharts(["source_rate", "slot_count", "freshness_s"], hasCurves ? TIME_AXES.timeOfDay : TIME_AXES.elapsed);
+  const targets = [...new Set(report.jobs.map((job) => formatDuration(job.freshness_target_s)))].join(" or ");
   const selectedTitle = createElement("h2", { class: "wrap" });
   const selectJob = (job) => {
     selectedTitle.textContent = job.job;
-    charts.setPoints(job.timeline, { slot_count: { value: job.slot_count, label: "today" } });
+    const startS = hasCurves ? job.start_time_of_day_s : 0;
+    charts.setPoints(job.timeline.map((point) => ({ ...point, t_s: startS + point.t_s })), {
+      slot_count: { value: job.slot_count, label: "today" },
+      freshness_s: { value: job.freshness_target_s, label: `target ${formatDuration(job.freshness_target_s)}` },
+    });
   };
   const showJob = (job) => {
     selectJob(job);
@@ -49,7 +55,7 @@ function showFleetReport(report) {
         `${report.saved_slot_count.toFixed(1)} of all ${report.slot_count}`, report.saved_slot_count > 0 ? "good" : ""),
       createCountTile("Jobs counted", counted, ""), createCountTile("Not counted", excluded, "warning"),
       createCountTile("Skipped", skipped, "warning")),
-    createTableCard("Jobs that can be autoscaled within their freshness target", columns, counted),
+    createTableCard(`Jobs that can be autoscaled within their freshness target of ${targets}`, columns, counted),
     createTableCard("Jobs whose saving is not counted", columns, excluded),
     createTableCard("Skipped jobs", [nameColumn, slotColumn, reasonColumn], skipped),
     createTableCard("Warnings", [nameColumn, reasonColumn], report.warnings.map(([job, reason]) => ({ job, reason }))),
