@@ -19,6 +19,11 @@ def pytest_configure():
         del os.environ[name]
 
 
+def pytest_collection_modifyitems(items):
+    """Start the longest files first, so that they run beside the others."""
+    items.sort(key=lambda item: item.path.parent.name != "expectations")
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem):
     if not inspect.iscoroutinefunction(pyfuncitem.obj):
