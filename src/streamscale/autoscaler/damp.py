@@ -139,14 +139,17 @@ def _plan_scale_up(size: JobSize, pending: Parallelism, current: Parallelism, bl
     # A size that followed a rising forecast would never be applied: it would always wait for its newest nodes.
     if pending.keys() == current.keys() and not any(size.groups[name].is_too_small(pending[name]) for name in pending):
         return {name: max(min(pending[name], size.groups[name].parallelism), count) for name, count in current.items()}
-    target = dict(current)
+    target, subtask_count = dict(current), sum(current.values())
     for name, group in size.groups.items():
         headroom, count = group.capacity.headroom, current[name]
         utilization = group.capacity.predict_utilization(
             max(group.planned_load + group.drain_load, group.required_load), count
         )
-        # A group joins another's scale-up if it is halfway to needing its own.
-        if blocked[name] <= 0 and 2 * utilization > headroom.target_utilization + headroom.max_utilization:
+        # A group joins another's scale-up if it is halfway to needing its own, and that adds little to the job.
+        band_width = headroom.max_utilization - headroom.target_utilization
+        is_small_step = group.parallelism - count <= band_width * subtask_count
+        limit = headroom.max_utilization - band_width / 2 * is_small_step
+        if size.is_catching_up or (blocked[name] <= 0 and utilization > limit):
             target[name] = max(group.parallelism, count)
     return target
 

@@ -123,6 +123,9 @@ def _fit_line(samples: tuple[Sample, ...], variance: float) -> tuple[float, floa
             limit = scale * (variance * (1 / duration_s + 1 / total_s) + model_variance)
             line_limit = limit + scale * variance * offset_s * offset_s / time_moment
             if error * error > limit and (error - slope * offset_s) ** 2 > line_limit:
+                if 2 * rate < mean_rate and count <= 2 * MIN_LINE_SAMPLE_COUNT:
+                    # The oldest sample can contain the step, which would tilt so short a line.
+                    return _fit_line(samples[: count - 1], variance)
                 break
         weight = duration_s / (total_s + duration_s)
         time_moment += total_s * weight * offset_s * offset_s
