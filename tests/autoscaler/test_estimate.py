@@ -137,3 +137,17 @@ def test_input_that_begins_over_several_samples_is_not_extrapolated(shares):
         job.rates = {"events": 10_000 * share}
         job.run_for(1)
     assert job.run_for(15).rescales == []
+
+
+@pytest.mark.parametrize(
+    ("can_share_slots", "stated_utilization", "expected"), [(True, None, 9), (False, None, 8), (False, 0.9, 9)]
+)
+def test_whole_slots_are_rounded_to_the_nearest_size(can_share_slots, stated_utilization, expected):
+    job = create_job(
+        is_new=False,
+        settings=JobSettings(target_utilization=stated_utilization),
+        environment=Environment(can_share_slots=can_share_slots),
+        parallelism={"events": 3, "sessions": 20, "store": 3},
+        rates={"events": 10_400},
+    )
+    assert job.run_for(200).parallelism["sessions"] == expected

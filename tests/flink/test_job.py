@@ -241,7 +241,7 @@ async def test_scale_down_stops_where_the_state_of_a_shared_slot_fits(attach_job
 
 
 async def test_scale_down_that_frees_no_slot_causes_no_restart(attach_job):
-    cluster = MockCluster([MockVertex("events", 4, 1e-5), MockVertex("work", 4, 0.0028)])
+    cluster = MockCluster([MockVertex("events", 4, 1e-5), MockVertex("work", 4, 0.003)])
     async with attach_job(cluster, time_scale=240) as job:
         report = await job.run_for(300)
     assert "would free no slot" in report.detail.decision_reason

@@ -28,6 +28,8 @@ class GroupCapacity(msgspec.Struct, frozen=True):
     minimum: int
     maximum: int
     upper_constraint: Constraint
+    # Rounding up wastes half a slot for each group, unless slots are shared. A stated utilization is never exceeded.
+    rounds_to_nearest: bool = False
 
     def predict_busy_slots(self, load: float, parallelism: int) -> float:
         estimate = self.estimate
@@ -60,6 +62,9 @@ class GroupCapacity(msgspec.Struct, frozen=True):
         parallelism = max(int(measured * math.pow(ratio, 1 / (1 - self.estimate.contention.exponent))), 1)
         while parallelism <= self.maximum and self.predict_utilization(load, parallelism) > limit:
             parallelism += 1
+        if self.rounds_to_nearest and parallelism > 1:
+            rounding_limit = min(limit * (1 + 0.5 / (parallelism - 1)), (limit + self.headroom.max_utilization) / 2)
+            parallelism -= self.predict_utilization(load, parallelism - 1) <= rounding_limit
         if (saturation := self.estimate.saturation).busy_fraction < 1:
             unsaturated = replace(self, estimate=replace(self.estimate, saturation=Saturation()))
             step = math.ceil(MAX_SATURATION_STEP * saturation.parallelism)
@@ -91,4 +96,7 @@ def build_capacity(
     if group.detector.limit and (limit := group.detector.limit.get_max_parallelism(now_s)) < maximum:
         maximum, constraint = limit, "external_limit"
     fixed_load = min(fixed_load, headroom.target_utilization / 2)
-    return GroupCapacity(group, headroom, fixed_load, partition_count, minimum, max(maximum, minimum), constraint)
+    rounds_to_nearest = not (config.environment.can_share_slots or config.settings.target_utilization)
+    return GroupCapacity(
+        group, headroom, fixed_load, partition_count, minimum, max(maximum, minimum), constraint, rounds_to_nearest
+    )

@@ -145,9 +145,9 @@ def _plan_scale_up(size: JobSize, pending: Parallelism, current: Parallelism, bl
         utilization = group.capacity.predict_utilization(
             max(group.planned_load + group.drain_load, group.required_load), count
         )
-        # A group joins another's scale-up if it is halfway to needing its own, and that adds little to the job.
+        # A group joins another's scale-up if it is halfway to needing its own, and that adds few slots to the job.
         band_width = headroom.max_utilization - headroom.target_utilization
-        is_small_step = group.parallelism - count <= band_width * subtask_count
+        is_small_step = not group.capacity.rounds_to_nearest or group.parallelism - count <= band_width * subtask_count
         limit = headroom.max_utilization - band_width / 2 * is_small_step
         if size.is_catching_up or (blocked[name] <= 0 and utilization > limit):
             target[name] = max(group.parallelism, count)

@@ -59,6 +59,7 @@ class Environment(msgspec.Struct, frozen=True):
     rescale_pause_s: float = 0.1  # the part of it during which no record is processed
     max_metrics_age_s: float = 5.0  # measurements with a larger OperatorMetrics.age_s are stale
     has_partial_edges: bool = False  # an edge can carry a part or a multiple of its upstream operator's output
+    can_share_slots: bool = True  # otherwise each subtask holds a whole slot, whatever its load
     can_rebalance: bool = True  # key groups can be reassigned by load
 
 

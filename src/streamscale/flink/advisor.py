@@ -35,6 +35,7 @@ def build_environment(time_scale: float, interval_s: float, disk_per_slot_bytes:
         rescale_pause_s=ASSUMED_RESTART_PAUSE_CURVE_S / time_scale,
         max_metrics_age_s=max(MAX_METRICS_AGE_S, 3 * interval_s),
         has_partial_edges=True,
+        can_share_slots=False,
         can_rebalance=False,
     )
 
