@@ -50,6 +50,17 @@ Simulated on random graphs:
   of the scale-down. Requiring a scale-up by half removed one such case and delayed two. We kept it because the measured
   noise is larger than the whole gain of a small scale-up.
 
+## A lock makes every subtask less busy
+
+The test with a locked PostgreSQL table failed in 2 of 4 runs. In a recording the rate stayed at 100 rows/s, but the busiest
+subtask fell from 0.88 at 3 subtasks to 0.55 at 8, since they take turns. Its capacity seemed to rise from 106 to 190, and the suspicion was dropped.
+
+| Version | Runs that passed, on a busy 8-core machine | Of those, the limit was confirmed and the scale-up undone |
+| --- | --- | --- |
+| No gain by the busiest or by the mean subtask; the bottleneck's gauge is smoothed | 6 of 6 | 1 of the 2 that were inspected |
+| A suspected group stays the bottleneck however idle it is | 4 of 4 | 2 |
+| Only a higher rate refutes a suspicion (kept) | 6 of 6 | 6, after 39 to 65 s |
+
 ## A job can fall behind with no saturated subtask
 
 Busy time leaves out the wait for a core. On an oversubscribed machine, `day` twice fell behind in the evening
