@@ -31,6 +31,8 @@ MAX_OVERHEAD_FRACTION = 0.1
 COST_HISTORY_LENGTH = 21
 # Processors differ by less than this, so a worker that has its core and is slower has costly keys.
 _MIN_PROCESSOR_SPEED = 0.5
+# One core's speed varies by 20% within a minute. Moving state for that costs more than it gains.
+_SOLE_WORKER_SAMPLE_COUNTS = range(15, 181)
 
 
 class _Interval(NamedTuple):
@@ -95,6 +97,7 @@ class WorkComparison:
         self._fired_counts: dict[str, int] = {}  # by operator
         self._firing_groups: set[str] = set()
         self._transferring_ids: Container[str] = ()
+        self._sole_worker_speeds: dict[str, deque[float]] = {}  # by node ID
         self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
         self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
         self._excess_busy_s: dict[str, float] = {}  # by forward group: above that at normal speed, in this execution
@@ -161,6 +164,8 @@ class WorkComparison:
             for values in (*computing.values(), *waiting.values()):
                 values[:] = [value / common_change for value in values]
             worker_counts = Counter(slot.node_id for slot in {slot for slot, _ in self._counters})
+            for node_id in self._sole_worker_speeds.keys() - worker_counts.keys():
+                del self._sole_worker_speeds[node_id]
             for (node_id, _), parts in samples.items():
                 if (core_fraction := self._observe_throttling(node_id, parts)) is not None:
                     computing[node_id].append(core_fraction / min(common_change, 1.0))
@@ -169,7 +174,7 @@ class WorkComparison:
                     and all(part.has_peers for part in parts)
                     and _get_core_fraction(parts) >= SLOW_NODE_SPEED
                 ):
-                    computing[node_id][:] = self._judge_sole_worker(node_id, computing[node_id], speeds)
+                    computing[node_id][:] = self._judge_sole_worker(node_id, computing[node_id])
         return observations
 
     def normalize_metrics(
@@ -207,14 +212,19 @@ class WorkComparison:
                 )
         return msgspec.structs.replace(metrics, operators=operators)
 
-    def _judge_sole_worker(self, node_id: str, values: list[float], speeds: Mapping[str, float]) -> list[float]:
-        """Count the observation twice, since one alone cannot move a speed away from 1.
+    def _judge_sole_worker(self, node_id: str, values: list[float]) -> list[float]:
+        """Return the long-term speed twice, since one observation cannot move a speed away from 1.
 
         Costly keys look like a slow core here. A smaller share relieves both, but the node must not be replaced.
         """
-        if node_id in self._transferring_ids:
-            return [speeds.get(node_id, 1.0) for _ in values]
-        return 2 * [max(value, SLOW_NODE_SPEED) for value in values if value >= _MIN_PROCESSOR_SPEED] or values
+        history = self._sole_worker_speeds.setdefault(node_id, deque(maxlen=_SOLE_WORKER_SAMPLE_COUNTS[-1]))
+        if not values or values[0] < _MIN_PROCESSOR_SPEED:
+            return values
+        if node_id not in self._transferring_ids:
+            history.extend(values)
+        if len(history) not in _SOLE_WORKER_SAMPLE_COUNTS:
+            return values
+        return 2 * [max(len(history) / sum([1 / speed for speed in history]), SLOW_NODE_SPEED)]
 
     def _observe_throttling(self, node_id: str, parts: list[_Comparison]) -> float | None:
         """Return the fraction of its time that a saturated worker has a core, if low. No costly key causes that."""

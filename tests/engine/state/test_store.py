@@ -130,6 +130,12 @@ def test_stored_and_local_bytes_stay_proportional_to_live_state(
     cluster.verify_state()
 
 
+def test_peer_copy_reports_the_bytes_of_its_rows_and_values(cluster):
+    cluster.run_checkpoint(range(300), payload_bytes=500)
+    cluster.wait_for_prefetch(cluster.prefetch_from_owners(ALL_ON_FIRST_WORKER, 0))
+    assert cluster.stores[0].prefetched_bytes == sum(store.get_key_group_bytes().sum() for store in cluster.stores[1:])
+
+
 def test_rows_of_deleted_keys_are_reused(cluster):
     for start in range(0, 6000, 100):
         cluster.run_checkpoint(range(start, start + 100), delete_fraction=1)

@@ -32,6 +32,7 @@ MAX_WHOLE_READ_BYTES = 16 << 20
 
 class SegmentLoader:
     def __init__(self, table: RowTable, background: BackgroundIo) -> None:
+        self.imported_bytes = 0  # of the values that came with their rows, in all loads
         self._table = table
         self._background = background
 
@@ -131,6 +132,7 @@ class SegmentLoader:
                     source.verify_checksums(values, references["checksum"][indexes])
                     locations = value_log.import_values(values, lengths)
                 references["location"][indexes] = locations
+                self.imported_bytes += 0 if source.content is None else int(lengths.sum())
             np.copyto(view_opaque(references), view_opaque(previous), where=is_omitted | is_repeated)
 
 

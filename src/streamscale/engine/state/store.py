@@ -253,7 +253,8 @@ class StateStore(StateAccess):
         return sum(content.records.nbytes for content in contents)
 
     def _run_prefetch_round(self, load_task: LoadTask, epoch: int) -> Task:
+        imported_bytes = self._loader.imported_bytes
         row_bytes = yield from load_task
-        loaded_bytes = row_bytes + self._table.count_remote_bytes()
+        loaded_bytes = row_bytes + self._loader.imported_bytes - imported_bytes + self._table.count_remote_bytes()
         yield from self._loader.download_values()
         self.prefetched_epoch, self.prefetched_bytes = epoch, self.prefetched_bytes + loaded_bytes
