@@ -7,6 +7,7 @@ import msgspec
 from streamscale.autoscaler.decision import Hold
 from streamscale.control.actions import CyclePlan
 from streamscale.control.cycle import Cycle
+from streamscale.control.node_loss import needs_spare_node
 from streamscale.control.node_requests import RequestLimiter
 from streamscale.control.spares import SparePool
 from streamscale.control.views import ClusterSettings, NodeView
@@ -54,11 +55,12 @@ class Provisioner:
         spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready
         for node in nodes.values():
             spare_slots[node.is_ready] += node.spare_slots if node.footprints or not node.is_hypothetical else 0
+        has_spare_node = needs_spare_node(cycle)
         request_count = cycle.estimate_deferred_node_count()
         needed_node_ids, new_node_count = cycle.release_pending_moves()
         postponed_count = self._request_limiter.count_postponed_nodes(cycle.jobs, settings, now_s)
         self._retain_needed_nodes(cycle, needed_node_ids)
-        pool.update_target(cycle.jobs, settings, now_s)
+        pool.update_target(cycle.jobs, settings, now_s, has_spare_node)
 
         request_count += max(new_node_count - postponed_count, 0)
         while len(nodes) + request_count < settings.min_nodes or (

@@ -18,7 +18,9 @@ class SparePool:
     def remove_job(self, name: str) -> None:
         self.sizer = self.sizer.remove_job(name)
 
-    def update_target(self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float) -> None:
+    def update_target(
+        self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float, needs_spare_node: bool = False
+    ) -> None:
         """Call it in every planning cycle."""
         demand_slots = sum([job.demand_slots for job in jobs.values()])
         spikes = {name: job.spike for name, job in jobs.items() if job.spike}  # they request their slots themselves
@@ -32,6 +34,7 @@ class SparePool:
                 reserved_slots[name] = sum([group.reserved_slots for group in groups.values()])
         self.holds = self.sizer.list_holds(now_s, reserved_slots)
         failover_slots = self.sizer.count_failover_slots(settings.node_capacity.slot_count, startup_s)
+        failover_slots = settings.node_capacity.slot_count if needs_spare_node else failover_slots
         # A spike and the loss of a node rarely coincide, so they share the slots.
         targets = (
             (0.0, "No risk is worth the cost of spare slots."),

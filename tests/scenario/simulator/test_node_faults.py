@@ -10,7 +10,7 @@ STARTUP_S = 60
 FAULT_AT_S = 40
 
 
-def simulate_job(directory, costs_us, event, max_nodes=60):
+def simulate_job(directory, costs_us, event, max_nodes=60, target_utilization=0.75):
     names = ["events", *(f"stage{index}" for index in range(len(costs_us)))]
     operators = [
         build_operator(name, "keyed", f"{upstream}:hash", cost_us=cost_us)
@@ -22,7 +22,7 @@ def simulate_job(directory, costs_us, event, max_nodes=60):
         source={"key_count": 100_000},
         cluster={"max_nodes": max_nodes, "node_startup_s": STARTUP_S, "slots_per_node": 2},
         duration_s=200,
-        target_utilization=0.75,
+        target_utilization=target_utilization,
         events=[event],
     )
     return Simulation(scenario).run_to_end()
@@ -59,3 +59,9 @@ def test_survivors_catch_up_before_the_replacement_of_a_lost_node_arrives(tmp_pa
     run = simulate_job(tmp_path, [1430 * MAX_BUSY_FRACTION] * 10, build_event(FAULT_AT_S, "wipe", "node"))
     assert run.freshness_s[run.times_s > FAULT_AT_S + 15].max() < 5
     assert [node.requested_s for node in run.nodes if node.requested_s] == [pytest.approx(FAULT_AT_S, abs=1)]
+
+
+def test_busy_job_whose_groups_share_few_workers_gets_a_spare_node(tmp_path):
+    run = simulate_job(tmp_path, [550, 280] * 6, build_event(100, "wipe", "node"), target_utilization=0.9)
+    assert sum(0 < node.requested_s < 100 for node in run.nodes) == 1
+    assert run.freshness_s.max() < 5

@@ -1,0 +1,38 @@
+"""The capacity that lets a job on few nodes catch up after losing one, before a replacement has started."""
+
+from streamscale.control.cycle import Cycle
+from streamscale.control.job import ManagedJob
+from streamscale.graph.assignment import Placement, get_node_ids
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
+from streamscale.scheduler.demand import JobDemand, get_total_slots
+
+# The survivors of a lost node may be this busy on average. Levelling leaves the busiest well above that.
+DEGRADED_BUSY_FRACTION = 0.8
+
+
+def count_held_slots(cycle: Cycle, placement: Placement) -> int:
+    return cycle.settings.node_capacity.slot_count * len(get_node_ids(placement))
+
+
+def count_loss_tolerant_slots(cycle: Cycle, job: ManagedJob, demand: JobDemand) -> float:
+    """Return the slots on which demand tolerates a lost node, but no more than it needs without packing."""
+    settings, utilization = cycle.settings, job.target_utilization
+    if settings.node_startup_s <= job.view.settings.freshness_target_s or (slots := get_total_slots(demand)) <= 1:
+        return 0.0
+    other_slots = max(0, cycle.used_slot_count - count_held_slots(cycle, job.current.placement))
+    idle_slots = other_slots * max(0.0, MAX_BUSY_FRACTION - utilization)
+    return min(
+        slots * utilization / DEGRADED_BUSY_FRACTION + settings.node_capacity.slot_count - idle_slots,
+        sum(group.parallelism if group.subtask_slots > 0.5 else group.reserved_slots for group in demand.values()),
+    )
+
+
+def needs_spare_node(cycle: Cycle) -> bool:
+    """Return whether the largest job is packed onto half a node less than would tolerate a loss."""
+    job = max(cycle.jobs.values(), key=lambda job: job.demand_slots, default=None)
+    if job is None or not job.is_measured or job.view.settings.policy == "static":
+        return False
+    pending = cycle.pending.get(job.view.name)
+    placement = pending.steps[-1].placement if pending else job.view.pending_placement or job.current.placement
+    missing_slots = count_loss_tolerant_slots(cycle, job, job.demand) - count_held_slots(cycle, placement)
+    return missing_slots >= cycle.settings.node_capacity.slot_count / 2
