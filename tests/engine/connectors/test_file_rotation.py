@@ -199,10 +199,7 @@ def test_new_compressed_file_is_reported_unless_it_was_read(log, capsys):
     for path in (log.directory / "upload.jsonl", log.path):
         compress_file(path)
     assert log.read_ids() == []
-    (warning,) = set(capsys.readouterr().err.splitlines()) - {
-        f"warning: {log.directory}: file 'upload.jsonl' was removed before the job had opened it, "
-        "so any records in it were not read"
-    }
+    (warning,) = capsys.readouterr().err.splitlines()
     assert "'upload.jsonl.gz' was never read" in warning
 
 

@@ -5,6 +5,7 @@ import sys
 import time
 from collections.abc import Callable
 
+from streamscale.engine.connectors.compressed_files import has_compressed_copy
 from streamscale.engine.connectors.directory_events import DirectoryWatcher
 
 WARNING_DURATION_S = 900.0
@@ -39,7 +40,7 @@ class InputWarnings:
         """Call it at each discovery. Another worker gets until the next call to report that it has opened a file."""
         now_s, times_s = time.monotonic(), self._discovery_times_s
         for name in self._removed_names:
-            if self._find_input_name(name) not in times_s:
+            if self._find_input_name(name) not in times_s and not has_compressed_copy(f"{self._directory}/{name}"):
                 self.add_warning(name, "was removed before the job had opened it, so any records in it were not read")
         if not is_primary:
             self._watcher = None
