@@ -4,8 +4,8 @@ import math
 from collections.abc import Iterable
 
 from streamscale.control.cycle import Cycle, Move, PlacedMove, isolate_errors
+from streamscale.control.node_loss import count_held_slots, count_loss_tolerant_slots
 from streamscale.graph.assignment import get_node_ids, has_repeated_slot
-from streamscale.graph.transfer import MAX_BUSY_FRACTION
 from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, list_candidates
 from streamscale.scheduler.demand import get_total_slots
 from streamscale.scheduler.placement import NodeFilter
@@ -14,8 +14,6 @@ from streamscale.scheduler.steps import plan_steps
 
 # A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
 LIFETIME_RANGE_S = (30.0, 1800.0)
-# Where nodes start slowly, a job is packed only as far as the loss of one leaves the others this busy on average.
-DEGRADED_BUSY_FRACTION = 0.8
 
 
 def reconcile_moves(
@@ -78,7 +76,8 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
 
     def price_candidate(candidate: Candidate) -> float:
         """The current placement stays until the move has ended."""
-        duration_s, price = objective.estimate_move_s(current, candidate.weighted), price_second(candidate)
+        duration_s = objective.estimate_move_s(current, candidate.weighted)
+        price = price_second(candidate._replace(peak_load=candidate.peak_load + 2 * _get_noise_margin(move)))
         request_count = sum(ledger.nodes[key].is_hypothetical for key in get_node_ids(candidate.weighted.placement))
         move_price = objective.price_move(duration_s) + request_count * cycle.node_request_cost
         return lifetime_s * price + move_price + duration_s * max(0.0, current_price - best_price)
@@ -101,28 +100,24 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     return horizon_s * (current_price - price) - objective.price_move(duration_s)
 
 
+def _get_noise_margin(move: Move) -> float:
+    """Workers that a migration leaves exactly full would soon be overloaded again."""
+    return (move.job.overload_limit - 1) / 2 if move.cause == "overload" else 0.0
+
+
 def _build_options(cycle: Cycle, move: Move, may_wait: bool) -> SearchOptions:
     # A job that does not run is not made to wait for a node that cannot be requested yet.
     may_wait &= not (move.cause == "start" and cycle.settings.is_growth_blocked)
+    job = move.job
+    min_slots = count_loss_tolerant_slots(cycle, job, move.demand)
+    if move.cause == "drain":
+        min_slots = min(min_slots, count_held_slots(cycle, job.current.placement))
+    elif move.cause == "overload" and not job.fits_one_slot:
+        min_slots = max(min_slots, get_total_slots(move.demand) * (1 + _get_noise_margin(move)))
     return SearchOptions(
         NodeFilter(move.excluded_node_ids, move.cause != "consolidation", cycle.add_node if may_wait else None),
         move.evicted_slots,
         move.max_load,
-        _count_loss_tolerant_slots(cycle, move),
+        min_slots,
         keeps_nodes=move.cause == "overload",
-    )
-
-
-def _count_loss_tolerant_slots(cycle: Cycle, move: Move) -> float:
-    """Return the slots on which the job catches up after losing a node, but no more than equal shares need."""
-    job, settings = move.job, cycle.settings
-    if settings.node_startup_s <= job.view.settings.freshness_target_s or (slots := get_total_slots(move.demand)) <= 1:
-        return 0.0
-    node_slots, utilization = settings.node_capacity.slot_count, job.target_utilization
-    own_slots = node_slots * len(get_node_ids(job.current.placement))
-    others_idle_slots = max(0, cycle.used_slot_count - own_slots) * max(0.0, MAX_BUSY_FRACTION - utilization)
-    return min(
-        slots * utilization / DEGRADED_BUSY_FRACTION + node_slots - others_idle_slots,
-        sum(each.parallelism if each.subtask_slots > 0.5 else each.reserved_slots for each in move.demand.values()),
-        own_slots if move.cause == "drain" else math.inf,
     )
