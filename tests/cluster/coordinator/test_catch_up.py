@@ -1,5 +1,6 @@
 import pytest
 
+from streamscale.cluster.coordinator.catch_up import CatchUpInterval
 from streamscale.cluster.coordinator.pacing import EpochPacer
 from tests.cluster.coordinator.pipeline_model import build_report
 
@@ -27,6 +28,14 @@ def test_interval_is_kept_without_a_backlog_or_if_checkpoints_are_slow(condition
     assert count_checkpoints(3.5, **condition) == 12
 
 
+def test_one_slow_checkpoint_does_not_restore_the_interval():
+    catch_up = CatchUpInterval()
+    for time_s, (checkpoint_s, transit_s) in enumerate([(0.01, 1.0), (2.0, 4.0), (0.01, 1.0)]):
+        catch_up.record_work(checkpoint_s)
+        catch_up.record_commit(time_s - 3.5, time_s, time_s + transit_s, target_s=5.0)
+    assert catch_up.get_interval_s(1.0) == 0.25
+
+
 def test_interval_that_exceeds_the_target_is_kept():
     assert count_checkpoints(3.5, interval_s=6.0) == 2
 
@@ -43,7 +52,7 @@ def create_busy_pacer():
 def test_epochs_are_longer_while_a_backlog_hardly_drains(change_per_epoch, expected_length_s):
     pacer, report = create_busy_pacer(), build_report(1000, work_s=0.1, is_limited=True)
     pacer.record_backlog(1, 30_000)
-    for epoch in range(60):
+    for epoch in range(110):
         report.unread_count = 30_000 + epoch * change_per_epoch
         pacer.record_epoch(report, span_s=0.1)
     assert pacer.epoch_length_s == expected_length_s

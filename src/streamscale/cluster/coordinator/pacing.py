@@ -144,12 +144,12 @@ class EpochPacer:
         rate_factor = min(1.0, self._parameters.scale_down_tolerance * worker_count / self._worker_count)
         for cost in self._costs.values():
             cost.discount_measurements(rate_factor)
-        self._worker_count = worker_count
+        self._worker_count, self._backlog_trend = worker_count, BacklogTrend()
         self._adapt_epoch_length()
 
     def start_attempt(self) -> None:
         """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon."""
-        self._is_first_epoch, self._backlog_trend = True, BacklogTrend()
+        self._is_first_epoch = True
         self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() else ()
 
     def shrink_epochs(self) -> None:
