@@ -5,7 +5,7 @@ from streamscale.graph.assignment import Slot, get_node_ids
 from streamscale.scheduler import recovery
 from streamscale.scheduler.demand import (
     GroupDemand,
-    NodeHeadroom,
+    NodeResources,
     WeightedPlacement,
     compute_peak_worker_load,
     get_footprints,
@@ -33,7 +33,7 @@ def test_busiest_survivor_stays_near_the_mean(scale, max_imbalance):
     demand = {name: GroupDemand(group.parallelism, 0.75 * group.reserved_slots) for name, group in reserved.items()}
     footprints = get_footprints(current, current, demand)
     for lost_id in list(footprints)[:: len(footprints) // 10 + 1]:
-        nodes = {key: NodeHeadroom(2, 2 - each.reserved_slots, MEMORY_BYTES, 1000) for key, each in footprints.items()}
+        nodes = {key: NodeResources(2, 2 - each.reserved_slots, MEMORY_BYTES, 1000) for key, each in footprints.items()}
         del nodes[lost_id]
         result = recover_placement(current, demand, nodes)
         assert get_node_ids(result.placement) <= nodes.keys()
@@ -44,13 +44,13 @@ def test_busiest_survivor_stays_near_the_mean(scale, max_imbalance):
 
 def test_small_job_restarts_on_one_worker():
     placement, demand = dict.fromkeys("abc", (Slot("lost", 0),)), dict.fromkeys("abc", GroupDemand(1, 0.1))
-    nodes = {"full": NodeHeadroom(2, 0.1, MEMORY_BYTES, 1000), "free": NodeHeadroom(2, 1.0, MEMORY_BYTES, 1000)}
+    nodes = {"full": NodeResources(2, 0.1, MEMORY_BYTES, 1000), "free": NodeResources(2, 1.0, MEMORY_BYTES, 1000)}
     assert place_lost_subtasks(placement, demand, nodes) == dict.fromkeys("abc", (Slot("free", 0),))
 
 
 def test_lost_subtask_takes_an_idle_slot_and_survivors_stay():
     placement = {"a": (Slot("n0", 0), Slot("lost", 0), Slot("n0", 1))}
-    nodes = {"n0": NodeHeadroom(2, 0.6, MEMORY_BYTES, 1000), "n1": NodeHeadroom(2, 2.0, MEMORY_BYTES, 1000)}
+    nodes = {"n0": NodeResources(2, 0.6, MEMORY_BYTES, 1000), "n1": NodeResources(2, 2.0, MEMORY_BYTES, 1000)}
     result = place_lost_subtasks(placement, {"a": GroupDemand(3, 2.1, 300)}, nodes)
     assert result == {"a": (Slot("n0", 0), Slot("n1", 0), Slot("n0", 1))}
 
@@ -58,7 +58,7 @@ def test_lost_subtask_takes_an_idle_slot_and_survivors_stay():
 def test_without_an_idle_slot_every_survivor_takes_a_part_of_the_lost_subtask():
     survivors = tuple(Slot(f"n{index}", 0) for index in range(9))
     placement = {"wide": (*survivors, Slot("lost", 0)), "other": (Slot("n9", 0),)}
-    nodes = {f"n{index}": NodeHeadroom(1, 0.3, MEMORY_BYTES, 1000) for index in range(10)}
+    nodes = {f"n{index}": NodeResources(1, 0.3, MEMORY_BYTES, 1000) for index in range(10)}
     demand = {"wide": GroupDemand(10, 7.0), "other": GroupDemand(1, 0.6)}
     result = recover_placement(WeightedPlacement(placement), demand, nodes)
     assert len(result.placement["wide"]) == 10
@@ -68,7 +68,7 @@ def test_without_an_idle_slot_every_survivor_takes_a_part_of_the_lost_subtask():
 
 def test_large_state_is_restored_by_many_nodes_instead_of_one_idle_slot():
     survivors = tuple(Slot(f"n{index}", 0) for index in range(9))
-    nodes = {f"n{index}": NodeHeadroom(1, 0.3 if index < 9 else 1.0, MEMORY_BYTES, 2**40) for index in range(10)}
+    nodes = {f"n{index}": NodeResources(1, 0.3 if index < 9 else 1.0, MEMORY_BYTES, 2**40) for index in range(10)}
     result = place_lost_subtasks({"a": (*survivors, Slot("lost", 0))}, {"a": GroupDemand(10, 7.0, 2**34)}, nodes)
     assert set(result["a"]) == set(survivors)
 
@@ -76,9 +76,9 @@ def test_large_state_is_restored_by_many_nodes_instead_of_one_idle_slot():
 def recover_beside_spare_node(current, demand):
     """Each node has one slot, except for a spare with 50."""
     footprints = get_footprints(current, current, demand)
-    nodes = {key: NodeHeadroom(1, 1 - each.reserved_slots, MEMORY_BYTES, 2**40) for key, each in footprints.items()}
+    nodes = {key: NodeResources(1, 1 - each.reserved_slots, MEMORY_BYTES, 2**40) for key, each in footprints.items()}
     del nodes["lost"]
-    return recover_placement(current, demand, nodes | {"spare": NodeHeadroom(50, 50, 2**40, 2**40)})
+    return recover_placement(current, demand, nodes | {"spare": NodeResources(50, 50, 2**40, 2**40)})
 
 
 def create_slots(group, parallelism, lost_index=0):
@@ -109,16 +109,16 @@ def test_restart_on_a_spare_keeps_unequal_shares():
 
 def test_recovery_overcommits_slots_but_not_disks():
     placement, demand = {"a": (Slot("lost", 0),)}, {"a": GroupDemand(1, 0.9, 500)}
-    assert place_lost_subtasks(placement, demand, {"n0": NodeHeadroom(1, 0.0, MEMORY_BYTES, 500)})
-    assert place_lost_subtasks(placement, demand, {"n0": NodeHeadroom(1, 1.0, MEMORY_BYTES, 499)}) is None
+    assert place_lost_subtasks(placement, demand, {"n0": NodeResources(1, 0.0, MEMORY_BYTES, 500)})
+    assert place_lost_subtasks(placement, demand, {"n0": NodeResources(1, 1.0, MEMORY_BYTES, 499)}) is None
     assert place_lost_subtasks(placement, demand, {}) is None
 
 
 def test_subtask_that_joins_a_slot_of_its_group_needs_disk_space_beside_all_of_them():
     placement = {"a": (Slot("n0", 0), Slot("n0", 1), Slot("lost", 0), Slot("lost", 1))}
-    demand, nodes = {"a": GroupDemand(4, 0.06, 1000)}, {"n0": NodeHeadroom(2, 1.9, MEMORY_BYTES, 460)}
+    demand, nodes = {"a": GroupDemand(4, 0.06, 1000)}, {"n0": NodeResources(2, 1.9, MEMORY_BYTES, 460)}
     assert place_lost_subtasks(placement, demand, nodes) is None
-    result = place_lost_subtasks(placement, demand, nodes | {"n1": NodeHeadroom(2, 1.0, MEMORY_BYTES, 960)})
+    result = place_lost_subtasks(placement, demand, nodes | {"n1": NodeResources(2, 1.0, MEMORY_BYTES, 960)})
     assert Slot("n1", 0) in result["a"]
 
 

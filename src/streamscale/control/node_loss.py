@@ -21,18 +21,21 @@ def count_loss_tolerant_slots(cycle: Cycle, job: ManagedJob, demand: JobDemand) 
         return 0.0
     other_slots = max(0, cycle.used_slot_count - count_held_slots(cycle, job.current.placement))
     idle_slots = other_slots * max(0.0, MAX_BUSY_FRACTION - utilization)
-    return min(
-        slots * utilization / DEGRADED_BUSY_FRACTION + settings.node_capacity.slot_count - idle_slots,
-        sum(group.parallelism if group.subtask_slots > 0.5 else group.reserved_slots for group in demand.values()),
-    )
+    tolerant_slots = slots * utilization / DEGRADED_BUSY_FRACTION + settings.node_capacity.slot_count - idle_slots
+    return min(tolerant_slots, _count_unpacked_slots(demand))
 
 
 def needs_spare_node(cycle: Cycle) -> bool:
-    """Return whether the largest job is packed onto half a node less than would tolerate a loss."""
+    """Return whether the largest job is packed onto fewer nodes than would tolerate a loss."""
     job = max(cycle.jobs.values(), key=lambda job: job.demand_slots, default=None)
     if job is None or not job.is_measured or job.view.settings.policy == "static":
         return False
     pending = cycle.pending.get(job.view.name)
     placement = pending.steps[-1].placement if pending else job.view.pending_placement or job.current.placement
-    missing_slots = count_loss_tolerant_slots(cycle, job, job.demand) - count_held_slots(cycle, placement)
-    return missing_slots >= cycle.settings.node_capacity.slot_count / 2
+    held_slots = count_held_slots(cycle, placement)
+    is_packed = _count_unpacked_slots(job.demand) - held_slots >= cycle.settings.node_capacity.slot_count / 2
+    return is_packed and count_loss_tolerant_slots(cycle, job, job.demand) > held_slots
+
+
+def _count_unpacked_slots(demand: JobDemand) -> float:
+    return sum(group.parallelism if group.subtask_slots > 0.5 else group.reserved_slots for group in demand.values())

@@ -13,7 +13,7 @@ from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     Footprint,
     JobDemand,
-    NodeHeadroom,
+    NodeResources,
     WeightedPlacement,
     get_footprints,
     get_total_slots,
@@ -209,11 +209,11 @@ class _Search:
             limit = min(limit, self._total_slots / options.min_slots + 2 * LOAD_TOLERANCE)
         # Subtasks move to give an added node its part, but otherwise only off an overloaded worker.
         move_limit = max_limit if all(node.node_id in self._resident for node in nodes) else limit
-        headrooms = {node.node_id: self._get_headroom(node) for node in nodes}
+        resources = {node.node_id: self._get_free_resources(node) for node in nodes}
         levelling = LevellingOptions(limit, options.evicted_slots, move_limit=move_limit)
         if len(tried) > 1:  # the first candidate moves little state, and the others bring full relief
             levelling = msgspec.structs.replace(levelling, max_load=1 + LOAD_TOLERANCE)
-        if result := level_job(self._current, self._demand, headrooms, levelling):
+        if result := level_job(self._current, self._demand, resources, levelling):
             yield evaluate_placement(self._ledger, result.weighted, self._demand)
 
     def _get_release_order(self, node: LedgerNode) -> tuple[bool, bool, int, float]:
@@ -228,9 +228,9 @@ class _Search:
         is_measured = node.node_id in self._resident or node.node_id in self._ledger.speeds or node.is_in_use
         return node.speed if is_measured else self._ledger.unmeasured_speed
 
-    def _get_headroom(self, node: LedgerNode) -> NodeHeadroom:
+    def _get_free_resources(self, node: LedgerNode) -> NodeResources:
         resident = self._resident.get(node.node_id) or Footprint()
-        return NodeHeadroom(
+        return NodeResources(
             node.capacity.slot_count,
             node.final_free_slots,
             (node.free_worker_count - resident.worker_count) * WORKER_MEMORY_BYTES,

@@ -20,7 +20,7 @@ class NodeCapacity(msgspec.Struct, frozen=True):
     disk_bytes: int
 
 
-class NodeHeadroom(msgspec.Struct):
+class NodeResources(msgspec.Struct):
     """A live node's unused resources."""
 
     slot_count: int

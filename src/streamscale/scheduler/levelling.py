@@ -13,7 +13,7 @@ from streamscale.graph.assignment import Slot, get_slot_shares
 from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     JobDemand,
-    NodeHeadroom,
+    NodeResources,
     WeightedPlacement,
     divide_among_subtasks,
 )
@@ -50,11 +50,11 @@ class LevellingResult(NamedTuple):
 
 
 def level_job(
-    current: WeightedPlacement, demand: JobDemand, nodes: Mapping[str, NodeHeadroom], options: LevellingOptions
+    current: WeightedPlacement, demand: JobDemand, nodes: Mapping[str, NodeResources], options: LevellingOptions
 ) -> LevellingResult | None:
     """Place demand on nodes, starting from current. Return None only if disk or memory is insufficient.
 
-    NodeHeadroom.free_slots must not count this job's load; its free memory and disk must count this job's use.
+    NodeResources.free_slots must not count this job's load; its free memory and disk must count this job's use.
     """
     if not any(node.slot_count for node in nodes.values()):
         return None
@@ -84,22 +84,22 @@ class _Leveller:
         self,
         current: WeightedPlacement,
         demand: JobDemand,
-        nodes: Mapping[str, NodeHeadroom],
+        nodes: Mapping[str, NodeResources],
         options: LevellingOptions,
     ) -> None:
         self._current, self._demand, self._options = current, demand, options
-        headrooms = list(nodes.values())
+        resources = list(nodes.values())
         self._slots = [Slot(node_id, index) for node_id, node in nodes.items() for index in range(node.slot_count)]
-        slot_counts = np.array([node.slot_count for node in headrooms])
-        self._nodes = np.repeat(np.arange(len(headrooms)), slot_counts)
+        slot_counts = np.array([node.slot_count for node in resources])
+        self._nodes = np.repeat(np.arange(len(resources)), slot_counts)
         self._table = WorkerTable(
-            np.array([node.speed for node in headrooms])[self._nodes],
+            np.array([node.speed for node in resources])[self._nodes],
             self._nodes,
             slot_counts[self._nodes].astype(np.float64),
-            np.array([max(0.0, node.slot_count - node.free_slots) for node in headrooms])[self._nodes],
+            np.array([max(0.0, node.slot_count - node.free_slots) for node in resources])[self._nodes],
         )
-        self._is_accepting = np.array([node.is_accepting for node in headrooms])[self._nodes]
-        self._free_bytes = np.array([max(0, node.free_disk_bytes) for node in headrooms], np.float64)
+        self._is_accepting = np.array([node.is_accepting for node in resources])[self._nodes]
+        self._free_bytes = np.array([max(0, node.free_disk_bytes) for node in resources], np.float64)
         self._group_loads = np.array([group.subtask_slots * group.parallelism for group in demand.values()])
         self._group_bytes = np.array([group.state_bytes for group in demand.values()], np.float64)
         self._is_divisible = np.array([group.is_divisible for group in demand.values()])
@@ -118,8 +118,8 @@ class _Leveller:
         self._held_bytes = self._group_bytes @ self._held_shares  # by worker
         self._mean_bytes = max(self._group_bytes.sum() / len(self._slots), SMALL_STATE_BYTES)
         self._byte_costs = np.where(self._held_shares.any(axis=0), 1.0, 0.5) / self._mean_bytes  # less if it is idle
-        self._max_worker_counts = np.bincount(self._nodes, self._held_shares.any(axis=0), len(headrooms)) + np.array(
-            [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in headrooms]
+        self._max_worker_counts = np.bincount(self._nodes, self._held_shares.any(axis=0), len(resources)) + np.array(
+            [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in resources]
         )
 
     def compute_result(self) -> LevellingResult | None:

@@ -12,7 +12,7 @@ from streamscale.graph.transfer import MAX_BUSY_FRACTION, estimate_transfer_s
 from streamscale.scheduler.demand import (
     GroupDemand,
     JobDemand,
-    NodeHeadroom,
+    NodeResources,
     WeightedPlacement,
     get_footprints,
     get_total_slots,
@@ -77,7 +77,7 @@ def find_state_overflow(
 
 
 def place_lost_subtasks(
-    current: WeightedPlacement, lost_slots: Set[Slot], demand: JobDemand, nodes: Mapping[str, NodeHeadroom]
+    current: WeightedPlacement, lost_slots: Set[Slot], demand: JobDemand, nodes: Mapping[str, NodeResources]
 ) -> WeightedPlacement | None:
     """Spread the subtasks of lost_slots over their groups' survivors, or restart them, whichever adds less lag.
 

@@ -11,9 +11,9 @@ def create_table(node_ids):
     return table
 
 
-def test_headroom_includes_reservations_that_are_not_reported_yet():
+def test_free_resources_include_reservations_that_are_not_reported_yet():
     table = create_table("ab")
     table.assume_hosted("a", "job", HostedJob(1, {0: Reservation(0.5, 100, 2000)}))
-    headroom = table.get_headroom("a")
-    assert (headroom.free_slots, headroom.free_memory_bytes, headroom.free_disk_bytes) == (1.5, 900, 3000)
+    resources = table.get_free_resources("a")
+    assert (resources.free_slots, resources.free_memory_bytes, resources.free_disk_bytes) == (1.5, 900, 3000)
     assert table.select_candidates(1, [], 0.0) == {"b"}

@@ -1,4 +1,4 @@
-"""The connected nodes: their health, reservations and headroom."""
+"""The connected nodes: their health, reservations and free resources."""
 
 import heapq
 from collections import defaultdict
@@ -8,13 +8,13 @@ from dataclasses import dataclass
 from streamscale.cluster.coordinator.liveness import SilenceDetector
 from streamscale.cluster.coordinator.store_faults import StoreFaultDetector
 from streamscale.cluster.node_protocol import HostedJob, NodeStatus
-from streamscale.scheduler.demand import NodeHeadroom
+from streamscale.scheduler.demand import NodeResources
 
 
 @dataclass(slots=True)
 class _Node:
     status: NodeStatus
-    headroom: NodeHeadroom | None = None  # cached
+    resources: NodeResources | None = None  # cached
 
 
 class NodeTable:
@@ -45,12 +45,12 @@ class NodeTable:
             self._hosts[job].discard(node_id)
         for job in status.jobs:
             self._hosts[job].add(node_id)
-        node.status, node.headroom = status, None
+        node.status, node.resources = status, None
 
     def assume_hosted(self, node_id: str, job: str, hosted: HostedJob) -> None:
         """Count a reservation before the agent reports it, so that jobs which recover together spread out."""
         node = self._nodes[node_id]
-        node.status.jobs[job], node.headroom = hosted, None
+        node.status.jobs[job], node.resources = hosted, None
 
     def get_hosts(self, job: str) -> set[str]:
         """Return the nodes that last reported workers of job."""
@@ -63,31 +63,31 @@ class NodeTable:
     def get_min_disk_bytes(self) -> int:
         return min((node.status.capacity.disk_bytes for node in self._nodes.values()), default=0)
 
-    def get_headroom(self, node_id: str) -> NodeHeadroom:
+    def get_free_resources(self, node_id: str) -> NodeResources:
         node = self._nodes[node_id]
-        if node.headroom is None:
+        if node.resources is None:
             capacity = node.status.capacity
             reservations = [each for hosted in node.status.jobs.values() for each in hosted.reservations.values()]
             free_memory_bytes = capacity.memory_bytes - sum(each.memory_bytes for each in reservations)
-            node.headroom = NodeHeadroom(
+            node.resources = NodeResources(
                 slot_count=capacity.slot_count,
                 free_slots=capacity.slot_count - sum(each.cpu for each in reservations),
                 free_memory_bytes=free_memory_bytes if node.status.is_accepting else 0,
                 free_disk_bytes=capacity.disk_bytes - sum(each.disk_bytes for each in reservations),
             )
-        return node.headroom
+        return node.resources
 
     def select_candidates(self, count: int, excluded: Iterable[str], now_s: float) -> set[str]:
         """Return the count responsive nodes with the most free CPU, and those with the most free memory and disk."""
-        headrooms = {
-            node_id: self.get_headroom(node_id)
+        resources = {
+            node_id: self.get_free_resources(node_id)
             for node_id, node in self._nodes.items()
             if node.status.is_accepting and self.liveness.is_responsive(node_id, now_s)
         }
         for node_id in excluded:
-            headrooms.pop(node_id, None)
+            resources.pop(node_id, None)
         return {
-            *heapq.nlargest(count, headrooms, key=lambda node_id: headrooms[node_id].free_slots),
-            *heapq.nlargest(count, headrooms, key=lambda node_id: headrooms[node_id].free_memory_bytes),
-            *heapq.nlargest(count, headrooms, key=lambda node_id: headrooms[node_id].free_disk_bytes),
+            *heapq.nlargest(count, resources, key=lambda node_id: resources[node_id].free_slots),
+            *heapq.nlargest(count, resources, key=lambda node_id: resources[node_id].free_memory_bytes),
+            *heapq.nlargest(count, resources, key=lambda node_id: resources[node_id].free_disk_bytes),
         }

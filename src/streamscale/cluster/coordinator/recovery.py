@@ -35,19 +35,19 @@ def plan_recovery(
         return current
     node_ids = {slot.node_id for slot in current.get_slots() - lost_slots}
     node_ids |= nodes.select_candidates(8 + 2 * len(lost_slots), excluded_nodes, now_s)
-    headrooms = {
-        key: replace(nodes.get_headroom(key), speed=current.node_speeds.get(key, 1.0)) for key in sorted(node_ids)
+    resources = {
+        key: replace(nodes.get_free_resources(key), speed=current.node_speeds.get(key, 1.0)) for key in sorted(node_ids)
     }
     for node_id in node_ids & excluded_nodes:
-        headrooms[node_id] = replace(headrooms[node_id], free_disk_bytes=0, is_accepting=False)
+        resources[node_id] = replace(resources[node_id], free_disk_bytes=0, is_accepting=False)
     stats = get_balancing_stats(context, {})
     demand = {name: _build_demand(context, name, len(slots), stats[name]) for name, slots in current.placement.items()}
     weighted = WeightedPlacement(current.placement, current.shares)
     # Reservations follow the measured load only roughly, and the difference is not another job's load.
     for node_id, footprint in get_footprints(weighted, weighted, demand).items():
-        if node_id in headrooms:
-            headrooms[node_id].free_slots += nodes.get_reserved_slots(node_id, context.name) - footprint.reserved_slots
-    target = place_lost_subtasks(weighted, lost_slots, demand, headrooms)
+        if node_id in resources:
+            resources[node_id].free_slots += nodes.get_reserved_slots(node_id, context.name) - footprint.reserved_slots
+    target = place_lost_subtasks(weighted, lost_slots, demand, resources)
     if target is None:
         return None
     stats = get_balancing_stats(context, target.placement)

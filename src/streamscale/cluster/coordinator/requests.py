@@ -45,12 +45,12 @@ def find_capacity_error(context: JobContext, target: Assignment) -> str | None:
     faults = context.nodes.store_faults.faults
     if node_ids := faults.keys() & get_node_ids(placement):
         return faults[min(node_ids)]
-    headrooms = {node_id: context.nodes.get_headroom(node_id) for node_id in get_node_ids(placement)}
+    resources = {node_id: context.nodes.get_free_resources(node_id) for node_id in get_node_ids(placement)}
     for slots in placement.values():
         for slot in slots:
-            if not 0 <= slot.index < headrooms[slot.node_id].slot_count:
+            if not 0 <= slot.index < resources[slot.node_id].slot_count:
                 return f"node {slot.node_id} has no slot {slot.index}"
-    free_bytes = {node_id: headroom.free_disk_bytes for node_id, headroom in headrooms.items()}
+    free_bytes = {node_id: node.free_disk_bytes for node_id, node in resources.items()}
     state_bytes = {group: context.measurements.state_bytes.get(group, 0) for group in placement}
     full_node_id = find_state_overflow(
         current.placement, placement, state_bytes, free_bytes, current.shares, target.shares

@@ -30,7 +30,7 @@ from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     GroupDemand,
     NodeCapacity,
-    NodeHeadroom,
+    NodeResources,
     WeightedPlacement,
     get_worker_slots,
 )
@@ -274,8 +274,11 @@ class Coordinator:
 
     def _is_refused(self, job: RunningJob, action: PlacementAction) -> bool:
         """Apply the coordinator's check of the disks, and the agents' checks of their slots."""
-        current, headroom = WeightedPlacement(job.assignment.placement, job.assignment.shares), self._measure_headroom()
-        free_bytes = {node_id: node.free_disk_bytes for node_id, node in headroom.items()}
+        current, resources = (
+            WeightedPlacement(job.assignment.placement, job.assignment.shares),
+            self._measure_resources(),
+        )
+        free_bytes = {node_id: node.free_disk_bytes for node_id, node in resources.items()}
         if find_state_overflow(
             current.placement, action.placement, self._sum_state_bytes(job), free_bytes, current.shares, action.shares
         ):
@@ -299,14 +302,14 @@ class Coordinator:
             for index, load in requested.items()
         )
 
-    def _measure_headroom(self) -> dict[str, NodeHeadroom]:
+    def _measure_resources(self) -> dict[str, NodeResources]:
         capacity = self._capacity
         slots, memory_bytes, disk_bytes = self.measure_nodes()
         ready_indexes = {
             node_id: self._nodes.indexes[node_id] for node_id, view in self._nodes.views.items() if view.is_ready
         }
         return {
-            node_id: NodeHeadroom(
+            node_id: NodeResources(
                 capacity.slot_count,
                 capacity.slot_count - float(slots[index]),
                 capacity.memory_bytes - int(memory_bytes[index]),
@@ -316,13 +319,13 @@ class Coordinator:
         }
 
     def _place_lost_subtasks(self, job: RunningJob) -> WeightedPlacement | None:
-        current, headroom, state_bytes = job.assignment, self._measure_headroom(), self._sum_state_bytes(job)
-        for node_id in headroom.keys() & current.node_speeds:
-            headroom[node_id].speed = current.node_speeds[node_id]
+        current, resources, state_bytes = job.assignment, self._measure_resources(), self._sum_state_bytes(job)
+        for node_id in resources.keys() & current.node_speeds:
+            resources[node_id].speed = current.node_speeds[node_id]
         loads, stats = self._sum_by_group(job, self._dataflow.loads), self._get_key_group_stats(job)
         demand = {}
         for name, parallelism in current.get_parallelism().items():
             is_divisible = stats[name].is_divisible(loads[name], parallelism)
             demand[name] = GroupDemand(parallelism, loads[name], state_bytes[name], is_divisible)
-        lost_slots = {slot for slot in current.get_slots() if slot.node_id not in headroom}
-        return place_lost_subtasks(WeightedPlacement(current.placement, current.shares), lost_slots, demand, headroom)
+        lost_slots = {slot for slot in current.get_slots() if slot.node_id not in resources}
+        return place_lost_subtasks(WeightedPlacement(current.placement, current.shares), lost_slots, demand, resources)
