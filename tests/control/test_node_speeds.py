@@ -29,6 +29,7 @@ class ScriptedJob:
         self.placement = {
             key: tuple(Slot(slot[0], int(slot[1])) for slot in text.split()) for key, text in groups.items()
         }
+        self._busy_s, self.normal_busy_s = defaultdict(float), defaultdict(float)
         self.comparison = WorkComparison(JobGraph(tuple(OperatorSpec(key, "source") for key in groups), 64))
         self.speeds, self.rate_factors, self.cost_factors = (defaultdict(lambda: 1.0) for _ in range(3))
         self.core_wait_ratios, self.hot_slots = defaultdict(float), set()
@@ -54,7 +55,10 @@ class ScriptedJob:
                 self.name, self.comparison.observe_speeds(self.estimator.speeds), self.now_s
             )
             speeds = self.estimator.get_provisional_speeds(node_ids)
-            self.normalized = self.comparison.normalize_metrics(metrics, WeightedPlacement(self.placement), speeds)
+            factors = self.comparison.normalize_metrics(metrics, WeightedPlacement(self.placement), speeds).load_factors
+            for key, operator in operators.items():
+                self.normal_busy_s[key] += (operator.busy_s - self._busy_s[key]) * factors.get(key, 1.0)
+                self._busy_s[key] = operator.busy_s
             self.estimator.update_nodes("abc", "abc", self.now_s)
         return self.estimator.speeds
 
@@ -106,9 +110,9 @@ def test_policy_sees_the_cost_at_normal_speed_from_the_first_slow_sample():
     job = start_job(DEEP)
     job.set_node_speed("a", 0.5)
     for _ in range(10):
-        previous_s = job.normalized.operators["group-a0"].busy_s
+        previous_s = job.normal_busy_s["group-a0"]
         job.run_for(1)
-        assert job.normalized.operators["group-a0"].busy_s - previous_s == pytest.approx(0.63, rel=0.25)
+        assert job.normal_busy_s["group-a0"] - previous_s == pytest.approx(0.63, rel=0.25)
 
 
 def test_shedding_load_does_not_make_a_node_look_slower():
@@ -185,9 +189,9 @@ def test_node_is_slow_if_several_waiting_groups_take_longer_there_than_on_other_
     job.cpu_fraction = 0.05
     job.set_node_speed("a", 0.5)
     assert job.run_for(4) == {"a": pytest.approx(0.5, abs=0.06)}
-    previous_s = job.normalized.operators["first"].busy_s
+    previous_s = job.normal_busy_s["first"]
     job.run_for(10)
-    assert job.normalized.operators["first"].busy_s - previous_s == pytest.approx(10 * 3 * 0.63, rel=0.1)
+    assert job.normal_busy_s["first"] - previous_s == pytest.approx(10 * 3 * 0.63, rel=0.1)
     job.set_node_speed("a", 1.0)
     assert job.run_for(4) == {}
 
@@ -227,7 +231,7 @@ def test_short_waits_for_a_core_on_every_node_count_as_load(core_wait_ratio, exp
     job = ScriptedJob(WIDE)
     job.core_wait_ratios = defaultdict(lambda: core_wait_ratio)
     assert job.run_for(100) == {}
-    assert job.normalized.operators["wide"].busy_s == pytest.approx(100 * 6 * 0.63 * expected_factor, rel=0.01)
+    assert job.normal_busy_s["wide"] == pytest.approx(100 * 6 * 0.63 * expected_factor, rel=0.01)
 
 
 def test_jobs_that_each_run_on_one_node_are_pooled():

@@ -55,6 +55,8 @@ class JobMetrics(msgspec.Struct):
     operators: dict[str, OperatorMetrics]
     work: list[GroupWork] = []  # for the estimate of node speeds; the policy does not read it
     freshness_s: float = 0.0  # the highest since the previous sample; 0 if only the backlogs are known
+    # By forward group: converts its busy time since the previous sample to its load on nodes of normal speed.
+    load_factors: dict[str, float] = {}
 
 
 def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_age_s: float = 0.0) -> None:

@@ -74,24 +74,26 @@ def observe_sample(
                 baselines[name] = sample
             elif duration_s >= MIN_INTERVAL_S:
                 baselines[name] = sample
-                intervals[name] = _subtract_counters(sample, baseline, previous.latest[name], duration_s)
+                intervals[name] = _subtract_counters(
+                    sample, baseline, previous.latest[name], duration_s, metrics.load_factors.get(group, 1.0)
+                )
     is_new = execution != previous.execution
     return Observation(latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral)
 
 
 def _subtract_counters(
-    sample: OperatorMetrics, baseline: OperatorMetrics, previous: OperatorMetrics, duration_s: float
+    sample: OperatorMetrics, baseline: OperatorMetrics, previous: OperatorMetrics, duration_s: float, load_factor: float
 ) -> Interval:
     starts_generation, fired_count = baseline is _ZERO_COUNTERS, sample.fired_count - baseline.fired_count
     return Interval(
         duration_s,
-        max(sample.busy_s - baseline.busy_s, 0.0),
+        max(sample.busy_s - baseline.busy_s, 0.0) * load_factor,
         sample.records_in - baseline.records_in,
         sample.records_out - baseline.records_out,
         max(sample.records_arrived - baseline.records_arrived, 0),
         sample.backpressured_s - baseline.backpressured_s,
         fired_count,
-        sample.firing_busy_s - baseline.firing_busy_s,
+        (sample.firing_busy_s - baseline.firing_busy_s) * load_factor,
         max(fired_count + sample.due_count - (previous if starts_generation else baseline).due_count, 0),
         starts_generation,
     )

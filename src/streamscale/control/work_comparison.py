@@ -100,14 +100,13 @@ class WorkComparison:
         self._sole_worker_speeds: dict[str, deque[float]] = {}  # by node ID
         self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
         self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
-        self._excess_busy_s: dict[str, float] = {}  # by forward group: above that at normal speed, in this execution
 
     def add_sample(
         self, metrics: JobMetrics, get_workers_per_slot: Callable[[str], float], transferring_ids: Container[str] = ()
     ) -> None:
         """transferring_ids are the nodes that send or receive the state of a rescale."""
         if (execution := (metrics.attempt, metrics.generation)) != self._execution:
-            self._execution, self._counters, self._excess_busy_s = execution, {}, {}
+            self._execution, self._counters = execution, {}
         self._intervals, self._transferring_ids = defaultdict(list), transferring_ids
         for work in metrics.work:
             previous = self._counters.setdefault((work.slot, work.group), work)
@@ -181,13 +180,14 @@ class WorkComparison:
         self, metrics: JobMetrics, current: WeightedPlacement, speeds: Mapping[str, float]
     ) -> JobMetrics:
         """Return the last sample as it would be at normal speed and equal shares, with the overhead of I/O."""
-        if not (speeds or current.shares or self._intervals or self._excess_busy_s):
+        if not (speeds or current.shares or self._intervals):
             return metrics
-        operators = dict(metrics.operators)
+        operators, load_factors = dict(metrics.operators), {}
         for name, slots in current.placement.items():
             usual_cost_s = statistics.median_low(self._cost_histories.get(name) or [0.0])
             intervals = self._intervals.get(name, ())
-            overhead = sum(each.overhead_s for each in intervals) / (sum(each.busy_s for each in intervals) or 1.0)
+            busy_s, total_s = sum(each.busy_s for each in intervals), 0.0
+            overhead = sum(each.overhead_s for each in intervals) / (busy_s or 1.0)
             for each in intervals:
                 speed = speeds.get(each.slot.node_id, 1.0)
                 load_s = each.busy_s + each.overhead_s
@@ -196,21 +196,14 @@ class WorkComparison:
                 is_waiting = each.cpu_s < MIN_CPU_FRACTION * normal_s
                 if is_waiting or speed < SLOW_NODE_SPEED:
                     normal_s = min(load_s, max(normal_s, usual_cost_s * each.record_count))
-                excess_s = each.busy_s - (load_s if speed == 1 else normal_s)
-                self._excess_busy_s[name] = self._excess_busy_s.get(name, 0.0) + excess_s
+                total_s += load_s if speed == 1 else normal_s
+            load_factors[name] = total_s / busy_s if busy_s else 1.0
             shares = get_slot_shares(slots, current.shares.get(name))
             skew = len(shares) * max(share / speeds.get(slot.node_id, 1.0) for slot, share in shares.items())
-            members = {key: operators[key] for key in self._graph.groups[name].operators if key in operators}
-            busy_s = sum(member.busy_s for member in members.values())
-            factor = max(0.0, 1 - self._excess_busy_s.get(name, 0.0) / busy_s) if busy_s else 1.0
-            for key, member in members.items():
-                operators[key] = msgspec.structs.replace(
-                    member,
-                    busy_s=member.busy_s * factor,
-                    firing_busy_s=member.firing_busy_s * factor,
-                    max_busy_fraction=member.max_busy_fraction * (1 + overhead) / skew,
-                )
-        return msgspec.structs.replace(metrics, operators=operators)
+            for key in operators.keys() & self._graph.groups[name].operators:
+                max_busy_fraction = operators[key].max_busy_fraction * (1 + overhead) / skew
+                operators[key] = msgspec.structs.replace(operators[key], max_busy_fraction=max_busy_fraction)
+        return msgspec.structs.replace(metrics, operators=operators, load_factors=load_factors)
 
     def _judge_sole_worker(self, node_id: str, values: list[float]) -> list[float]:
         """Return the long-term speed twice, since one observation cannot move a speed away from 1.

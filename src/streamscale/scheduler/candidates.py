@@ -102,8 +102,9 @@ class _Search:
                 added_count = 2 ** max(0, trial - 2) if added_slots and not is_stuck else 0
             if not 0 < added_count <= 2 * sum(group.parallelism for group in self._demand.values()):
                 break
-        if self._current.placement and sum(group.state_bytes for group in self._demand.values()) > SMALL_STATE_BYTES:
-            # Idle workers load state sooner than running ones.
+        has_state = sum(group.state_bytes for group in self._demand.values()) > SMALL_STATE_BYTES
+        if has_state and self._current.placement and len(nodes) * LOAD_TOLERANCE < 1:
+            # The idle workers of one more node load state sooner than running ones.
             yield from self._level_on_nodes(self._extend_nodes(nodes, others, 0.0, 1), tried)
         for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes):
             if options.keeps_nodes or self._sum_capacity(nodes) >= required_slots:
