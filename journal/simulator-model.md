@@ -35,3 +35,16 @@ other 18 µs are unexplained, and were not fitted.
 The first real `day` held its size for a minute while overloaded, and the first real `slow-sink` used twice the static
 node count. The same policy passed both in simulation, whose counters grow smoothly and whose sinks are throttled
 evenly. Check a change to the policy on `bench` too.
+
+## Faults and saturation
+
+The model paused a job for half a checkpoint interval and the whole download, let workers reach 98% plus their epoch cost, and moved state for free.
+Now a rollback returns the uncommitted events to the source, rows load before the restart and values after it, each stage waits for its
+slowest worker, and `transfer-model.md` applies.
+
+| Saturation | `backlog`, seconds over (measured: 24.6) |
+| --- | --- |
+| 0.92, as on VMs with a tunnelled network | 27.5 |
+| 0.95, the lower of two pinned hosts (kept) | 24.7 |
+
+Applying that limit to a node's total as well made 60 small jobs late for 11% of a day. It was measured for a worker, so nodes keep all their slots.
