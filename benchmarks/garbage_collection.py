@@ -21,9 +21,9 @@ from pathlib import Path
 from streamscale.checkpoint import manifest
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.storage.base import ObjectInfo, ObjectStore
+from tests.support.manifest_log import take_over_log
 
 JOBS_PER_NODE = 4
 JOBS_PER_SHARD = 250
@@ -100,9 +100,9 @@ class Fleet:
         self._jobs = [f"job-{index}" for index in range(node_count * JOBS_PER_NODE)]
         shard_count = -(-len(self._jobs) // JOBS_PER_SHARD)
         # Releases that write format version 1 take a writer ID.
-        writer_ids = ["writer"] * ("writer_id" in inspect.signature(ManifestLog.take_over).parameters)
+        writer_ids = ["writer"] * ("writer_id" in inspect.signature(take_over_log).parameters)
         self._logs = [
-            ManifestLog.take_over(ShardObjects(store, f"shared-{index}"), *writer_ids) for index in range(shard_count)
+            take_over_log(ShardObjects(store, f"shared-{index}"), *writer_ids) for index in range(shard_count)
         ]
         for index, log in enumerate(self._logs if retention_s else []):
             definitions = (

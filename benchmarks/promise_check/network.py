@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from benchmarks.promise_check.disks import mount_disk
+from streamscale.scenario.bench.wrapping import build_preload_environment
 
 CLONE_NEWNS = 0x20000
 CLONE_NEWNET = 0x40000000
@@ -23,10 +24,6 @@ NAMESPACE_COUNT = 200
 # The first namespaces belong to the controllers and coordinators. Nodes use the others in rotation.
 PERMANENT_COUNT = 5
 PROCESS_NAMES_PATH = Path("/run/process-names")
-ROLE_ENVIRONMENT = {
-    "STREAMSCALE_PRELOAD": f"{__name__}:enter_role_namespace",
-    "PYTHONPATH": os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(Path(__file__).parents[2])])),
-}
 # A new namespace inherits these settings from the host.
 ENABLE_ROUTING = (
     "cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet; "
@@ -106,3 +103,6 @@ def drop_packets(selectors):
     run_ip_commands("router", [f"rule add {rule}" for rule in rules])
     yield
     run_ip_commands("router", [f"rule delete {rule}" for rule in rules])
+
+
+ROLE_ENVIRONMENT = build_preload_environment(enter_role_namespace, str(Path(__file__).parents[2]))

@@ -23,7 +23,7 @@ UINT64_MASK = 2**64 - 1
 
 scenario_job, run_parameters = decode_definition(get_context().parameters[DEFINITION_PARAMETER])
 clock = RunClock(run_parameters, scenario_job.events)
-get_context().filter_metrics = MetricsFilter(scenario_job, clock).filter_report
+MetricsFilter(scenario_job, clock).wrap_meter()
 ((source_name, traffic),) = scenario_job.sources.items()
 keyed_table, sink_table = scenario_job.operators.values()
 logic = OperatorLogic(scenario_job, keyed_table.name)

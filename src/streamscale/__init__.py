@@ -1,7 +1,6 @@
 """A per-operator autoscaler for stateful stream jobs, and the stream engine that it rescales."""
 
 import importlib
-import os
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -11,8 +10,3 @@ else:
     def __getattr__(name: str) -> object:
         # Deferred, so that commands which do not load a job start without NumPy.
         return getattr(importlib.import_module("streamscale.engine.public"), name)
-
-
-# MODULE:FUNCTION, which instruments every process of a cluster before the process imports anything else.
-if _preload := os.environ.get("STREAMSCALE_PRELOAD"):
-    importlib.import_module("pkgutil").resolve_name(_preload)()

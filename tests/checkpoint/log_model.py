@@ -16,11 +16,12 @@ from unittest import mock
 from greenlet import getcurrent, greenlet
 
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import FencedError, ManifestLog
+from streamscale.checkpoint.log import FencedError
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.coordinator.simulation.runtime import MemoryStore, Scheduler
+from tests.support.manifest_log import take_over_log
 
 # A slow reader's single pass over the log can span a whole takeover.
 RELATIVE_SPEEDS = (0.1, 1, 1, 4, 20)
@@ -130,7 +131,7 @@ class LogModel:
 
     def start_writer(self, entry_counts, delay_count=0, has_taken_over=False):
         """Each of entry_counts is a number of entries that are written concurrently."""
-        log = ManifestLog.take_over(self._objects) if has_taken_over else None
+        log = take_over_log(self._objects) if has_taken_over else None
         self.store.start_task(partial(self._run_writer, log, entry_counts, delay_count))
 
     def start_follower(self, poll_count):
@@ -138,7 +139,7 @@ class LogModel:
 
     def verify_log(self):
         self.store.run_tasks()
-        log = ManifestLog.take_over(self._objects)
+        log = take_over_log(self._objects)
         commits = list(CommitReader(self.store, "shard").read_commits())
         assert [commit.checkpoint.epoch for commit in commits] == list(range(1, len(commits) + 1)), "epochs repeat"
         assert log.state.get_job("job").epoch == len(commits), "the writer and the reader disagree"
@@ -150,7 +151,7 @@ class LogModel:
             self.store.yield_control()
         attempt = self._attempt = self._attempt + 1
         with suppress(FencedError):
-            log = log or retry_request(ManifestLog.take_over, self._objects)
+            log = log or retry_request(take_over_log, self._objects)
             for entry_count in entry_counts:
                 self._write_entries(log, attempt, entry_count)
                 retry_request(log.write_folds)

@@ -2,14 +2,14 @@
 
 import pytest
 
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.reader import CommitReader, JobDeletedError
 from tests.checkpoint.logs import SHARD, commit_definition, commit_epochs, read_epochs
+from tests.support.manifest_log import take_over_log
 
 
 @pytest.mark.parametrize("later_epoch_count", [1, 20])
 def test_follower_stops_at_the_deletion_of_its_job(object_store, objects, later_epoch_count):
-    log = ManifestLog.take_over(objects)
+    log = take_over_log(objects)
     commit_epochs(log, [1])
     deleted, other = (CommitReader(object_store, SHARD, job) for job in "ab")
     assert read_epochs(deleted) == read_epochs(other) == [1]
@@ -22,7 +22,7 @@ def test_follower_stops_at_the_deletion_of_its_job(object_store, objects, later_
 
 
 def test_reset_of_a_skipped_version_applies_once(objects):
-    log = ManifestLog.take_over(objects)
+    log = take_over_log(objects)
     commit_definition(log, "a", version=1)
     commit_epochs(log, [1])
     commit_definition(log, "a", version=3, reset_versions={"events": 2})

@@ -8,7 +8,6 @@ import xxhash
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
 from streamscale.checkpoint.garbage import GarbageCollector
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, EpochCut, JobCommit, RescaleRecord
 from streamscale.checkpoint.output_stream import EncodedPart, OutputStart, OutputStream
 from streamscale.checkpoint.reader import CommitReader, OutputExpiredError, OutputGapError
@@ -16,6 +15,7 @@ from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo
 from streamscale.checkpoint.shard_state import MAX_SAVEPOINT_COUNT, SAVEPOINT_RETENTION_S
 from streamscale.graph.assignment import Assignment, Slot
 from tests.checkpoint.logs import SHARD, commit_definition, commit_entry, commit_epochs, flip_bit, read_epochs
+from tests.support.manifest_log import take_over_log
 
 CONTENT = b"content"
 ASSIGNMENT = Assignment(1, {"count": (Slot("node", 0),)}, {})
@@ -31,7 +31,7 @@ class JobLog:
 
     def __init__(self, store, job="job"):
         self.job = job
-        self.log = ManifestLog.take_over(ShardObjects(store, job))
+        self.log = take_over_log(ShardObjects(store, job))
 
     def commit(self, attempt=1, time_s=0.0, **fields):
         commit_entry(self.log, [JobCommit(self.job, attempt, time_s, **fields)])
@@ -214,7 +214,7 @@ def test_retention_removes_only_old_published_output_of_its_job(store, objects):
             GarbageCollector(store, lambda: now_s).collect_garbage()
         return read_epochs(CommitReader(store, SHARD, "a"))
 
-    log = ManifestLog.take_over(objects)
+    log = take_over_log(objects)
     commit_definition(log, "a", retention_s=100)
     commit_entry(log, [JobCommit("a", 1, 0.0, deployment=Deployment(ASSIGNMENT, publishing_sinks=("sink",)))])
     commit_epochs(log, [1, 2])

@@ -13,6 +13,7 @@ from streamscale.checkpoint.replica import LogReplica
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.storage.factory import open_store
 from tests.checkpoint.logs import SHARD, build_commit, commit_entry, commit_epochs, read_epochs
+from tests.support.manifest_log import take_over_log
 
 
 @pytest.fixture
@@ -29,7 +30,7 @@ def take_over(objects, replica):
 
 
 def test_takeover_applies_only_the_entries_that_the_replica_lacks(objects):
-    log, replica = ManifestLog.take_over(objects), LogReplica(objects)
+    log, replica = take_over_log(objects), LogReplica(objects)
     commit_epochs(log, [1])
     replica.apply_final_entries()
     state = replica.state
@@ -44,7 +45,7 @@ def test_takeover_applies_only_the_entries_that_the_replica_lacks(objects):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_late_folds_and_a_lagging_replica_lose_no_commit(objects, seed):
-    generator, log, replica = random.Random(seed), ManifestLog.take_over(objects), LogReplica(objects)
+    generator, log, replica = random.Random(seed), take_over_log(objects), LogReplica(objects)
     for epoch in range(1, 61):
         log.commit_entry(log.create_entry([build_commit("a", epoch)]))
         if generator.random() < 0.3:
@@ -52,7 +53,7 @@ def test_late_folds_and_a_lagging_replica_lose_no_commit(objects, seed):
         if generator.random() < 0.4:
             replica.apply_final_entries()
         if generator.random() < 0.1:
-            log = ManifestLog.take_over(objects)
+            log = take_over_log(objects)
         if generator.random() < 0.15:
             log, replica = take_over(objects, replica), LogReplica(objects)
     assert read_epochs(CommitReader(objects.store, SHARD)) == list(range(1, 61))
@@ -60,15 +61,15 @@ def test_late_folds_and_a_lagging_replica_lose_no_commit(objects, seed):
 
 @pytest.mark.parametrize("new_epochs", [[], [2, 3, 4, 5, 6]])
 def test_replica_of_a_log_that_was_restored_starts_over(objects, new_epochs):
-    commit_epochs(ManifestLog.take_over(objects), [1])
+    commit_epochs(take_over_log(objects), [1])
     store = objects.store
     backup = {info.path: store.get(info.path) for info in store.list_objects("")}
-    commit_epochs(ManifestLog.take_over(objects), range(2, 6))
+    commit_epochs(take_over_log(objects), range(2, 6))
     replica = LogReplica(objects)
     replica.apply_final_entries()
     assert replica.applied_entries
     store.delete([info.path for info in store.list_objects("")])
     for path, content in backup.items():
         store.put(path, content)
-    commit_epochs(ManifestLog.take_over(objects), new_epochs, attempt=2)
+    commit_epochs(take_over_log(objects), new_epochs, attempt=2)
     assert take_over(objects, replica).state.jobs["a"].epoch == max(new_epochs, default=1)

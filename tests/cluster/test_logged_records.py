@@ -2,19 +2,19 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import DefinitionChange
 from streamscale.cluster.logged_records import build_definition, is_outdated, record_change, recover_record
 from streamscale.cluster.records import JobRecord, ProgramRef
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from tests.checkpoint.logs import commit_entry
+from tests.support.manifest_log import take_over_log
 
 GRAPH = JobGraph((OperatorSpec("events", "source"), OperatorSpec("output", "sink", (Edge("events", "forward"),))), 16)
 NEW_RECORD = JobRecord("job", GRAPH, ProgramRef("programs/job"), "shared-0")
 
 
 def log_record(store, record):
-    log = ManifestLog.take_over(ShardObjects(store, record.shard))
+    log = take_over_log(ShardObjects(store, record.shard))
     commit_entry(log, definitions=[DefinitionChange(0, 0.0, build_definition(record))])
 
 

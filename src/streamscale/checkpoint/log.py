@@ -68,13 +68,6 @@ class ManifestLog:
         self._term = Term(term_number, generate_id(), state.sequence + 1, state.position.term_number)
 
     @classmethod
-    def take_over(cls, objects: ShardObjects) -> Self:
-        """Claim a term and commit its first entry, which makes the state final."""
-        log = cls.claim_term(objects)
-        log.commit_entry(log.create_entry([]))
-        return log
-
-    @classmethod
     def claim_term(
         cls, objects: ShardObjects, discards_damage: bool = False, replica: LogReplica | None = None
     ) -> Self:

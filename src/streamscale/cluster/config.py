@@ -28,7 +28,6 @@ class LocalProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="local"
     """Nodes are agent processes on the controller's machine."""
 
     cluster_directory: str
-    seed: int = 0  # of injected provisioning failures
 
 
 class PoolProviderConfig(msgspec.Struct, frozen=True, kw_only=True, tag="pool"):

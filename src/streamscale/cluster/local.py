@@ -58,7 +58,6 @@ class LocalClusterOptions:
     time_scale: float = 1.0
     node_startup_s: float = 0.0  # wall-clock delay before a requested agent starts
     min_billing_s: float = 0.0  # wall-clock
-    seed: int = 0
 
 
 class LocalCluster:
@@ -87,7 +86,6 @@ class LocalCluster:
         with ExitStack() as resources:
             self._acquire_directory(resources)
             resources.callback(self._remove_processes)
-            self.set_provisioning_failure_fraction(0.0)
             self.set_node_startup_delay(self.options.node_startup_s)
             for _ in range(self.options.coordinator_count):
                 self.start_coordinator()
@@ -105,7 +103,7 @@ class LocalCluster:
 
     def start_controller(self) -> RoleProcess:
         options, name = self.options, f"controller-{len(self.controllers)}"
-        local_provider = LocalProviderConfig(cluster_directory=str(self.directory.root), seed=options.seed)
+        local_provider = LocalProviderConfig(cluster_directory=str(self.directory.root))
         config = ControllerConfig(
             access=self.access,
             controller_id=name,
@@ -143,9 +141,6 @@ class LocalCluster:
         """Return the agent of each node that has not been released, by node ID."""
         processes = list_processes(self.directory, self.options.environment)
         return {process.name: process for process in processes if isinstance(process.spec.config, AgentConfig)}
-
-    def set_provisioning_failure_fraction(self, fraction: float) -> None:
-        write_atomically(self.directory.provisioning_failure_fraction, str(fraction).encode())
 
     def set_node_startup_delay(self, delay_s: float) -> None:
         """Change the delay of later node requests. Controllers still expect options.node_startup_s."""

@@ -59,10 +59,6 @@ class ClusterDirectory:
         return self.root / "controllers.txt"
 
     @property
-    def provisioning_failure_fraction(self) -> Path:
-        return self.processes / "provisioning-failure-fraction.txt"
-
-    @property
     def node_startup_delay(self) -> Path:
         return self.processes / "node-startup-delay-s.txt"
 

@@ -1,11 +1,6 @@
 """What a job file can ask about the job that it runs in."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
-
-from streamscale.autoscaler.metrics import OperatorMetrics
-
-MetricsFilter = Callable[[dict[str, OperatorMetrics]], dict[str, OperatorMetrics]]
 
 
 @dataclass
@@ -23,8 +18,6 @@ class JobContext:
     # By operator name: its parallelism, and the indexes of its subtasks in this worker.
     parallelism: dict[str, int] = field(default_factory=dict)
     subtask_indexes: dict[str, list[int]] = field(default_factory=dict)
-    # Applied to each metrics report of this worker. Scenarios replace it to drop or delay metrics.
-    filter_metrics: MetricsFilter = dict
 
 
 _context = JobContext()

@@ -1,5 +1,4 @@
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import JobCommit, RescaleRecord
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
@@ -10,6 +9,7 @@ from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from tests.checkpoint.logs import commit_entry, commit_epochs
 from tests.cluster.controller.test_nodes import acquire_term
+from tests.support.manifest_log import take_over_log
 from tests.support.reported_jobs import GRAPH
 from tests.support.waiting import wait_until_async
 
@@ -21,7 +21,7 @@ async def test_new_leader_gives_each_open_request_the_outcome_in_the_log(tmp_pat
     async with acquire_term(tmp_path) as term:
         async with start_leader(config, term, object_store, None) as leader:
             await endpoints.submit_job(leader, "job", SubmitRequest(graph=GRAPH, program=JobProgram("job.py", "")))
-        log = ManifestLog.take_over(ShardObjects(object_store, leader.table.jobs["job"].record.shard))
+        log = take_over_log(ShardObjects(object_store, leader.table.jobs["job"].record.shard))
         for entry, outcome in zip(entries, ["completed", None, "completed", None], strict=True):
             leader.archive.add_entry("job", entry)
             if outcome:

@@ -7,13 +7,13 @@ from unittest import mock
 import msgspec
 
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.cluster.coordinator import peers, standby
 from streamscale.cluster.node_protocol import PeerStatus
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import create_credentials
 from streamscale.transport.endpoints import listen
 from tests.checkpoint.logs import commit_epochs
+from tests.support.manifest_log import take_over_log
 from tests.support.waiting import wait_until_async
 
 STATUS = PeerStatus("peer", ["a", "b", "c"], large_shards=["b"])
@@ -41,7 +41,7 @@ def test_each_shard_of_a_failed_peer_has_one_adopter():
 async def test_takeover_gets_the_replica_of_a_followed_shard(tmp_path, monkeypatch):
     monkeypatch.setattr(standby, "FOLLOW_INTERVAL_S", 3600)
     store = open_store(str(tmp_path)).initialize()
-    commit_epochs(ManifestLog.take_over(ShardObjects(store, "b")), [1, 2, 3])
+    commit_epochs(take_over_log(ShardObjects(store, "b")), [1, 2, 3])
     follower = standby.Standby(store)
     task = asyncio.create_task(follower.run(lambda: {"b"}))
     await asyncio.sleep(0)

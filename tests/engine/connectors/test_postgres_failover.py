@@ -9,13 +9,13 @@ from streamscale import Batch
 from streamscale.checkpoint.collector_progress import ExpiryMark, ProgressStore
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.lineage import Lineage
-from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors import PostgresSink
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.worker.publisher import Publisher
 from tests.checkpoint.logs import SHARD, commit_entry
+from tests.support.manifest_log import take_over_log
 from tests.support.services import run_sql
 from tests.support.waiting import wait_until
 
@@ -27,7 +27,7 @@ class PublishingJob:
         self.store, self.dsn, self.epoch, self.dead_letters = store, dsn, 0, []
         self.server_url, _, self.database = dsn.rpartition("/")
         objects = ShardObjects(store, SHARD)
-        self.log = ManifestLog.take_over(objects)
+        self.log = take_over_log(objects)
         store.put(objects.get_job_marker_path("job"), b"")
         run_sql(dsn, "CREATE TABLE events (sequence serial, worker int, epoch int)")
         self.restart_workers()

@@ -1,13 +1,12 @@
 """Runs each node as an agent process on the controller's machine."""
 
 import asyncio
-import random
 import time
 from pathlib import Path
 
 from streamscale.cluster.config import ClusterAccess, LocalProviderConfig, NodeSize
 from streamscale.cluster.processes import ClusterDirectory, RoleProcess, create_agent_process
-from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.providers.base import NodeProvider
 
 
 class LocalProvider(NodeProvider):
@@ -15,11 +14,8 @@ class LocalProvider(NodeProvider):
         self._directory = ClusterDirectory(Path(config.cluster_directory))
         self._access = access
         self._size = size
-        self._random = random.Random(config.seed)
 
     async def start_node(self, node_id: str) -> None:
-        if self._random.random() < float(self._directory.provisioning_failure_fraction.read_text()):
-            raise ProviderError(f"the request for {node_id} met an injected provisioning failure")
         start_time_s = time.time() + float(self._directory.node_startup_delay.read_text())
         await asyncio.to_thread(self._get_process(node_id, start_time_s).start)
 

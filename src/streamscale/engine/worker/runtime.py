@@ -158,7 +158,7 @@ class WorkerRuntime:
             environment.marker.write_name(operator)
             return
         generation = attempt.plan.assignment.generation
-        metrics = get_context().filter_metrics(attempt.meter.build_metrics(attempt.readers, environment.stores))
+        metrics = attempt.meter.build_metrics(attempt.readers, environment.stores)
         environment.emit(MetricsReport(attempt.number, generation, metrics, attempt.meter.build_work(environment.slot)))
         if (stall_reason := attempt.get_stall_reason()) != self._stall_reason:
             self._stall_reason = stall_reason

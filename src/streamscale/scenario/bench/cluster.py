@@ -14,7 +14,7 @@ from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.errors import InvalidInputError
 from streamscale.scenario.bench.pinning import CorePinner
-from streamscale.scenario.bench.request_log import build_preload_environment
+from streamscale.scenario.bench.request_log import build_bench_environment
 from streamscale.scenario.format import FAULT_ACTIONS, EventTable
 from streamscale.scenario.model import Scenario
 
@@ -59,7 +59,7 @@ def start_local_cluster(
         options = LocalClusterOptions(
             metadata_url=etcd.url if etcd else None,
             store_url=store_url and f"{store_url.rstrip('/')}/bench-{uuid.uuid4().hex[:12]}",
-            environment=build_preload_environment(
+            environment=build_bench_environment(
                 directory.resolve(), any(event.action == "partition" for event in table.events)
             ),
             node_size=NodeSize(
@@ -72,7 +72,6 @@ def start_local_cluster(
             time_scale=table.time_scale,
             node_startup_s=table.cluster.node_startup_s / table.time_scale,
             min_billing_s=table.cluster.min_billing_s / table.time_scale,
-            seed=table.seed,
         )
         local = stack.enter_context(LocalCluster(directory, options))
         # The run starts only once the initial nodes are up, so their start-up delay would change no figure.

@@ -10,6 +10,7 @@ from streamscale.cluster.local import LocalCluster
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT, LocalEtcdCluster
 from streamscale.scenario.bench.fault_operations import FaultOperations, get_member_operations, get_process_operations
 from streamscale.scenario.bench.observer import ClusterObserver
+from streamscale.scenario.bench.provisioning import set_failure_fraction
 from streamscale.scenario.bench.timer import RunTimer
 from streamscale.scenario.bench.trace import JobTrace
 from streamscale.scenario.events import Event
@@ -90,7 +91,7 @@ class EventDriver:
             time_s = self._timer.get_time_s()
             is_running = time_s < self._scenario.table.duration_s
             share = self._scenario.get_provisioning_failure_share(time_s) if is_running else 0.0
-            self._cluster.set_provisioning_failure_fraction(share)
+            set_failure_fraction(self._cluster.directory, share, self._scenario.table.seed)
 
     async def _run_fault(self, event: Event, fault: FaultMeasurement, jobs: list[str]) -> None:
         if (fault.action, fault.target) == ("wipe", "metadata"):

@@ -15,14 +15,13 @@ from functools import lru_cache, partial, wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from streamscale.scenario.bench.wrapping import Function, WrapperTable, wrap_on_import
+from streamscale.scenario.bench.wrapping import Function, WrapperTable, build_preload_environment, wrap_on_import
 
 if TYPE_CHECKING:
     from streamscale.cluster.processes import RoleProcess
     from streamscale.storage.base import ObjectStore
     from streamscale.transport.connection import Connection
 
-PARTITION_ENVIRONMENT = {"STREAMSCALE_PRELOAD": f"{__name__}:install_wrappers"}
 POLL_INTERVAL_S = 0.02
 STORE_TIMEOUT_S = 5.0
 _FLAG_SUFFIX = ".partitioned"
@@ -149,3 +148,6 @@ WRAPPERS: WrapperTable = {
 
 def install_wrappers() -> None:
     wrap_on_import(WRAPPERS)
+
+
+PARTITION_ENVIRONMENT = build_preload_environment(install_wrappers)

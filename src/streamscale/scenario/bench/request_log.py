@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from streamscale.buffers import count_bytes
-from streamscale.scenario.bench import partition
-from streamscale.scenario.bench.wrapping import Function, WrapperTable, wrap_on_import
+from streamscale.scenario.bench import partition, provisioning
+from streamscale.scenario.bench.wrapping import Function, WrapperTable, build_preload_environment, wrap_on_import
 
 REQUEST_LOG_VARIABLE = "STREAMSCALE_STORE_REQUEST_LOG"
 REQUEST_LOG_NAME = "store-requests"
@@ -25,12 +25,9 @@ class RequestTotals(NamedTuple):
     list_count: int
 
 
-def build_preload_environment(directory: Path, has_partitions: bool) -> dict[str, str]:
+def build_bench_environment(directory: Path, has_partitions: bool) -> dict[str, str]:
     function = install_counters_and_partitions if has_partitions else install_counters
-    return {
-        "STREAMSCALE_PRELOAD": f"{__name__}:{function.__name__}",
-        REQUEST_LOG_VARIABLE: str(directory / REQUEST_LOG_NAME),
-    }
+    return build_preload_environment(function) | {REQUEST_LOG_VARIABLE: str(directory / REQUEST_LOG_NAME)}
 
 
 def count_requests(directory: Path) -> RequestTotals:
@@ -69,8 +66,8 @@ WRAPPERS: WrapperTable = {
 
 
 def install_counters() -> None:
-    wrap_on_import(WRAPPERS)
+    wrap_on_import(WRAPPERS, provisioning.WRAPPERS)
 
 
 def install_counters_and_partitions() -> None:
-    wrap_on_import(WRAPPERS, partition.WRAPPERS)
+    wrap_on_import(WRAPPERS, provisioning.WRAPPERS, partition.WRAPPERS)

@@ -1,6 +1,7 @@
 """Wraps functions of the product, which therefore needs no code for fault injection or request counting."""
 
 import importlib
+import os
 import sys
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
@@ -11,6 +12,15 @@ Function = Callable[..., Any]
 # Module -> qualified name of a function -> its wrapper.
 WrapperTable = dict[str, dict[str, Callable[[Function], Function]]]
 _SetAttribute = Callable[[Any, str, Any], None]
+
+
+def build_preload_environment(function: Callable[[], None], *import_paths: str) -> dict[str, str]:
+    """Return the variables with which every Python process first calls function, a global of its module."""
+    paths = [os.path.join(os.path.dirname(__file__), "preload"), os.environ.get("PYTHONPATH"), *import_paths]
+    return {
+        "STREAMSCALE_PRELOAD": f"{function.__module__}:{function.__name__}",
+        "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+    }
 
 
 def wrap_modules(table: WrapperTable, set_attribute: _SetAttribute = setattr) -> None:

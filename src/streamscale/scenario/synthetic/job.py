@@ -16,7 +16,7 @@ def build_submitted_job() -> Job:
     context = get_context()
     scenario_job, parameters = decode_definition(context.parameters[DEFINITION_PARAMETER])
     clock = RunClock(parameters, scenario_job.events)
-    context.filter_metrics = MetricsFilter(scenario_job, clock).filter_report
+    MetricsFilter(scenario_job, clock).wrap_meter()
     job = Job(scenario_job.name, scenario_job.table.key_groups)
     streams = {}
     for name, traffic in scenario_job.sources.items():

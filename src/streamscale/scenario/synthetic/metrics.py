@@ -11,6 +11,7 @@ import numpy as np
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.engine.context import get_context
+from streamscale.engine.worker.meter import Meter
 from streamscale.scenario.format import METRICS_ACTIONS
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.clock import RunClock
@@ -20,6 +21,8 @@ Report = dict[str, OperatorMetrics]
 BUSY_LOG_NAME = "busy-time"
 # One worker's busy time in an interval of the run. A node's workers are in the process group of its agent.
 BUSY_LOG_ENTRY = np.dtype([("process_group", "<i8"), ("start_s", "<f8"), ("end_s", "<f8"), ("busy_s", "<f8")])
+
+_build_metrics = Meter.build_metrics
 
 
 class MetricsFilter:
@@ -31,6 +34,10 @@ class MetricsFilter:
         self._logged_busy_s = 0.0
         self._logged_time_s = time.time()
         self._delayed: dict[str, deque[tuple[float, OperatorMetrics]]] = defaultdict(deque)
+
+    def wrap_meter(self) -> None:
+        """Filter every report of this process's worker, in place of any earlier filter."""
+        Meter.build_metrics = lambda *arguments: self.filter_report(_build_metrics(*arguments))  # type: ignore[method-assign]
 
     def filter_report(self, report: Report) -> Report:
         context, time_s = get_context(), self._clock.get_time_s()

@@ -4,7 +4,7 @@ import math
 from functools import partial
 
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.log import FencedError, ManifestLog
+from streamscale.checkpoint.log import FencedError
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.coordinator.core import CoordinatorCore
@@ -26,6 +26,7 @@ from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.coordinator.simulation.runtime import Channel, Process
 from tests.cluster.coordinator.simulation.worker import ModelWorker
+from tests.support.manifest_log import take_over_log
 
 JOB = "job"
 SHARD = "shard"
@@ -64,7 +65,7 @@ class SimulatedCoordinator(Process):
 
     def take_over(self):
         try:
-            self._log = ManifestLog.take_over(ShardObjects(self._cluster.store, SHARD))
+            self._log = take_over_log(ShardObjects(self._cluster.store, SHARD))
         except (StoreUnavailableError, FencedError):
             self.schedule_step(0.1, self.take_over)
             return
