@@ -28,7 +28,7 @@ from streamscale.scheduler.shares import (
 
 # Each receiver of a lost subtask's key groups reads its segments, so only as many take part as keep their growth
 # below this fraction. See journal/wide-rescale.md.
-MAX_ABSORBED_GROWTH = 0.03
+MAX_SURVIVOR_GROWTH = 0.03
 # Sending and receiving as much state as the average worker has counts as this much excess load.
 _MOVED_STATE_PENALTY = 0.08
 SMALL_STATE_BYTES = 16 * 2**20  # moves in a fraction of a second
@@ -39,7 +39,9 @@ _TRIAL_COUNT = 6  # of the best-ranked moves, for which shares are computed
 class LevellingOptions(msgspec.Struct, frozen=True):
     limit: float = 1.0  # the load up to which a worker is left as it is
     lost_slots: Collection[Slot] = ()  # their subtasks are placed again, although their nodes are listed
-    absorbing_groups: Collection[str] = ()  # their other subtasks take over the missing ones, even if slots are idle
+    redistributed_groups: Collection[
+        str
+    ] = ()  # their other subtasks take over the missing ones, even if slots are idle
     move_limit: float = 0.0  # up to this load, workers above limit only get smaller shares, and no subtask moves
     max_load: float = 1 + _MOVED_STATE_PENALTY / 2  # above it, subtasks move however much state they have
 
@@ -63,10 +65,10 @@ def level_job(
         name: msgspec.structs.replace(group, is_divisible=False) if group.state_bytes else group
         for name, group in demand.items()
     }
-    without_absorption = msgspec.structs.replace(options, absorbing_groups=())
+    without_redistribution = msgspec.structs.replace(options, redistributed_groups=())
     return (
         _Leveller(current, demand, nodes, options).compute_result()
-        or _Leveller(current, equal_state, nodes, without_absorption).compute_result()
+        or _Leveller(current, equal_state, nodes, without_redistribution).compute_result()
     )
 
 
@@ -210,13 +212,13 @@ class _Leveller:
             worker_count, weight = int(self._worker_counts[group]), 1.0
             if self._options.lost_slots and count < worker_count:
                 weight = (1 - self._held_shares[group].sum()) * worker_count / (worker_count - count)
-            while count < worker_count and not (count and name in self._options.absorbing_groups):
+            while count < worker_count and not (count and name in self._options.redistributed_groups):
                 shares = self._estimate_shares(subtasks)
                 work = self._group_loads[subtasks.groups] * shares
                 loads = self._predict_loads(table.sum_thread_loads(subtasks.workers, work), demand.subtask_slots)
                 is_allowed = self._find_allowed_workers(subtasks, shares, group, equal_shares[group])
                 is_fitting = is_allowed & (loads <= max(limit, demand.subtask_slots) + LOAD_TOLERANCE)
-                is_wide = demand.is_divisible and worker_count <= count * (1 + MAX_ABSORBED_GROWTH)
+                is_wide = demand.is_divisible and worker_count <= count * (1 + MAX_SURVIVOR_GROWTH)
                 if not is_allowed.any() or (is_wide and self._options.lost_slots and not is_fitting.any()):
                     break
                 if not is_fitting.any():
@@ -235,8 +237,8 @@ class _Leveller:
                 count += 1
             if not count:
                 return None
-            receiver_count = math.ceil((worker_count - count) / MAX_ABSORBED_GROWTH)
-            subtasks.weights[np.flatnonzero(subtasks.groups == group)[:receiver_count]] += MAX_ABSORBED_GROWTH
+            receiver_count = math.ceil((worker_count - count) / MAX_SURVIVOR_GROWTH)
+            subtasks.weights[np.flatnonzero(subtasks.groups == group)[:receiver_count]] += MAX_SURVIVOR_GROWTH
         return subtasks
 
     def _iterate_moves(self, solution: _Solution) -> Iterator[Subtasks]:

@@ -18,7 +18,7 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     get_transit_bytes,
 )
-from streamscale.scheduler.levelling import MAX_ABSORBED_GROWTH, LevellingOptions, level_job
+from streamscale.scheduler.levelling import MAX_SURVIVOR_GROWTH, LevellingOptions, level_job
 
 # A worker at most this busy catches up quickly, so no load is moved off it.
 MIN_LOAD_LIMIT = 0.7
@@ -30,7 +30,7 @@ _READ_TIME_PER_RECEIVER_S = 20 / 5500
 MAX_DIRECT_READER_COUNT = 64
 # Workers that start together on one node compete for it.
 _START_TIME_PER_WORKER_S = 0.06
-# Until a controller has moved absorbed subtasks to idle slots or to a new node, without the transfer itself.
+# Until a controller has moved redistributed subtasks to idle slots or to a new node, without the transfer itself.
 _MIGRATION_DELAY_S = 10.0
 _NEW_NODE_DELAY_S = 70.0
 
@@ -53,7 +53,7 @@ class _Loss(NamedTuple):
 
     @property
     def receiver_count(self) -> int:
-        return min(self.survivor_count, math.ceil(self.lost_count / MAX_ABSORBED_GROWTH))
+        return min(self.survivor_count, math.ceil(self.lost_count / MAX_SURVIVOR_GROWTH))
 
 
 def find_state_overflow(
@@ -94,21 +94,21 @@ def place_lost_subtasks(
     surviving_counts = Counter(slot.node_id for slot in slots - lost_slots)
     idle_slots = sum(min(node.free_slots, node.slot_count - surviving_counts[key]) for key, node in nodes.items())
     delay_s = _MIGRATION_DELAY_S if idle_slots >= load * len(lost_slots) else _NEW_NODE_DELAY_S
-    absorbing_groups = _select_absorbing_groups(losses, load, delay_s)
+    redistributed_groups = _select_redistributed_groups(losses, load, delay_s)
 
     # The time to catch up is the lag divided by the busiest worker's idle time. So a worker keeps its shares while it
     # has 75% of the mean idle time, and its subtasks until a move gains more idle time than it adds lag.
-    limit = max(MIN_LOAD_LIMIT, load + max(MAX_ABSORBED_GROWTH, (MAX_BUSY_FRACTION - load) / 4))
+    limit = max(MIN_LOAD_LIMIT, load + max(MAX_SURVIVOR_GROWTH, (MAX_BUSY_FRACTION - load) / 4))
     move_s = estimate_transfer_s(sum(group.state_bytes for group in demand.values()) / len(slots), load)
     move_limit = limit + max(0.0, 1 - limit) * move_s / (move_s + _ROLLBACK_LAG_S)
     own_slots = {node_id: each.reserved_slots for node_id, each in get_footprints(current, current, demand).items()}
     nodes = {key: replace(node, free_slots=node.free_slots + own_slots.get(key, 0.0)) for key, node in nodes.items()}
-    options = LevellingOptions(limit, lost_slots, absorbing_groups, move_limit=move_limit)
+    options = LevellingOptions(limit, lost_slots, redistributed_groups, move_limit=move_limit)
     result = level_job(current, demand, nodes, options)
     return result.weighted if result else None
 
 
-def _select_absorbing_groups(losses: list[_Loss], load: float, migration_delay_s: float) -> list[str]:
+def _select_redistributed_groups(losses: list[_Loss], load: float, migration_delay_s: float) -> list[str]:
     """Return the groups whose survivors take over the lost key groups. See journal/wide-outage.md.
 
     They restore in parallel, but repeat each other's reads, and the job lacks their lost capacity until a migration.
@@ -119,15 +119,15 @@ def _select_absorbing_groups(losses: list[_Loss], load: float, migration_delay_s
         start_s = _START_TIME_PER_WORKER_S * sum(loss.lost_count for loss in restarted)
         return start_s + estimate_transfer_s(sum(loss.state_bytes for loss in restarted), load, slot_count)
 
-    def estimate_lag_s(absorbed: list[_Loss]) -> float:
-        restarted = [loss for loss in losses if loss not in absorbed]
+    def estimate_lag_s(redistributed: list[_Loss]) -> float:
+        restarted = [loss for loss in losses if loss not in redistributed]
         restore_s = estimate_restart_s(restarted)
-        for loss in absorbed:
+        for loss in redistributed:
             restore_s = max(restore_s, estimate_transfer_s(loss.state_bytes / loss.receiver_count, load))
-        reader_count = sum(loss.receiver_count - loss.lost_count for loss in absorbed if loss.state_bytes)
+        reader_count = sum(loss.receiver_count - loss.lost_count for loss in redistributed if loss.state_bytes)
         reads_s = _READ_TIME_PER_RECEIVER_S * min(reader_count, MAX_DIRECT_READER_COUNT)
-        lost_fraction = max([loss.fraction for loss in absorbed], default=0.0)
-        return restore_s + reads_s + lost_fraction * (migration_delay_s + estimate_restart_s(absorbed))
+        lost_fraction = max([loss.fraction for loss in redistributed], default=0.0)
+        return restore_s + reads_s + lost_fraction * (migration_delay_s + estimate_restart_s(redistributed))
 
     candidates = [loss for loss in losses if loss.demand.is_divisible and loss.survivor_count]
     candidates.sort(key=lambda loss: loss.fraction)
