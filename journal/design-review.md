@@ -1,23 +1,37 @@
 # Independent design review
 
-The review compared the code with b37c352, against seven known weaknesses of that commit. It also compared each
-replaced test with its predecessor, and read `checkpoint/`, `engine/state/` and `engine/connectors/` for data loss.
+## The weaknesses of a741d73
 
-## The seven weaknesses
+The review compared the code with nine known weaknesses of that commit. It used searches, counts, `vulture` and a duplicate search,
+and read the control loop, the reconciler, provisioning and the recovery plan. It did not read the other modules line by line. Its
+author also wrote the bounds and the pacing of epochs, which it therefore does not cover.
 
 | Goal | Now | What remains |
 | --- | --- | --- |
-| Named states, one transition table | `coordinator/states.py` and `transitions.py`. `Rescale` assigns no field of `Attempt` | `controller/autoscaling.py` assigns three fields of a tracked job, and `leader.py` the spare pool's sizer |
-| Observe, then act | No other file assigns a field of `ManagedJob`, and an outcome is stored beside its decision | `flink/job.py`, `advisor.py` and `fitting.py` replace the decision with a modified copy |
-| Files named after concepts | `JobModel` is gone. The source reader (451 lines) was split into reading, event times and position checks | 18 modules name `JobContext`; 12 used it before. `StateStore` has access, restore and handover in 388 lines |
-| Each piece of logic once | One bottleneck-first fit. The simulator calls the scheduler's recovery and admission. A duplicate search of the package found only declarations | The policy, the coordinator, the node speed estimate and the Flink backend each subtract counters. The disk limit 0.92 is in `graph/fitting.py` and `disk_quota.py` |
-| A product without its test rig | Partitions and request counts are wrappers in `scenario/bench`. The control loop receives durations | `time_scale` is in 8 product files (21 before), apart from the simulation and report code: two flags, their configuration, the conversion, the node back-off and the Flink advisor |
-| Standard terms | The listed names are gone, and there is a glossary | Some methods are a single verb (`configure`, `abort`) |
-| A manual | Not part of this review | |
+| One reconciler | Every move of the control loop passes through `reconcile_moves` and one objective. The policy, the scheduler, the prefetch, recovery and the simulator share `graph/transfer.py` | 14 places still propose moves, and the reconciler branches on their cause. `control/` and `scheduler/` grew from 3,306 to 3,678 lines, although their numeric constants fell from 64 to 59. The estimate was 600 lines and 25 constants fewer |
+| Named states | `coordinator/attempt_phases.py` replaces the flags of `Attempt` | |
+| Each piece of logic once | One `compute_backoff_s`. `work_comparison.py` passes load factors instead of writing counters back | The policy, the coalescing of samples, Flink's rules, the speed estimate, the coordinator and the Flink backend still subtract counters, each over its own interval. Recovery passes busy slots as `reserved_slots`, that is, at a utilization of 1 |
+| A constant has one purpose | `SIMILAR_LOAD_RATIO` is gone | `autoscaler/` has 76 numeric constants, against 52. Two rules hold a node for a loss: a priced one in `autoscaler/spares.py`, and a threshold in `control/node_loss.py` |
+| Files named after concepts | Allocations and agent health left `controller/nodes.py`. `StateStore` is split into access, steps and its life cycle | The largest file, `input_directory.py`, has 409 lines |
+| A product without its test rig | See below | `time_scale` is in 11 files outside `scenario/`. Only tests and benchmarks call `SegmentCatalog.get_paths` |
+| Standard terms | The listed names are gone. `Headroom` is only the policy's, and the only `Plan` is Flink's own | |
+| A manual | The page about the wide job's runs is gone | About 28,800 words at the time of the review, against 27,400 |
 
-Field writes were found by listing every assignment to an attribute of an object other than `self`. That misses
-changes to a shared container. After the change of the control loop's durations, the simulated report of `ramp.toml`
-was byte-identical.
+`vulture` found no other unused code: its remaining reports were callbacks, public API, and fields that are serialized or unpacked. The
+duplicate search found 10 pairs, all alike in shape only.
+
+### The test rig
+
+| Hook | Now |
+| --- | --- |
+| Importing the package ran a function that an environment variable named | A `sitecustomize` under `scenario/bench`, which only `bench` and tests put on `PYTHONPATH`. It also runs any `sitecustomize` that it hides |
+| `JobContext.filter_metrics` | The synthetic job wraps the worker's meter. A preload could not, since `bench` also runs on clusters that it did not start |
+| Random failures in the local provider, with a seed in its configuration | A wrapper in `scenario/bench/provisioning.py` |
+| `ManifestLog.take_over` | `tests/support/manifest_log.py` |
+
+# The earlier review, against b37c352
+
+It compared each replaced test with its predecessor, and read `checkpoint/`, `engine/state/` and `engine/connectors/` for data loss.
 
 ## A field removed under 0.1
 
