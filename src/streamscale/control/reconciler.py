@@ -7,10 +7,10 @@ from streamscale.control.cycle import Cycle, Move, PlacedMove, isolate_errors
 from streamscale.control.node_loss import count_held_slots, count_loss_tolerant_slots
 from streamscale.graph.assignment import get_node_ids, has_repeated_slot
 from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, list_candidates
-from streamscale.scheduler.demand import get_total_slots
+from streamscale.scheduler.demand import compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.placement import NodeFilter
 from streamscale.scheduler.shares import LOAD_TOLERANCE
-from streamscale.scheduler.steps import plan_steps
+from streamscale.scheduler.steps import divide_long_steps, plan_steps
 
 # A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
 LIFETIME_RANGE_S = (30.0, 1800.0)
@@ -87,10 +87,12 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     best = min(changes or candidates, key=price_candidate) if len(candidates) > 1 else candidates[0]
     is_blocked = not job.can_rescale(cycle.now_s) or (job.lacks_metrics and not is_required)
     steps, must_wait = [best.weighted], (is_blocked and move.cause != "start") or not cycle.is_ready(best.weighted)
-    # The policy plans most scale-ups early enough for one rescale.
     is_urgent = job.is_urgent if move.cause == "policy" else unchanged.peak_load > job.saturation_limit
-    if is_urgent and not (must_wait or job.view.restarts_to_rescale):
-        steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count)
+    if current.placement and not (must_wait or job.view.restarts_to_rescale):
+        if is_urgent:
+            steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count)
+        if compute_peak_worker_load(current, job.demand, ledger.speeds) > job.overload_limit:
+            steps = divide_long_steps(objective, current, steps, job.view.graph.key_group_count)
     cycle.add_move(PlacedMove(move, steps), must_wait)
     if is_required:
         return math.inf

@@ -1,10 +1,15 @@
-"""Divides a long move of an overloaded job into rescales, of which the first brings relief soon."""
+"""Divides a long move into rescales, of which the first brings relief soon."""
 
 import itertools
 
 from streamscale.graph.assignment import get_slot_shares
 from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, divide_among_subtasks
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective
+
+# No other rescale can start during a step, and its workers add no capacity until it ends.
+MAX_STEP_S = 15.0
+# Dividing shorter steps too cost the largest job 0.3% of its node time (journal/large-state.md).
+_MIN_DIVIDED_STEP_S = 90.0
 
 
 def plan_steps(
@@ -34,6 +39,38 @@ def plan_steps(
         if (price := price_step(current, first) + later_price) < best_price:
             best, best_price = steps, price
     return best
+
+
+def divide_long_steps(
+    objective: Objective, current: WeightedPlacement, steps: list[WeightedPlacement], key_group_count: int
+) -> list[WeightedPlacement]:
+    """Divide each long step that keeps all workers into equal ones of about MAX_STEP_S."""
+    pairs = itertools.pairwise([current, *steps])
+    return [step for before, after in pairs for step in _divide_step(objective, before, after, key_group_count)]
+
+
+def _divide_step(
+    objective: Objective, before: WeightedPlacement, after: WeightedPlacement, key_group_count: int
+) -> list[WeightedPlacement]:
+    if (duration_s := objective.estimate_move_s(before, after)) < _MIN_DIVIDED_STEP_S:
+        return [after]
+    step_count, changes = int(duration_s / MAX_STEP_S), {}
+    for name, group in objective.demand.items():
+        old, new = (get_slot_shares(each.placement[name], each.shares.get(name)) for each in (before, after))
+        if group.state_bytes and old != new:
+            if not group.is_divisible or old.keys() - new.keys():
+                return [after]
+            changes[name] = old, new
+            # Each new subtask starts with at least two key groups.
+            step_count = min([step_count, *(int(new[slot] * key_group_count / 2) for slot in new.keys() - old.keys())])
+    steps = []
+    for index in range(1, step_count):
+        shares, fraction = dict(after.shares), index / step_count
+        for name, (old, new) in changes.items():
+            slot_shares = {slot: fraction * share + (1 - fraction) * old.get(slot, 0.0) for slot, share in new.items()}
+            shares[name] = divide_among_subtasks(after.placement[name], slot_shares)
+        steps.append(WeightedPlacement(after.placement, shares))
+    return [*steps, after]
 
 
 def _is_worth_halving(objective: Objective, current: WeightedPlacement, target: WeightedPlacement) -> bool:
