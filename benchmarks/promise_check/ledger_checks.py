@@ -3,7 +3,7 @@
 import zlib
 from array import array
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from operator import itemgetter
 
 from benchmarks.promise_check.output_checks import check_exactly_once, check_source_order, check_values
@@ -65,10 +65,15 @@ def check_join(recording):
     yield from check_exactly_once("join", [record["id"] for record in records], range(len(events)))
     yield from check_source_order("join", records, events)
     expected = compute_join_records(events, recording.prices)
+    count_errors = Counter()  # A wrong expiry_count stays in the key's state, and is reported once.
     for record in records:
-        event = events[record["id"]]
-        if record != expected[event.id] and not event.is_in_new_partition:
-            yield "replay equality", f"{event} was joined as {record}; expected {expected[event.id]}"
+        event, correct = events[record["id"]], expected[record["id"]]
+        if event.is_in_new_partition:
+            continue
+        if record != correct | {"expiry_count": correct["expiry_count"] + count_errors[event.item]}:
+            count_errors[event.item] = record["expiry_count"] - correct["expiry_count"]
+            origin = f"partition {event.partition} at {event.ordered_time_ms / 1000:.3f}"
+            yield "replay equality", f"join: {record} from {origin}; expected {correct}"
 
 
 LEDGER_CHECKS = (check_balances, check_join)
