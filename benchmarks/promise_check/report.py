@@ -19,6 +19,7 @@ TIMING_PROMISES = (
     "freshness understated",
     "freshness overstated",
     "reader delay",
+    "order at a new file",
     "aborted rescale",
 )
 

@@ -53,7 +53,7 @@ class SourceJob:
             reader.start_epoch(self.epoch, record_limit, self.idle_rule)
             with mock.patch.object(source, "DISCOVERY_INTERVAL_S", self.discovery_interval_s):
                 self._discovered += reader.discover_partitions(self._owners[0] == index)
-        proposals = [reader.propose_cut(admits_partitions) for reader in self.readers if self._merges]
+        proposals = [reader.propose_cut() for reader in self.readers if self._merges]
         for reader in self.readers:
             cut = reader.cut_epoch(combine_proposals(proposals) if proposals else None)
             self.offsets |= cut.offsets

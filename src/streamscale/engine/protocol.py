@@ -108,7 +108,8 @@ class StartEpoch(Message):
     is_checkpoint: bool
     watermarks: dict[str, EpochWatermark] = {}  # by operator
     record_limits: dict[str, int] = {}  # by source, for a worker with an equal share of its load
-    new_partitions: PartitionNames = {}  # appended before the cut
+    # Appended before the cut. The switch repeats the latest ones, which only the workers that join lack.
+    new_partitions: PartitionNames = {}
     # False while a rescale is in flight: new owners would have to load a rewritten key group again.
     # Only a small, fragmented store then writes bases.
     allow_new_bases: bool = True

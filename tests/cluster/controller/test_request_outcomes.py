@@ -1,10 +1,13 @@
+from types import SimpleNamespace
+
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import JobCommit, RescaleRecord
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
+from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.leader import start_leader
-from streamscale.cluster.controller.request_outcomes import list_open_requests
-from streamscale.cluster.decision_history import describe_request
+from streamscale.cluster.controller.request_outcomes import list_open_requests, restore_unsaved_entries
+from streamscale.cluster.decision_history import describe_outcome, describe_request
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from tests.checkpoint.logs import commit_entry, commit_epochs
@@ -33,3 +36,14 @@ async def test_new_leader_gives_each_open_request_the_outcome_in_the_log(tmp_pat
             archive = successor.archive
             await wait_until_async(lambda: archive.get_history("job") and not list_open_requests(archive, "job"))
     assert [archive.get_entry("job", entry.entry_id).outcome for entry in entries] == ["committed", "aborted"] * 2
+
+
+async def test_rescales_that_a_crashed_leader_did_not_save_are_restored_from_the_log(object_store):
+    archive, log = Archive(object_store, 0), ManifestLog.take_over(ShardObjects(object_store, "shard"))
+    rescales = [RescaleRecord(str(time_s), "live", "", 1, {}, {}, time_s, time_s, "completed") for time_s in range(5)]
+    for rescale in rescales:
+        commit_entry(log, [JobCommit("job", 1, rescale.started_at_s, rescale=rescale)])
+    for rescale in (rescales[1], rescales[4]):
+        archive.add_entry("job", describe_outcome(rescale, None))
+    await restore_unsaved_entries(archive, object_store, SimpleNamespace(name="job", shard="shard"), end_s=4)
+    assert [entry.entry_id for entry in archive.get_history("job")] == list("1234")

@@ -47,7 +47,7 @@ class WindowJob:
             start, total = StartEpoch(1, self.time_s, 1, True, self._plan_epoch()), EpochDone(1, self.time_s)
             for source, reader in self._readers.items():
                 reader.start_epoch(self.time_s, 1000, self.tracker.get_idle_rules()[source])
-            combined = combine_proposals([reader.propose_cut(True) for reader in self._readers.values()])
+            combined = combine_proposals([reader.propose_cut() for reader in self._readers.values()])
             for source, reader in self._readers.items():
                 reader.cut_epoch(combined)
                 total.source_times[source], total.due_ranges = reader.report_time(), {"count": []}

@@ -41,6 +41,26 @@ def ignore_prefetch_commands(monkeypatch):
     )
 
 
+def test_partition_that_appears_during_a_prefetch_is_read_before_the_switch(cluster):
+    attempt, handle_command, delayed = cluster.summary.attempt, ModelWorker.handle_command, []
+
+    def delay_prefetch(worker, command):
+        if isinstance(command, Prefetch):
+            delayed.append((worker, command))
+        else:
+            handle_command(worker, command)
+
+    with mock.patch.object(ModelWorker, "handle_command", delay_prefetch):
+        cluster.change_record(rescale=cluster.build_request(LARGER_PLACEMENT))
+        wait_for_phase(cluster, "prefetch")
+        cluster.data.end_offsets.append(3)
+        cluster.run_until(lambda: max(map(len, cluster.data.cuts.values())) == len(cluster.data.end_offsets))
+    for worker, command in delayed:
+        handle_command(worker, command)
+    cluster.run_until(lambda: cluster.summary.placement == LARGER_PLACEMENT)
+    assert cluster.summary.attempt == attempt
+
+
 def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):
     attempt, survivor = cluster.summary.attempt, cluster.get_workers()[Slot("b", 0)]
     record = cluster.run_rescale(LARGER_PLACEMENT)

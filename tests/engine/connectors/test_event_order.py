@@ -258,6 +258,20 @@ def test_records_fire_no_timer_ahead_of_a_partition_that_lags(tmp_path):
     assert read_reached_time_s("a.jsonl", 22) == 22
 
 
+def test_first_records_of_a_new_file_do_not_make_it_lag(tmp_path):
+    append_times(tmp_path / "a.jsonl", [START_S + 1])
+    job = start_job(tmp_path)
+    job.read_records()
+    append_times(tmp_path / "b.jsonl", [START_S])
+    job.read_records()
+    (tmp_path / "b.jsonl").rename(tmp_path / "b.jsonl.1")
+    append_times(tmp_path / "b.jsonl", [START_S + 0.5])
+    job.read_records()
+    append_times(tmp_path / "a.jsonl", [START_S + 2])
+    job.read_records()
+    assert job.reached_times_ms == [(START_S + 2) * 1000]
+
+
 def test_buffered_records_fire_no_timer_until_the_other_partitions_resume(tmp_path):
     start_s, job = round(time.time()) - 200, start_job(tmp_path, worker_count=2)
     for name in ("a.jsonl", "b.jsonl"):

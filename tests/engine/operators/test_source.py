@@ -105,7 +105,7 @@ def build_merging_reader(**times_ms):
 
 def propose_cut(reader, epoch):
     reader.start_epoch(epoch, 100, IdleRule())
-    return combine_proposals([reader.propose_cut(waits_for_discovered=True)])
+    return combine_proposals([reader.propose_cut()])
 
 
 def test_deletion_of_a_finished_partition_during_an_epoch_keeps_the_proposed_records():
@@ -113,6 +113,16 @@ def test_deletion_of_a_finished_partition_during_an_epoch_keeps_the_proposed_rec
     combined = propose_cut(reader, epoch=1)
     source.get_end_offsets = lambda _: [DELETED_OFFSET, 1, 1, 1]
     assert reader.cut_epoch(combined).records.sort_records().batch.to_records() == [1, 2, 3]
+
+
+@pytest.mark.parametrize(("first_time_ms", "is_in_order"), [(2000, True), (2, False)])
+def test_records_that_arrive_during_an_epoch_exceed_its_limit_only_to_keep_their_order(first_time_ms, is_in_order):
+    source, reader = build_merging_reader(a=[1], b=[1000])
+    reader.cut_epoch(propose_cut(reader, epoch=1))
+    source.partitions["b"].append((0, 3000, 3000))
+    combined = propose_cut(reader, epoch=2)
+    source.partitions["a"] += [(0, time_ms, time_ms) for time_ms in range(first_time_ms, first_time_ms + 500)]
+    assert len(reader.cut_epoch(combined).records) == (501 if is_in_order else 101)
 
 
 def test_merge_waits_for_a_slow_fetch_but_not_for_an_unavailable_partition():

@@ -57,6 +57,26 @@ def test_source_hands_over_only_key_groups_with_a_partition(start_workers):
     assert harness.offsets["events"] == dict.fromkeys(range(PARTITION_COUNT), 3 * EPOCH_RECORD_COUNT)
 
 
+def test_partitions_that_are_added_during_a_prefetch_are_handed_over(start_workers):
+    source, added = build_source(), list("abcdef")
+
+    def build_job():
+        job = Job("job", key_groups=16)
+        job.source("events", source).key_by().sink("output")
+        return job
+
+    harness = start_workers(build_job, parallelism=2)
+    harness.checkpoint()
+    harness.prefetch(target := harness.build_assignment(4))
+    source.partitions |= dict.fromkeys(added, source.partitions["0"])
+    harness.start_epoch(is_checkpoint=True, new_partitions={"events": added})
+    harness.assignment = target
+    harness.start_epoch(handover_since_epoch=harness.committed_epoch, new_partitions={"events": added})
+    harness.checkpoint()
+    epoch_counts = [offset / EPOCH_RECORD_COUNT for _, offset in sorted(harness.offsets["events"].items())]
+    assert epoch_counts == [4] * PARTITION_COUNT + [3] * len(added)
+
+
 def test_prefetch_is_answered_only_once_the_new_connections_are_open(start_workers, monkeypatch):
     harness = start_workers(build_counting_job)
     harness.checkpoint()

@@ -100,7 +100,8 @@ class Archive:
         return msgspec.msgpack.decode(encoded, type=HistoryEntry) if encoded else None
 
     def get_history(self, job: str) -> list[HistoryEntry]:
-        return [msgspec.msgpack.decode(encoded, type=HistoryEntry) for encoded in self.records[job].history.values()]
+        entries = (msgspec.msgpack.decode(encoded, type=HistoryEntry) for encoded in self.records[job].history.values())
+        return sorted(entries, key=lambda entry: entry.time_s)
 
     async def load_records(self) -> None:
         """Load the newest object of each record, waiting through an outage of the store."""

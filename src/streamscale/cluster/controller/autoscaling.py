@@ -14,7 +14,7 @@ from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
-from streamscale.cluster.controller.request_outcomes import list_open_requests, resolve_request
+from streamscale.cluster.controller.request_outcomes import list_open_requests, resolve_request, restore_unsaved_entries
 from streamscale.cluster.controller.tracked_job import TrackedJob
 from streamscale.cluster.decision_history import describe_decision, describe_outcome, describe_request
 from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
@@ -188,6 +188,8 @@ class AutoscalingDriver:
             job.recorded_rescale = rescale
             previous = self._archive.get_entry(job.name, rescale.rescale_id)
             self._archive.add_entry(job.name, entry := describe_outcome(rescale, previous))
+            if previous is None and rescale.request_number > 1:
+                self._tasks.create_task(restore_unsaved_entries(self._archive, self._store, job.record, entry.time_s))
             if rescale.old_parallelism and (previous is None or previous.duration_s is None):
                 self.outcome_counts[entry.outcome] += 1
                 if entry.outcome == "committed" and job.name in self.loop.jobs:

@@ -28,13 +28,7 @@ def list_open_requests(archive: Archive, job: str) -> list[HistoryEntry]:
 
 async def resolve_request(archive: Archive, store: ObjectStore, record: JobRecord, entry: HistoryEntry) -> None:
     """Give entry its outcome. Its request must no longer be in the job record."""
-    while True:
-        try:
-            rescale = await asyncio.to_thread(_find_logged_rescale, store, record, entry)
-            break
-        except (StoreError, StoredFormatError) as error:
-            logger.warning("cannot read the outcome of a rescale", job=record.name, error=str(error))
-            await asyncio.sleep(RETRY_INTERVAL_S)
+    rescale = (await _load_rescales(store, record, entry)).get(entry.entry_id)
     if record.name not in archive.records or archive.get_entry(record.name, entry.entry_id) != entry:
         return
     if rescale is None:
@@ -44,8 +38,28 @@ async def resolve_request(archive: Archive, store: ObjectStore, record: JobRecor
         archive.add_entry(record.name, describe_outcome(rescale, entry))
 
 
-def _find_logged_rescale(store: ObjectStore, record: JobRecord, entry: HistoryEntry) -> RescaleRecord | None:
-    """Search ever longer suffixes of the log, until one has the request or an earlier one."""
+async def restore_unsaved_entries(archive: Archive, store: ObjectStore, record: JobRecord, end_s: float) -> None:
+    """Add the rescales that were requested between end_s and the last one before it that the history has."""
+    earlier = [entry for entry in archive.get_history(record.name) if entry.outcome and entry.time_s < end_s]
+    if not earlier:
+        return
+    for rescale in (await _load_rescales(store, record, earlier[-1])).values():
+        is_unsaved = earlier[-1].time_s < rescale.requested_at_s < end_s and rescale.outcome != "in_flight"
+        if is_unsaved and record.name in archive.records and not archive.get_entry(record.name, rescale.rescale_id):
+            archive.add_entry(record.name, describe_outcome(rescale, None))
+
+
+async def _load_rescales(store: ObjectStore, record: JobRecord, entry: HistoryEntry) -> dict[str, RescaleRecord]:
+    while True:
+        try:
+            return await asyncio.to_thread(_read_rescales, store, record, entry)
+        except (StoreError, StoredFormatError) as error:
+            logger.warning("cannot read the outcome of a rescale", job=record.name, error=str(error))
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+def _read_rescales(store: ObjectStore, record: JobRecord, entry: HistoryEntry) -> dict[str, RescaleRecord]:
+    """Read ever longer suffixes of the log, until one has the request of entry or an earlier one."""
     objects = ShardObjects(store, record.shard)
     state, _ = ChainReader(objects).read_latest_state()
     job, entry_count, sequence = state.get_job(record.name), objects.snapshot_interval, state.sequence
@@ -56,4 +70,4 @@ def _find_logged_rescale(store: ObjectStore, record: JobRecord, entry: HistoryEn
         sequence, entry_count = max(0, state.sequence - entry_count), 4 * entry_count
         commits = CommitReader(store, record.shard, record.name, sequence).read_commits()
         rescales |= {commit.rescale.rescale_id: commit.rescale for commit in commits if commit.rescale}
-    return rescales.get(entry.entry_id)
+    return rescales

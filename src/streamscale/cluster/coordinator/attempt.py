@@ -44,6 +44,7 @@ class Attempt:
         self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
         self._uncommitted_checkpoint_count = 0
         self._loads_due_s = now_s
+        self._deployed_partition_counts: dict[str, int] = {}  # by source, in the Deploy of a rescale's new workers
         self._backlogs: dict[str, SourceBacklog] = {}  # by node ID
         self._adopt_assignment(self.assignment)
         self._committed_assignment, self._committed_slots = self.assignment, self.slots
@@ -91,6 +92,7 @@ class Attempt:
 
     def prepare_rescale(self, target: Assignment) -> None:
         self.phase = phases.Preparing()
+        self._deployed_partition_counts = {source: len(names) for source, names in self.epochs.partitions.items()}
         if new_slots := target.get_slots() - self.slots:
             deploy = build_deploy(self._context, self.assignment, self.epochs.partitions)
             self._context.workers.send_segments(deploy, {slot: [] for slot in new_slots})
@@ -244,8 +246,8 @@ class Attempt:
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
-            new_partitions=self.epochs.admit_partitions() if self.phase.allows_bases_and_partitions else {},
-            allow_new_bases=self.phase.allows_bases_and_partitions,
+            new_partitions=self.epochs.admit_partitions() if self.phase.allows_partitions else {},
+            allow_new_bases=self.phase.allows_bases,
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,
             max_unread_count=context.pacer.max_unread_count,
@@ -257,10 +259,20 @@ class Attempt:
             self.last_checkpoint_epoch = epoch
             self._uncommitted_checkpoint_count += 1
         self.epochs.open_epoch(start, self._recipients, now_s)
-        context.workers.broadcast_command(self._recipients, start)
-        if previous_slots is not self.slots:
-            leaving = msgspec.structs.replace(start, is_leaving=True)
-            context.workers.broadcast_command(group_by_node(previous_slots - self.slots), leaving)
+        if previous_slots is self.slots:
+            context.workers.broadcast_command(self._recipients, start)
+        else:
+            self._announce_switch(start, previous_slots - self.slots)
+
+    def _announce_switch(self, start: StartEpoch, leaving_slots: frozenset[Slot]) -> None:
+        """Repeat the partitions that were added since the Deploy of the workers that join."""
+        partitions = {
+            source: names[self._deployed_partition_counts.get(source, 0) :]
+            for source, names in self.epochs.partitions.items()
+        }
+        workers = self._context.workers
+        workers.broadcast_command(self._recipients, msgspec.structs.replace(start, new_partitions=partitions))
+        workers.broadcast_command(group_by_node(leaving_slots), msgspec.structs.replace(start, is_leaving=True))
 
     def _get_firing_limit(self, operator: str, epoch: int) -> int:
         worker_count = self._worker_counts[operator]

@@ -12,8 +12,10 @@ from streamscale.graph.assignment import Assignment
 
 
 class Phase:
-    # New owners would have to load a key group's new base again, and their handovers omit new partitions.
-    allows_bases_and_partitions = True
+    # New owners would have to load a key group's new base again.
+    allows_bases = True
+    # A new owner must have received a series before a partition is added to it.
+    allows_partitions = True
     # Whether workers outside the latest assignment may still need commits, to publish their output.
     has_leaving_workers = False
 
@@ -25,7 +27,7 @@ class Steady(Phase):
 class Preparing(Phase):
     """The workers of the next generation prefetch."""
 
-    allows_bases_and_partitions = False
+    allows_bases = False
 
 
 @dataclass(frozen=True)
@@ -34,13 +36,13 @@ class SwitchScheduled(Phase):
 
     assignment: Assignment
     handover_since_epoch: int
-    allows_bases_and_partitions = False
+    allows_bases = False
 
 
 class Switched(Phase):
     """Epochs of the new generation run, and its first checkpoint is not complete."""
 
-    allows_bases_and_partitions = False
+    allows_bases = allows_partitions = False
     has_leaving_workers = True
 
 
@@ -49,7 +51,7 @@ class SwitchComplete(Phase):
     """checkpoint is the new generation's first. It and all later ones wait for the rescale's outcome."""
 
     checkpoint: CheckpointDraft
-    allows_bases_and_partitions = False
+    allows_bases = allows_partitions = False
     has_leaving_workers = True
 
 

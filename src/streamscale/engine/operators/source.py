@@ -161,11 +161,10 @@ class SourceReader:
         self._times.start_epoch(epoch, idle_rule)
         self._refresh_partitions()
 
-    def propose_cut(self, waits_for_discovered: bool) -> CutProposal:
-        """Read ahead. With waits_for_discovered, no record overtakes those of a partition that has no index yet."""
+    def propose_cut(self) -> CutProposal:
+        """Read ahead. No record overtakes those of a partition that has no index yet."""
         horizons = [self._merger.read_ahead(self._unread, self._blocked, self._record_limit)]
-        if waits_for_discovered:
-            horizons += [discovery.latest for discovery in self._discovered.values()]
+        horizons += [discovery.latest for discovery in self._discovered.values()]
         horizons += [discovery.latest for _, discovery in self._admitted.values()]
         ends_outage, self._times.ends_outage = self._times.ends_outage, False
         return CutProposal(
@@ -327,7 +326,7 @@ class SourceReader:
             if combined.series_count > 1:
                 # Another partition may have been polled later. What arrived here before its records is visible now.
                 self._refresh_partitions()
-                self._merger.read_arrivals(self._unread, self._record_limit)
+                self._merger.read_arrivals(self._unread, self._record_limit, combined.end)
             self._times.record_cut(combined, self.partitions)
         if combined.latest != START_POSITION:
             self._latest = combined.latest

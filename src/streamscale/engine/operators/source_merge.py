@@ -79,6 +79,7 @@ class EventTimeMerger:
         self._estimate_records = estimate_records
         self._series: dict[int, _Series] = {}
         self._lookahead_count = 0
+        self._previous_end = START_POSITION
 
     def release_partitions(self, partitions: Sequence[Partition]) -> None:
         """Forget what was read ahead in the series of partitions."""
@@ -117,11 +118,19 @@ class EventTimeMerger:
         ]
         return min(filter(None, [horizon, self._find_limit_position(record_limit), *stalled_horizons]), default=None)
 
-    def read_arrivals(self, unread: Sequence[Partition], record_limit: int) -> None:
-        """Read about record_limit records at most, of those that followed the series that read_ahead exhausted."""
+    def read_arrivals(self, unread: Sequence[Partition], record_limit: int, end: MergePosition) -> None:
+        """Continue the series that read_ahead exhausted up to end, which other readers deliver in any case.
+
+        record_limit bounds only records that precede the previous cut, since those are out of order already.
+        """
         unfinished = {index for index, each in self._series.items() if each.unread or each.stalled_at_s}
         selected = self._list_unread_series([each for each in unread if each.series not in unfinished])
-        self._read_chunks(selected, math.ceil(record_limit / max(1, len(selected))))
+        chunk_count = math.ceil(record_limit / max(1, len(selected)))
+        keys = range(self._previous_end.merge_key + 1, end.merge_key + 1)
+        while selected:
+            self._read_chunks(selected, chunk_count)
+            selected = [each for each in selected if each.unread and each.times.get_last_key(0) in keys]
+            chunk_count *= 2
 
     def get_latest_position(self) -> MergePosition:
         last_keys = [each.times.get_last_key(0) for each in self._series.values() if each.chunks]
@@ -129,7 +138,7 @@ class EventTimeMerger:
 
     def take_records(self, end: MergePosition) -> tuple[list[Partition], SourceBatch] | None:
         """Remove the records up to end. Return them, and the partition of each of their ranges."""
-        taken = []
+        taken, self._previous_end = [], max(self._previous_end, end)
         for series in self._series.values():
             for chunk, count in list(series.count_records_until(end, self._source_index)):
                 if count == len(chunk.batch):

@@ -193,6 +193,8 @@ class EventTimeTracker:
         series, previous_delay_ms = self.series_times[partition.series], partition.arrival_delay_ms
         if self._merged_until_ms is None or not series.latest_time_ms or len(series.pending_keys):
             return
+        if partition.max_time_ms == NO_WATERMARK_MS:  # its discovery may have been late, and not its producer
+            return
         # Beyond this time, a watermark would have made one of the records late.
         deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
         if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:

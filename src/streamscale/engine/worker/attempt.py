@@ -104,8 +104,14 @@ class Attempt:
 
     def start_epoch(self, command: StartEpoch) -> None:
         old_plan, handovers = self.plan, {}
+        for index, reader in self.readers.items():
+            source = self._environment.graph.operators[index].name
+            if (names := command.new_partitions.get(source)) and names != self._partitions[source][-len(names) :]:
+                reader.add_partitions(names, old_plan.get_owned_key_groups(index), command.epoch)
+                self._partitions[source] += names
         if command.generation != old_plan.assignment.generation:
             assert self._next_generation is not None and self._next_generation.generation == command.generation
+            self._next_generation.plan_source_handovers(old_plan, self._partitions)
             self._activate_plan(self._next_generation.plan)
             handovers, self._next_generation = self._next_generation.handovers, None
             self.received_copies.clear()  # those of aborted rescales
@@ -129,11 +135,6 @@ class Attempt:
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
         self._epoch_started_at_s = now_s
-        for index, reader in self.readers.items():
-            source = self._environment.graph.operators[index].name
-            if names := command.new_partitions.get(source):
-                reader.add_partitions(names, old_plan.get_owned_key_groups(index), command.epoch)
-                self._partitions[source] += names
         for index, handover in handovers.items():
             if handover.moved:
                 self.tasks.add_task(SendHandoverTask(index, epoch, handover.moved))
@@ -158,9 +159,8 @@ class Attempt:
     def start_prefetch(self, command: Prefetch) -> None:
         if self._next_generation is None or self._next_generation.generation != command.generation:
             self.cancel_prefetch()
-            partition_counts = {source: len(names) for source, names in self._partitions.items()}
             self._next_generation = NextGeneration(
-                self._environment, self.plan, command, partition_counts, self.committed_epoch
+                self._environment, self.plan, command, self._partitions, self.committed_epoch
             )
         self._next_generation.start_round(command)
 

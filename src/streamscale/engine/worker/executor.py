@@ -95,8 +95,7 @@ class Executor:
     def propose_cut(self, task: ProposeCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
         start_reading(self._readers, task.epoch, index)
-        # Like new bases, new partitions wait for the end of a rescale.
-        content = encode_proposal(self._readers[index].propose_cut(waits_for_discovered=command.allow_new_bases))
+        content = encode_proposal(self._readers[index].propose_cut())
         for edge in task.epoch.plan.operators[index].proposal_edges:
             self._send_messages(edge.build_broadcast(command.attempt, command.epoch, content), task.epoch)
 

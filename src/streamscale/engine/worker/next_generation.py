@@ -3,7 +3,7 @@
 import math
 import random
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from streamscale.checkpoint.references import estimate_read_cost
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
-from streamscale.engine.protocol import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
+from streamscale.engine.protocol import COPY_PART_BYTES, PartitionNames, PeerCopy, Prefetch, Prefetched
 from streamscale.engine.state.values import split_by_size
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.failures import describe_failure
@@ -70,7 +70,7 @@ class NextGeneration:
         environment: WorkerEnvironment,
         current: WorkerPlan,
         command: Prefetch,
-        partition_counts: Mapping[str, int],
+        partitions: PartitionNames,
         committed_epoch: int,
     ) -> None:
         graph, addresses = environment.graph, current.addresses | dict(command.addresses)
@@ -84,15 +84,11 @@ class NextGeneration:
         for index in sorted(current.operators.keys() | self.plan.operators.keys()):
             spec = graph.operators[index]
             # An async operator's handover is empty. It delays the new owner's calls until the old owner's have ended.
-            is_async = isinstance(environment.job.vertices[index].implementation, AsyncMapOperator)
-            has_content = np.full(graph.key_group_count, spec.is_stateful or is_async)
-            # A source has something to hand over only in the key groups that hold a partition.
-            for partition_index in range(partition_counts.get(spec.name, 0)):
-                has_content[get_partition_key_group(partition_index, graph.key_group_count)] = True
-            if has_content.any():
-                self.handovers[index] = self._plan_handover(current, index, has_content)
+            if spec.is_stateful or isinstance(environment.job.vertices[index].implementation, AsyncMapOperator):
+                self.handovers[index] = self._plan_handover(current, index, np.ones(graph.key_group_count, bool))
             if spec.is_stateful and index not in environment.stores:
                 environment.open_store(index).restore(committed_epoch, current.get_owned_key_groups(index), [], True)
+        self.plan_source_handovers(current, partitions)
         self._stateful = {index: each for index, each in self.handovers.items() if graph.operators[index].is_stateful}
         self._receiving = {index: each for index, each in self._stateful.items() if each.old_owner_count}
         self._unanswered: Prefetch | None = None
@@ -106,6 +102,15 @@ class NextGeneration:
         duration_s = _CONNECT_TIME_PER_WORKER_S * node_worker_count
         self._links_opened = environment.open_links(self.plan.get_peer_addresses() | new_owners, duration_s)
         self._links_opened.add_done_callback(lambda _: environment.wake())
+
+    def plan_source_handovers(self, current: WorkerPlan, partitions: PartitionNames) -> None:
+        """A source hands over only the key groups that hold a partition. Call it again at the switch."""
+        graph = self._environment.graph
+        for index in current.operators.keys() | self.plan.operators.keys():
+            if names := partitions.get(graph.operators[index].name):
+                has_content = np.zeros(graph.key_group_count, bool)
+                has_content[[get_partition_key_group(each, len(has_content)) for each in range(len(names))]] = True
+                self.handovers[index] = self._plan_handover(current, index, has_content)
 
     def start_round(self, command: Prefetch) -> None:
         self._unanswered = command

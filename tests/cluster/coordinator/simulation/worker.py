@@ -157,7 +157,7 @@ class ModelWorker:
             self._assignment, self._prefetched = self._next_assignment, defaultdict(list)
             assert self._assignment and start.generation == self._assignment.generation
             self.bases.add_generation(self.attempt, self._assignment, self.addresses)
-        self._partitions = self._partitions + start.new_partitions.get("events", [])
+        self._partitions = list(dict.fromkeys(self._partitions + start.new_partitions.get("events", [])))
         self._subtask_slots[start.generation] = self._assignment.list_subtask_slots()
         is_member = self._slot in self._assignment.get_slots()
         owned = (self._list_owned("events"), self._list_owned("count")) if is_member else None
@@ -172,7 +172,9 @@ class ModelWorker:
         if owned is None:
             return True
         indexes = [index for index in owned[0] if index < len(partitions)]
-        if not all(self._cut_partition(start, index, int(partitions[index])) for index in indexes):
+        if not all(
+            self._cut_partition(start, index, int(partitions[index]), previous is not None) for index in indexes
+        ):
             return False
         added = [] if previous is None else [key_group for key_group in owned[1] if key_group not in previous]
         if len(data.cuts[key]) < len(partitions) or any((*key, each) not in data.handovers for each in added):
@@ -189,9 +191,10 @@ class ModelWorker:
         self._emit(protocol.Failed(self.attempt, data.error, is_persistent=True) if data.error else done)
         return True
 
-    def _cut_partition(self, start, index, partition):
+    def _cut_partition(self, start, index, partition, is_switch):
         cuts, previous_cuts = self._data.cuts[self.attempt, start.epoch], self._data.cuts[self.attempt, start.epoch - 1]
-        if start.epoch == self._restored_epoch + 1 or str(partition) in start.new_partitions.get("events", ()):
+        is_added = not is_switch and str(partition) in start.new_partitions.get("events", ())
+        if start.epoch == self._restored_epoch + 1 or is_added:
             offset = self._offsets[index]
         elif index in previous_cuts:
             offset = previous_cuts[index][1]
