@@ -5,7 +5,7 @@
 `bench` checks synthetic jobs against a sequential run that replays the engine's own cuts, and its faults come one at
 a time. That leaves out what users touch (file input, per-record state, timers, external sinks, `read`, manual
 rescales, upgrades) and every overlap of faults. `benchmarks/promise_check` was written from the design and the docs,
-by a model that had written none of the system. [Its page](../docs/promise-check.md) lists its checks.
+by a model that had written none of the system. [The method](promise-check-method.md) lists its checks.
 
 ## The oracle
 

@@ -1,8 +1,8 @@
 """Runs clusters under random faults, and checks what their clients recorded against the documented promises.
 
-sudo python -m benchmarks.promise_check --output /tmp/promises --runs 2 --faults-per-run 80
+sudo python -m benchmarks.promise_check --output /tmp/promises
 
-The runs are concurrent, and each needs about three cores. A run whose directory has a recording is only verified again.
+The runs are concurrent, and each needs 8 cores. A run whose directory has a recording is only verified again.
 """
 
 import argparse
@@ -66,7 +66,7 @@ def main():
     parser.add_argument("--faults-per-run", type=int, default=105, help="overlapping faults")
     parser.add_argument("--fault-interval-s", type=float, default=3, help="the mean time between them")
     parser.add_argument("--isolated-faults-per-run", type=int, default=7, help="further faults, about 15 s each")
-    parser.add_argument("--rate", type=int, default=1000, help="steady events/s; the peak is twice that")
+    parser.add_argument("--rate", type=int, default=500, help="steady events/s; the peak is twice that")
     parser.add_argument("--first-seed", type=int, default=0)
     arguments = parser.parse_args()
     extend_path()
