@@ -39,7 +39,7 @@ async def test_new_leader_gives_each_open_request_the_outcome_in_the_log(tmp_pat
 
 
 async def test_rescales_that_a_crashed_leader_did_not_save_are_restored_from_the_log(object_store):
-    archive, log = Archive(object_store, 0), ManifestLog.take_over(ShardObjects(object_store, "shard"))
+    archive, log = Archive(object_store, 0), take_over_log(ShardObjects(object_store, "shard"))
     rescales = [RescaleRecord(str(time_s), "live", "", 1, {}, {}, time_s, time_s, "completed") for time_s in range(5)]
     for rescale in rescales:
         commit_entry(log, [JobCommit("job", 1, rescale.started_at_s, rescale=rescale)])
