@@ -76,11 +76,12 @@ class FlinkReplay:
             for each in self._job.sources.values()
             if each.table.curve
         ]
+        first_change_index = (slot_counts != slot_counts[0]).argmax()
         return JobPrediction(
             job=table.name,
             slot_count=self._flink.slot_count,
             mean_slot_count=float(slot_counts.mean()),
-            peak_slot_count=int(slot_counts[(slot_counts != slot_counts[0]).argmax() :].max()),
+            peak_slot_count=math.ceil(slot_counts[first_change_index:].max(initial=slot_counts.mean())),
             saved_slot_count=self._flink.slot_count - float(slot_counts.mean()),
             saving=1 - float(slot_counts.mean()) / self._flink.slot_count,
             over_target_s_per_day=late_fraction * day_s,
