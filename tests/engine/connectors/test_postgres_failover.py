@@ -33,9 +33,13 @@ class PublishingJob:
         self.restart_workers()
 
     def restart_workers(self):
+        self.workers = [({"output": PostgresSink(self.dsn, "events")}, {}) for _ in range(WORKER_COUNT)]
+        self.start_attempt()
+
+    def start_attempt(self):
         self.publishers = [
-            Publisher("job", 512, {"output": PostgresSink(self.dsn, "events")}, self.store, Lineage("id"), mock.Mock())
-            for _ in range(WORKER_COUNT)
+            Publisher("job", 512, sinks, self.store, Lineage("id"), mock.Mock(), repetitions)
+            for sinks, repetitions in self.workers
         ]
 
     def commit_epoch(self):
@@ -47,6 +51,7 @@ class PublishingJob:
             publisher.add_part(outputs[-1])
             publisher.committed_epoch = self.epoch
         commit_entry(self.log, [JobCommit("job", 1, 0, checkpoint=Checkpoint(self.epoch, 1, 0, [], outputs=outputs))])
+        return outputs
 
     def publish_part(self, publisher):
         def publish_next():
@@ -100,6 +105,25 @@ def test_lost_rows_are_published_again_once_and_in_order(job, restarts_workers):
         job.restart_workers()
     job.run_epochs(2)
     assert (job.list_epochs(), job.dead_letters) == ([[*range(1, 28)]] * WORKER_COUNT, [])
+
+
+@pytest.mark.parametrize("rollback_count", [1, 2])
+def test_rollback_does_not_end_the_repetition_of_lost_rows(job, rollback_count):
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(5)
+    job.promote_replica()
+    outputs = job.commit_epoch()
+    for _ in range(rollback_count):
+        for publisher in job.publishers * 3:
+            publisher.publish_next()
+        job.start_attempt()
+        for publisher, output in zip(job.publishers, outputs, strict=True):
+            publisher.add_part(output)
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    assert job.list_epochs() == [[*range(1, 8)]] * WORKER_COUNT
+    assert not any(repetitions for _, repetitions in job.workers)
 
 
 def test_replica_without_any_output_gets_all_of_it(job):

@@ -34,7 +34,7 @@ def destination(request, tmp_path):
 
 
 def create_publisher(sink, lineage, request_checkpoint=None):
-    return Publisher("job", 1, {"output": sink}, None, lineage, request_checkpoint)
+    return Publisher("job", 1, {"output": sink}, None, lineage, request_checkpoint, {})
 
 
 def publish_ids(publisher, epoch, *ids):

@@ -86,6 +86,7 @@ class Attempt:
             environment.object_store,
             deploy.lineage,
             lambda: environment.emit(CheckpointRequest(deploy.attempt)),
+            environment.repetitions,
         )
         for part in deploy.unpublished:
             if part.info.sink not in sinks:

@@ -14,6 +14,7 @@ from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.progress import OperatorMarker
+from streamscale.engine.worker.publisher import Repetition
 from streamscale.engine.worker.setups import SetupRunner
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
@@ -39,6 +40,7 @@ class WorkerEnvironment:
     wake: Callable[[], None]
     # By operator index.
     stores: dict[int, StateStore] = field(default_factory=dict)
+    repetitions: dict[str, Repetition] = field(default_factory=dict)  # by sink
 
     def __post_init__(self) -> None:
         self.marker = OperatorMarker(self.state_directory)

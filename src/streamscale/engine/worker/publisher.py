@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -43,6 +44,13 @@ class _SearchFailedError(Exception):
     """It fails the attempt, so that a new worker verifies the destination again."""
 
 
+class Repetition(NamedTuple):
+    """Output that a sink has asked for again. The sink asks only once, so this outlives the attempt."""
+
+    error: SinkBehindError
+    last_epoch: int
+
+
 class Publisher:
     """One attempt's queue of output parts, in epoch order."""
 
@@ -54,7 +62,9 @@ class Publisher:
         store: ObjectStore,
         lineage: Lineage,
         request_checkpoint: Callable[[], None],
+        repetitions: dict[str, Repetition],
     ) -> None:
+        """repetitions has the worker's unfinished ones, by sink."""
         self.stall_reason = ""
         self._job_name = job_name
         self._key_group_count = key_group_count
@@ -65,6 +75,7 @@ class Publisher:
         self.committed_epoch = self.publish_epoch = 0
         self._verified_sinks: set[str] = set()
         self._parts: list[OutputRef] = []
+        self._repetitions = repetitions
         self._incidents: set[tuple[str, str]] = set()  # the sink and the ID of each SinkBehindError
         self._search: tuple[SinkBehindError, Future[RecentOutput]] | None = None  # for the parts to publish again
         # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
@@ -122,7 +133,12 @@ class Publisher:
             return None
         self.stall_reason, self._rejected_indexes = "", []
         epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
-        return None if self._parts and self._parts[0].info.epoch == epoch else epoch
+        if self._parts and self._parts[0].info.epoch == epoch:
+            return None
+        for sink, (cause, last_epoch) in list(self._repetitions.items()):
+            if last_epoch <= epoch and (sink, cause.incident_id) in self._incidents:
+                del self._repetitions[sink]
+        return epoch
 
     def _publish_oldest_part(self) -> bool:
         """Return False if dead letters must be committed first: a published part does not report them again."""
@@ -137,7 +153,10 @@ class Publisher:
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
+        unfinished = self._repetitions.get(part.sink)
         try:
+            if unfinished and (part.sink, unfinished.error.incident_id) not in self._incidents:
+                raise unfinished.error
             if len(indexes):
                 self._sinks[part.sink].publish(part)
         except RejectedRecordsError as error:
@@ -147,6 +166,9 @@ class Publisher:
             if (part.sink, error.incident_id) in self._incidents:
                 raise
             self._incidents.add((part.sink, error.incident_id))
+            earliest = unfinished.error if unfinished and unfinished.error.first_epoch < error.first_epoch else error
+            last_epoch = max(part.epoch, unfinished.last_epoch if unfinished else 0)
+            self._repetitions[part.sink] = Repetition(earliest, last_epoch)
             # A sink that rarely has output needs a long search, which must not look like a hung worker.
             executor, epochs = ThreadPoolExecutor(1, "output-search"), range(error.first_epoch, part.epoch + 1)
             self._search = error, executor.submit(find_output, self._store, part.job_name, part.sink, epochs)
