@@ -32,7 +32,8 @@ COST_HISTORY_LENGTH = 21
 # Processors differ by less than this, so a worker that has its core and is slower has costly keys.
 _MIN_PROCESSOR_SPEED = 0.5
 # One core's speed varies by 20% within a minute. Moving state for that costs more than it gains.
-_SOLE_WORKER_SAMPLE_COUNTS = range(15, 181)
+_SOLE_WORKER_SAMPLE_COUNTS = range(45, 181)
+_SOLE_WORKER_VARIATION = 1.2
 
 
 class _Interval(NamedTuple):
@@ -173,7 +174,7 @@ class WorkComparison:
                     and all(part.has_peers for part in parts)
                     and _get_core_fraction(parts) >= SLOW_NODE_SPEED
                 ):
-                    computing[node_id][:] = self._judge_sole_worker(node_id, computing[node_id])
+                    computing[node_id][:] = self._judge_sole_worker(node_id, computing[node_id], node_id not in speeds)
         return observations
 
     def normalize_metrics(
@@ -205,7 +206,7 @@ class WorkComparison:
                 operators[key] = msgspec.structs.replace(operators[key], max_busy_fraction=max_busy_fraction)
         return msgspec.structs.replace(metrics, operators=operators, load_factors=load_factors)
 
-    def _judge_sole_worker(self, node_id: str, values: list[float]) -> list[float]:
+    def _judge_sole_worker(self, node_id: str, values: list[float], is_normal: bool) -> list[float]:
         """Return the long-term speed twice, since one observation cannot move a speed away from 1.
 
         Costly keys look like a slow core here. A smaller share relieves both, but the node must not be replaced.
@@ -217,7 +218,10 @@ class WorkComparison:
             history.extend(values)
         if len(history) not in _SOLE_WORKER_SAMPLE_COUNTS:
             return values
-        return 2 * [max(len(history) / sum([1 / speed for speed in history]), SLOW_NODE_SPEED)]
+        speed = len(history) / sum([1 / each for each in history])
+        if is_normal and 1 / _SOLE_WORKER_VARIATION < speed < _SOLE_WORKER_VARIATION:
+            return values
+        return 2 * [max(speed, SLOW_NODE_SPEED)]
 
     def _observe_throttling(self, node_id: str, parts: list[_Comparison]) -> float | None:
         """Return the fraction of its time that a saturated worker has a core, if low. No costly key causes that."""
