@@ -118,11 +118,18 @@ class _Search:
         for name, slots in placement.items() if surplus else ():
             for slot in set(slots):
                 node_groups[slot.node_id][name] += 1
-        nodes = set()
-        for node in reversed(self._own_nodes):
-            if surplus and not node.is_in_use and node_groups[node.node_id] <= surplus:
-                nodes.add(node)
-                surplus -= node_groups[node.node_id]
+        initial, nodes = surplus.copy(), set[LedgerNode]()
+
+        def get_remaining_fraction(node: LedgerNode) -> float:
+            """A group whose surplus is used up keeps all of its nodes, so the groups are used up evenly."""
+            return min(
+                (surplus[name] - count) / (initial[name] or 1) for name, count in node_groups[node.node_id].items()
+            )
+
+        others = [node for node in reversed(self._own_nodes) if surplus and not node.is_in_use]
+        while others := [node for node in others if node not in nodes and get_remaining_fraction(node) >= 0]:
+            nodes.add(node := max(others, key=get_remaining_fraction))
+            surplus -= node_groups[node.node_id]
         return nodes
 
     def _iterate_nodes(self) -> Iterator[LedgerNode]:
