@@ -27,7 +27,8 @@ class Fleet:
             groups = {"events": GroupDecision(slots, slots, slots, slots, slots, 0, 0, 1)}
             decision = Decision(0, "hold", "", groups, headroom=Headroom(1), spike=spikes.get(name))
             view = SimpleNamespace(settings=self.job_settings)
-            jobs[name] = SimpleNamespace(decision=decision, spike=decision.spike, demand_slots=slots, view=view)
+            jobs[name] = SimpleNamespace(decision=decision, view=view)
+            self.pool.record_decision(name, decision)
         for _ in range(duration_s // 30):
             self.time_s += 30
             self.pool.update_target(jobs, self.settings, self.time_s)

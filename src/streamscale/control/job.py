@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
-from streamscale.autoscaler.decision import MIN_HEADROOM, Decision, Environment, Parallelism, Spike
+from streamscale.autoscaler.decision import MIN_HEADROOM, Decision, Environment, Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.backoff import compute_backoff_s
@@ -41,10 +41,6 @@ class ManagedJob:
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.work = WorkComparison(view.graph)
         self.decision: Decision | None = None
-        # Copies from decision, since every cycle reads them for all jobs.
-        self.is_urgent = False
-        self.spike: Spike | None = None
-        self.demand_slots = 0.0  # the load at the target utilization
         # False once the job has changed since decision was made.
         self.is_decision_current = False
         self._disk_bytes = environment.disk_per_node_bytes
@@ -107,6 +103,10 @@ class ManagedJob:
     def is_scale_up_delayed(self) -> bool:
         """Whether a group has saturated during a move in flight that does not add subtasks."""
         return self._may_delay_scale_up and self.min_peak_load > self.saturation_limit
+
+    @property
+    def is_urgent(self) -> bool:
+        return self.decision is not None and self.decision.is_urgent
 
     @property
     def lacks_metrics(self) -> bool:
@@ -203,7 +203,7 @@ class ManagedJob:
             self.autoscaler.observe_metrics(metrics, parallelism)
         slot_limit = cluster.max_nodes * cluster.node_capacity.slot_count
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
-        self.is_decision_current, self.is_urgent, self.spike = True, decision.is_urgent, decision.spike
+        self.is_decision_current = True
         self._update_limits()
         if self.view.settings.paused or not self.is_measured:
             self._held_until_s, self._held_demand = now_s + cluster.timing.reservation_hold_s, self.demand
@@ -248,7 +248,6 @@ class ManagedJob:
         """A group reserves at most a slot per subtask, so the slots of a job that cannot grow exceed its target."""
         headroom, groups = self.autoscaler.get_headroom(), self.decision.groups.values() if self.decision else ()
         load_slots = sum([each.load_slots for each in groups])
-        self.demand_slots = load_slots / headroom.target_utilization
         utilization = load_slots / (sum([each.reserved_slots for each in groups]) or 1.0)
         self._utilization = max(headroom.target_utilization, utilization)
         # The reserved fractions of a worker or node above which the job falls behind, and moves are considered.

@@ -100,7 +100,7 @@ class ControlLoop:
         self._planned_growth_slots.pop(name, None)
         self._recorded_outcomes.pop(name, None)
         self._overloads.remove_job(name)
-        self.provisioner.spare_pool.remove_job(name)
+        self.provisioner.remove_job(name)
         self._ledger.set_footprints(name, {})
         for names in (self._changed_jobs, self._jobs_on_unknown_nodes, self._resizing_jobs, self._pending_jobs):
             names.discard(name)
@@ -115,6 +115,8 @@ class ControlLoop:
                 metrics = self._normalize_metrics(job, metrics, now_s)
             if job.make_decision(metrics, now_s, self.settings):
                 self._changed_jobs.add(name)
+            if job.decision:
+                self.provisioner.record_decision(name, job.decision)
             self._planned_growth_slots[name] = get_total_slots(job.get_planned_demand()) - get_total_slots(job.demand)
             if needs_resizing(job):
                 self._resizing_jobs.add(name)

@@ -1,5 +1,8 @@
 """The capacity that lets a job on few nodes catch up after losing one, before a replacement has started."""
 
+from collections.abc import Mapping
+from operator import itemgetter
+
 from streamscale.control.cycle import Cycle
 from streamscale.control.job import ManagedJob
 from streamscale.graph.assignment import Placement, get_node_ids
@@ -25,9 +28,9 @@ def count_loss_tolerant_slots(cycle: Cycle, job: ManagedJob, demand: JobDemand) 
     return min(tolerant_slots, _count_unpacked_slots(demand))
 
 
-def needs_spare_node(cycle: Cycle) -> bool:
+def needs_spare_node(cycle: Cycle, demand_slots: Mapping[str, float]) -> bool:
     """Return whether the largest job is packed onto fewer nodes than would tolerate a loss."""
-    job = max(cycle.jobs.values(), key=lambda job: job.demand_slots, default=None)
+    job = cycle.jobs.get(max(demand_slots.items(), key=itemgetter(1), default=("", 0.0))[0])
     if job is None or not job.is_measured or job.view.settings.policy == "static":
         return False
     pending = cycle.pending.get(job.view.name)

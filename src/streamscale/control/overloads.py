@@ -130,16 +130,16 @@ def _relieve_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob], horizo
 def _iterate_evictions(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> Iterator[Move]:
     """Yield moves of jobs for as long as the earlier ones leave node overloaded."""
     reason = f"Node {node.node_id} has {node.total.final_slots:.2f} of {node.capacity.slot_count} slots reserved."
-
-    def get_order(job: ManagedJob) -> tuple[bool, bool, float]:
-        """Prefer a job that runs only on this node, and that leaves it as far below its slots as it is above."""
-        mismatch = node.footprints[job.view.name].final_slots / (-2 * node.final_free_slots)
-        is_distributed = len(cycle.ledger.get_footprints(job.view.name)) > 1
-        return job.view.restarts_to_rescale or job.awaits_scale_up, is_distributed, abs(math.log(mismatch))
-
-    while jobs and node.final_free_slots < 0:
-        job = min(jobs, key=get_order)
-        jobs.remove(job)
+    ranks = {
+        job: (job.view.restarts_to_rescale or job.awaits_scale_up, len(cycle.ledger.get_footprints(job.view.name)) > 1)
+        for job in jobs
+    }
+    sizes = {job: math.log(node.footprints[job.view.name].final_slots) for job in jobs}
+    while ranks and node.final_free_slots < 0:
+        # Prefer a job that runs only on this node, and that leaves it as far below its slots as it is above.
+        size = math.log(-2 * node.final_free_slots)
+        job = min(ranks, key=lambda job: (ranks[job], abs(sizes[job] - size)))
+        del ranks[job]
         if job.fits_one_slot:
             yield Move(job, "overload", reason, job.get_planned_demand(), {node.node_id}, max_load=1.0)
         else:

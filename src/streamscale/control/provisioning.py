@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 import msgspec
 
-from streamscale.autoscaler.decision import Hold
+from streamscale.autoscaler.decision import Decision, Hold
 from streamscale.control.actions import CyclePlan
 from streamscale.control.cycle import Cycle
 from streamscale.control.node_loss import needs_spare_node
@@ -42,6 +42,16 @@ class Provisioner:
         self._retained_until_s: dict[str, float] = {}  # by node ID
         self._waiting_jobs: dict[str, list[str]] = {}  # by node ID: the urgent jobs when the node was last needed
         self._known_node_ids: set[str] = set()
+        self._urgent_jobs: set[str] = set()
+
+    def record_decision(self, name: str, decision: Decision) -> None:
+        """Call it for every decision, so that a cycle does not have to visit every job."""
+        self.spare_pool.record_decision(name, decision)
+        (self._urgent_jobs.add if decision.is_urgent else self._urgent_jobs.discard)(name)
+
+    def remove_job(self, name: str) -> None:
+        self.spare_pool.remove_job(name)
+        self._urgent_jobs.discard(name)
 
     def retain_node(self, node_id: str, settings: ClusterSettings, needed_at_s: float) -> None:
         """Keep an empty node for a while, so that a decision that briefly lapses does not restart it."""
@@ -55,10 +65,12 @@ class Provisioner:
         spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready
         for node in nodes.values():
             spare_slots[node.is_ready] += node.spare_slots if node.footprints or not node.is_hypothetical else 0
-        has_spare_node = needs_spare_node(cycle)
+        has_spare_node = needs_spare_node(cycle, pool.demand_slots)
         request_count = cycle.estimate_deferred_node_count()
         needed_node_ids, new_node_count = cycle.release_pending_moves()
-        postponed_count = self._request_limiter.count_postponed_nodes(cycle.jobs, settings, now_s)
+        names = [*self._urgent_jobs, *self._request_limiter.list_growing_jobs()]
+        growing_jobs = {name: cycle.jobs[name] for name in names if name in cycle.jobs}
+        postponed_count = self._request_limiter.count_postponed_nodes(growing_jobs, settings, now_s)
         self._retain_needed_nodes(cycle, needed_node_ids)
         pool.update_target(cycle.jobs, settings, now_s, has_spare_node)
 

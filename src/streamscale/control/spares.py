@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from streamscale.autoscaler.decision import Hold
+from streamscale.autoscaler.decision import Decision, Hold, Spike
 from streamscale.autoscaler.spares import SpareSizer, uses_spare_slots
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import ClusterSettings
@@ -14,16 +14,26 @@ class SparePool:
         self.reason = ""
         self.holds: list[Hold] = []
         self.sizer = SpareSizer()  # a new controller continues from that of its predecessor
+        self.demand_slots: dict[str, float] = {}  # by job: its load at its target utilization
+        self._spikes: dict[str, Spike] = {}  # by job, which requests its slots itself
+
+    def record_decision(self, name: str, decision: Decision) -> None:
+        load_slots = sum([group.load_slots for group in decision.groups.values()])
+        self.demand_slots[name] = load_slots / decision.headroom.target_utilization
+        self._spikes.pop(name, None)
+        if decision.spike:
+            self._spikes[name] = decision.spike
 
     def remove_job(self, name: str) -> None:
+        self.demand_slots.pop(name, None)
+        self._spikes.pop(name, None)
         self.sizer = self.sizer.remove_job(name)
 
     def update_target(
         self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float, needs_spare_node: bool = False
     ) -> None:
         """Call it in every planning cycle."""
-        demand_slots = sum([job.demand_slots for job in jobs.values()])
-        spikes = {name: job.spike for name, job in jobs.items() if job.spike}  # they request their slots themselves
+        demand_slots, spikes = sum(self.demand_slots.values()), dict(self._spikes)
         startup_s, timing = settings.node_startup_s, settings.policy_timing
         self.sizer = self.sizer.add_demand(now_s, demand_slots, spikes, startup_s, timing)
         reserved_slots = {}

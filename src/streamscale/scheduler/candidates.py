@@ -21,6 +21,7 @@ from streamscale.scheduler.demand import (
 )
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.levelling import SMALL_STATE_BYTES, LevellingOptions, level_job
+from streamscale.scheduler.objective import get_moved_bytes
 from streamscale.scheduler.placement import NodeFilter, place_job
 from streamscale.scheduler.shares import LOAD_TOLERANCE
 
@@ -87,7 +88,7 @@ class _Search:
         tried: list[list[LedgerNode]] = []
         required_slots = self._total_slots / min(1.0, options.max_load) - LOAD_TOLERANCE * min(self._total_slots, 10)
         added_slots, added_count = max(required_slots, options.min_slots) - self._sum_capacity(nodes), 0
-        shortfalls = []
+        shortfalls, last = [], None
         for trial in itertools.count():
             nodes = self._extend_nodes(nodes, others, added_slots, added_count)
             if nodes in tried:  # the cluster is full
@@ -95,15 +96,14 @@ class _Search:
                 break
             added_slots, added_count = 0.0, 2**trial
             for candidate in self._level_on_nodes(nodes, tried):
-                yield candidate
+                yield (last := candidate)
                 added_slots = self._sum_missing_slots(candidate)
                 shortfalls.append(round(candidate.peak_load + added_slots, 3))
                 is_stuck = shortfalls[-3:].count(shortfalls[-1]) == 3
                 added_count = 2 ** max(0, trial - 2) if added_slots and not is_stuck else 0
             if not 0 < added_count <= 2 * sum(group.parallelism for group in self._demand.values()):
                 break
-        has_state = sum(group.state_bytes for group in self._demand.values()) > SMALL_STATE_BYTES
-        if has_state and self._current.placement and len(nodes) * LOAD_TOLERANCE < 1:
+        if last and len(nodes) * LOAD_TOLERANCE < 1 and self._loads_running_worker(last.weighted):
             # The idle workers of one more node load state sooner than running ones.
             yield from self._level_on_nodes(self._extend_nodes(nodes, others, 0.0, 1), tried)
         for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes):
@@ -187,6 +187,11 @@ class _Search:
                 worker_count -= node.capacity.slot_count
                 state_bytes -= max(0, node.free_bytes)
         return list(extended)
+
+    def _loads_running_worker(self, target: WeightedPlacement) -> bool:
+        received_bytes, _ = get_moved_bytes(self._current, target, self._demand)
+        running_slots = set[Slot]().union(*self._current.placement.values())
+        return any(size > SMALL_STATE_BYTES and slot in running_slots for slot, size in received_bytes.items())
 
     def _sum_missing_slots(self, candidate: Candidate) -> float:
         """Return the load above the workers' slots, plus that of the subtasks that have no worker of their own."""

@@ -87,6 +87,11 @@ def get_worker_slots(
         # Only more subtasks help a group that needs more than a slot for each.
         group_slots = min(demand[name].reserved_slots, max(len(slots), demand[name].parallelism))
         shares = get_slot_shares(slots, weighted.shares.get(name))
+        if not speeds and name not in weighted.shares:
+            subtask_slots = min(max_subtask_slots, group_slots / max(1, len(shares)))
+            for slot in shares:
+                reserved[slot] += subtask_slots
+            continue
         for slot, share in shares.items():
             fraction = share + FIXED_LOAD_FRACTION * (1 / len(shares) - share)
             reserved[slot] += min(max_subtask_slots, group_slots * fraction / speeds.get(slot.node_id, 1.0))
@@ -124,6 +129,11 @@ def get_footprints(
     current: WeightedPlacement, target: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}
 ) -> dict[str, Footprint]:
     """Return a job's footprint by node ID. target is current unless a rescale is in flight."""
+    if target is current and len(slots := set[Slot]().union(*current.placement.values())) == 1:  # most jobs of a fleet
+        speed = speeds.get(node_id := slots.pop().node_id, 1.0)
+        total_slots = sum([min(1.0, min(group.reserved_slots, group.parallelism) / speed) for group in demand.values()])
+        total_bytes = sum([group.state_bytes for group in demand.values()])
+        return {node_id: Footprint(total_slots, total_bytes, 1, total_slots, 1)}
     footprints: dict[str, Footprint] = defaultdict(Footprint)
     target_workers = get_worker_slots(target, demand, speeds)
     current_workers = target_workers if target is current else get_worker_slots(current, demand, speeds)
