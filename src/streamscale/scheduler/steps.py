@@ -8,7 +8,7 @@ from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective
 
 # No other rescale can start during a step, and its workers add no capacity until it ends.
 MAX_STEP_S = 15.0
-# Dividing shorter steps too cost the largest job 0.3% of its node time (journal/large-state.md).
+# Each step adds a switch, and small shares distort the policy's estimates, so shorter moves stay whole.
 _MIN_DIVIDED_STEP_S = 90.0
 
 
