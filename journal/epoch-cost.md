@@ -51,7 +51,7 @@ All on the chain, at a utilization of 0.85 to 0.92.
 | Epochs of 0.05 s | 0.2 to 0.25 s | 10 to 15% of the throughput. A backlog of 4 s never drained | Rejected, also for a catch-up alone, where capacity matters most |
 | A checkpoint every 0.25 s, always | Median freshness 1.59 s instead of 1.95 s. After a backlog of 4 s, 0.7 s over the target instead of 2.1 s | 3.3 times the commits, and 2% of the busiest core | Rejected |
 | The same, only while it decides whether output is late | 1.0 and 1.2 s over the target | 10 more commits in all | Kept |
-| Epochs of 0.2 s under a backlog that would last over a minute | 19,400 records/s instead of 18,400 (two runs each) | 2 s in flight instead of 1 s, which a switch waits for | Kept |
+| Epochs of 0.2 s under a backlog that hardly drains | 19,400 records/s instead of 18,400 (two runs each) | 2 s in flight instead of 1 s, which a switch waits for | Kept |
 
 The first two rows were found by accident. The job had two stable modes. In one, a worker that was 10% idle still had 12 epochs in flight,
 because a small measuring epoch left a backlog, early epochs read it in a burst, and the queue that they caused lowered the limit again.
@@ -61,3 +61,21 @@ Wide jobs had epochs of 0.2 s, and now have 0.1 s like the others. That halves t
 the fixed cost above).
 
 Fewer epochs in flight were not pursued. While the busiest worker is never idle, a record waits equally long in the source and in a queue.
+
+## A lost node at a utilization of 0.9
+
+`deep-faults-busy` allows 8 s over the target and 2,650 node seconds.
+
+| Version and machine | Seconds over the target | Node seconds |
+| --- | --- | --- |
+| `af9fc87`, 32 cores, pinned | 10.5; 71.5; 47.2 | 2,297; 2,287; 2,511 |
+| `a3ebb7f`, 8 cores, with operators that wait instead of computing | 2.5; 16.0; 5.5 | 2,404; 2,447; 2,441 |
+
+In the first row, the third run waited 295 s for the host's CPUs. In the second run, a loss left 6 nodes at 0.97 until others had started,
+which no pacing can repair. The first was just over the target for 28 s, apparently with the regular interval.
+
+Three changes lie between the rows, and were not measured alone. A job on so few nodes holds a spare. The checkpoint interval follows the
+median cost of a checkpoint and the latest commit's lag, since one compaction or switch could restore the regular interval for many seconds.
+Long epochs begin only 10 s after the last move, and end once the backlog would be gone in 30 s.
+
+What remains is the restore. An attempt's first epoch took 0.6 to 4.4 s, and at the measured catch-up of 0.2 s per second each second costs five.
