@@ -12,7 +12,9 @@ from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors import PostgresSink
+from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_batch
+from streamscale.engine.sink_repair import get_rewind_variable
 from streamscale.engine.worker.publisher import Publisher
 from tests.checkpoint.logs import SHARD, commit_entry
 from tests.support.manifest_log import take_over_log
@@ -124,6 +126,19 @@ def test_rollback_does_not_end_the_repetition_of_lost_rows(job, rollback_count):
         job.publish_part(publisher)
     assert job.list_epochs() == [[*range(1, 8)]] * WORKER_COUNT
     assert not any(repetitions for _, repetitions in job.workers)
+
+
+def test_rewind_that_the_replica_lacks_is_repeated(job, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "abandoned"})
+    job.run_epochs(1)
+    run_sql(job.dsn, "INSERT INTO streamscale_cursors VALUES ('id/abandoned', 'job', 'output', 0, 100)")
+    job.create_replica()
+    job.restart_workers()
+    job.run_epochs(4)
+    job.promote_replica()
+    job.run_epochs(1)
+    assert job.list_epochs() == [[*range(1, 7)]] * WORKER_COUNT
+    assert run_sql(job.dsn, "SELECT epoch FROM streamscale_cursors WHERE cluster_id = 'id/abandoned'") == [(0,)]
 
 
 def test_replica_without_any_output_gets_all_of_it(job):

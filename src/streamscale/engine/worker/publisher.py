@@ -150,13 +150,14 @@ class Publisher:
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
             self._verified_sinks.add(part.sink)
+        repetition = self._repetitions.get(part.sink)
+        if repetition and (part.sink, repetition.error.incident_id) not in self._incidents:
+            self._start_search(part, repetition.error)
+            return self._publish_oldest_part()
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
-        unfinished = self._repetitions.get(part.sink)
         try:
-            if unfinished and (part.sink, unfinished.error.incident_id) not in self._incidents:
-                raise unfinished.error
             if len(indexes):
                 self._sinks[part.sink].publish(part)
         except RejectedRecordsError as error:
@@ -165,16 +166,21 @@ class Publisher:
         except SinkBehindError as error:
             if (part.sink, error.incident_id) in self._incidents:
                 raise
-            self._incidents.add((part.sink, error.incident_id))
-            earliest = unfinished.error if unfinished and unfinished.error.first_epoch < error.first_epoch else error
-            last_epoch = max(part.epoch, unfinished.last_epoch if unfinished else 0)
-            self._repetitions[part.sink] = Repetition(earliest, last_epoch)
-            # A sink that rarely has output needs a long search, which must not look like a hung worker.
-            executor, epochs = ThreadPoolExecutor(1, "output-search"), range(error.first_epoch, part.epoch + 1)
-            self._search = error, executor.submit(find_output, self._store, part.job_name, part.sink, epochs)
-            executor.shutdown(wait=False)
+            previous = self._repetitions.get(part.sink, Repetition(error, 0))
+            merged = SinkBehindError(min(error.first_epoch, previous.error.first_epoch), error.incident_id)
+            self._repetitions[part.sink] = Repetition(merged, max(part.epoch, previous.last_epoch))
+            self._verified_sinks.remove(part.sink)  # It may also have lost a rewind.
             return self._publish_oldest_part()
         return True
+
+    def _start_search(self, part: OutputPart, error: SinkBehindError) -> None:
+        rewound_epoch = max(self._sinks[part.sink].list_cursors(part).values(), default=error.first_epoch)
+        error = SinkBehindError(min(error.first_epoch, rewound_epoch), error.incident_id)
+        self._incidents.add((part.sink, error.incident_id))
+        # A sink that rarely has output needs a long search, which must not look like a hung worker.
+        executor, epochs = ThreadPoolExecutor(1, "output-search"), range(error.first_epoch, part.epoch + 1)
+        self._search = error, executor.submit(find_output, self._store, part.job_name, part.sink, epochs)
+        executor.shutdown(wait=False)
 
     def _queue_repeated_parts(self, error: SinkBehindError, search: Future[RecentOutput]) -> None:
         if not wait([search], _SEARCH_WAIT_S).done:
