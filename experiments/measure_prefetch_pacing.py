@@ -14,12 +14,10 @@ EPOCH_S = 0.25
 
 def measure_lag(utilization, is_paced, descriptor):
     background = BackgroundIo(SimpleNamespace(read_thread_count=4), lambda: None)
-    if is_paced:
-        background.create_read_limiter(4)
 
     def download_part():
         consume_cpu(PART_CPU_S)
-        background.pace_copies(descriptor, PART_BYTES, 0.0, is_download=True)
+        background.pace_copies(descriptor, PART_BYTES, 0.0, download_cpu_s=0.0 if is_paced else None)
 
     start_s = due_s = time.monotonic()
     downloads, max_lag_s = [background.submit_download(download_part) for _ in range(PART_COUNT)], 0.0
