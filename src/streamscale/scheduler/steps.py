@@ -4,7 +4,8 @@ import itertools
 
 from streamscale.graph.assignment import get_slot_shares
 from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, divide_among_subtasks
-from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective
+from streamscale.scheduler.levelling import SMALL_STATE_BYTES
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, get_moved_bytes
 
 # No other rescale can start during a step, and its workers add no capacity until it ends.
 MAX_STEP_S = 15.0
@@ -74,8 +75,13 @@ def _divide_step(
 
 
 def _is_worth_halving(objective: Objective, current: WeightedPlacement, target: WeightedPlacement) -> bool:
-    """Return whether half of the transfer takes longer than the overhead of another rescale."""
-    return objective.estimate_move_s(current, target) > 3 * RESCALE_OVERHEAD_S
+    """Return whether half of the transfer takes longer than the overhead of another rescale.
+
+    The rescales of a wide job with small state are slow for other reasons, which transfer_slowdown also counts.
+    """
+    received_bytes, _ = get_moved_bytes(current, target, objective.demand)
+    is_large = max(received_bytes.values(), default=0.0) > SMALL_STATE_BYTES
+    return is_large and objective.estimate_move_s(current, target) > 3 * RESCALE_OVERHEAD_S
 
 
 def _reduce_new_shares(

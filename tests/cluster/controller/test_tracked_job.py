@@ -145,3 +145,11 @@ def test_job_that_drops_a_large_share_as_late_is_unhealthy():
     status = job.build_status(0, "", 1)
     assert (status.condition, status.late_record_share) == ("unhealthy", 0.3)
     assert status.reason.startswith("Window 'count' dropped 30% of its recent records as late.")
+
+
+def test_growing_lag_window_does_not_outdate_a_move_that_is_being_planned():
+    job, rescale = TrackedJob(RECORD, 1, 0), RescaleRecord("id", "live", "", 1, {}, {}, 0, 0, "completed")
+    assert receive_summary(job, 1, last_rescale=rescale)
+    assert not receive_summary(job, 2, last_rescale=replace(rescale, lag_window_s=1.0))
+    assert job.summary.last_rescale.lag_window_s == 1.0
+    assert receive_summary(job, 3, last_rescale=replace(rescale, rescale_id="next", outcome="refused"))

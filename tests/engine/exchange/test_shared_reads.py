@@ -73,7 +73,8 @@ async def test_other_segments_of_the_bundle_come_from_the_store(store, tmp_path)
 async def test_failed_or_silent_server_is_bypassed(store, tmp_path, monkeypatch, on_request):
     monkeypatch.setattr(shared_reads, "_REPLY_TIMEOUT_S", 0.2)
     networks, readers = await start_workers(store, tmp_path)
-    networks[0].on_request = on_request
+    for network in networks:
+        network.on_request = on_request
     await verify_reads(readers)
 
 

@@ -155,6 +155,8 @@ class AutoscalingDriver:
         managed = self.loop.jobs.get(job.name)
         if not (managed and managed.is_measured and managed.view.is_running and not managed.view.pending_placement):
             return False
+        if job.summary and job.summary.last_rescale not in (None, job.recorded_rescale):
+            return False
         return job.name not in self._table.changed_names and job.get_cached_status(now_s) is not None
 
     def _update_view(self, job: TrackedJob, now_s: float) -> None:

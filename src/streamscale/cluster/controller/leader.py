@@ -31,7 +31,7 @@ from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.credentials import Credentials
 
 TICK_INTERVAL_S = 0.1
-# Planning pauses for this multiple of its own duration, which bounds its share of the process.
+# Planning pauses for this multiple of its own duration, which leaves time for the evaluation of many jobs.
 PLANNING_PAUSE_FACTOR = 4.0
 MAX_PLANNING_PAUSE_S = 3.0
 # The pause is extended up to this multiple while no job has changed or waits for a placement.
@@ -124,7 +124,8 @@ class Leader:
                 duration_s = time.monotonic() - started_s
             if duration_s > SLOW_CYCLE_S:
                 logger.warning("slow planning cycle", duration_s=duration_s)
-            await asyncio.sleep(min(max(TICK_INTERVAL_S, duration_s * PLANNING_PAUSE_FACTOR), MAX_PLANNING_PAUSE_S))
+            pause_s = min(duration_s * PLANNING_PAUSE_FACTOR, duration_s + len(self.table.jobs) / EVALUATIONS_PER_S)
+            await asyncio.sleep(min(max(TICK_INTERVAL_S, pause_s), MAX_PLANNING_PAUSE_S))
             due_s = started_s + min(duration_s * IDLE_PLANNING_PAUSE_FACTOR, MAX_IDLE_PLANNING_PAUSE_S)
             while (remaining_s := due_s - time.monotonic()) > 0 and not self.driver.has_pending_changes():
                 await asyncio.sleep(min(remaining_s, TICK_INTERVAL_S))

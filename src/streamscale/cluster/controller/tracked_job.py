@@ -294,11 +294,12 @@ class TrackedJob:
 
 
 def _get_control_fields(summary: JobSummary) -> tuple[object, ...]:
+    """A change of these discards the move being planned. A rescale's lag_window_s grows while the job is behind."""
     return (
         summary.state,
         summary.generation,
         bool(summary.placement),
         summary.lost_nodes,
         summary.failed_nodes,
-        summary.last_rescale,
+        summary.last_rescale and (summary.last_rescale.rescale_id, summary.last_rescale.outcome),
     )

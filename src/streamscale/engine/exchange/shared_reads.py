@@ -1,10 +1,11 @@
 """Lets the workers that divide a lost subtask read each of its small segments from the checkpoint store only once.
 
-The first subtask that owns a part of a segment downloads it and serves the others. See journal/wide-outage.md.
+One subtask that owns a part of a segment downloads it and serves the others. See journal/wide-outage.md.
 """
 
 import asyncio
 import itertools
+import zlib
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -144,6 +145,8 @@ class SharedSegmentReader:
 
 
 def _select_server(segment: SegmentRef, assignment: Assignment, group: str) -> Slot | None:
-    """Return None if the segment has few owners."""
+    """Return None if the segment has few owners. Rendezvous hashing spreads the servers over the nodes."""
     owners = set(assignment.get_owners(group)[segment.info.get_key_groups()].tolist())
-    return assignment.placement[group][int(min(owners))] if len(owners) >= _MIN_OWNER_COUNT else None
+    if len(owners) < _MIN_OWNER_COUNT:
+        return None
+    return assignment.placement[group][int(min(owners, key=lambda owner: zlib.crc32(f"{owner}/{group}".encode())))]
