@@ -52,7 +52,7 @@ def allow_node_connections(dsn):
 
 
 @contextmanager
-def start_deployment(directory, seed):
+def start_deployment(directory):
     create_network()
     for name in ("minio", "output", "backup"):
         mount_disk(directory / name)
@@ -74,7 +74,6 @@ def start_deployment(directory, seed):
             controller_count=2,
             coordinator_count=3,
             time_scale=600,
-            seed=seed,
         )
         cluster = stack.enter_context(RoutedCluster(directory / "cluster", options))
         yield Deployment(cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output")

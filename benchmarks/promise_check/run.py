@@ -50,7 +50,7 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
         recording.steady_periods.append((start_s, time.time()))
         time.sleep(FRESHNESS_TARGET_S)  # so that the next fault delays no output of this period
 
-    with start_deployment(directory, seed) as deployment:
+    with start_deployment(directory) as deployment:
         cluster, observer = deployment.cluster, Observer(deployment, recording)
         producer = Producer(deployment.input_directory, recording, seed)
         administrator = Administrator(deployment, recording, seed)
