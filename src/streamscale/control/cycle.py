@@ -90,6 +90,16 @@ class Cycle:
         waited_s = max(0.0, self.now_s - job.pending_since_s)
         return max(0.0, abs(self.settings.node_startup_s - waited_s) - RESCALE_OVERHEAD_S)
 
+    def sum_available_slots(self, job: ManagedJob, may_wait: bool) -> float:
+        """Return the capacity that other jobs leave on the ready nodes or, with may_wait, on max_nodes nodes."""
+        new_node_count = max(0, self.settings.max_nodes - len(self.ledger.nodes)) * may_wait
+        slots = float(new_node_count * self.settings.node_capacity.slot_count)
+        for node in self.ledger.nodes.values():
+            if (node.is_ready or may_wait) and not node.is_cordoned:
+                own = node.footprints.get(job.view.name)
+                slots += max(0.0, node.final_free_slots + (own.final_slots if own else 0.0)) * node.speed
+        return slots
+
     def list_jobs(self, node: LedgerNode) -> list[ManagedJob]:
         return [self.jobs[name] for name in node.footprints]
 

@@ -24,7 +24,8 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     resize_demand,
 )
-from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective
+from streamscale.scheduler.levelling import SMALL_STATE_BYTES
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, get_moved_bytes
 
 # Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
 SMALL_JOB_SLOTS = 0.2
@@ -176,6 +177,8 @@ class ManagedJob:
         if current:
             objective, weighted = self.build_objective(action.demand), WeightedPlacement(target, action.shares)
             self._expected_transfer_s = objective.estimate_move_s(self.current, weighted) - RESCALE_OVERHEAD_S
+            if max(get_moved_bytes(self.current, weighted, action.demand)[0].values(), default=0) < SMALL_STATE_BYTES:
+                self._expected_transfer_s = 0.0  # a wide job's rescale is slow even without state
             self.later_steps, self.has_lost_node = action.later_steps, False
             self._earlier_steps_s *= action.cause == "step"
             self.view = msgspec.structs.replace(self.view, pending_placement=target, pending_shares=action.shares)

@@ -44,11 +44,12 @@ def reconcile_moves(
 
 
 def has_placement(cycle: Cycle, move: Move, may_wait: bool) -> bool:
-    cycle.ledger.set_footprints(move.job.view.name, {})
+    footprints = cycle.ledger.get_footprints(name := move.job.view.name)
+    cycle.ledger.set_footprints(name, {})
     try:
         return bool(_list_move_candidates(cycle, move, may_wait))
     finally:
-        cycle.update_footprints(move.job.view.name)
+        cycle.ledger.set_footprints(name, footprints)
 
 
 def _list_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> list[Candidate]:

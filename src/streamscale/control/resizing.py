@@ -18,8 +18,6 @@ from streamscale.scheduler.demand import GroupDemand, get_total_slots
 
 # GroupDecision.steady_parallelism is not damped, so a job this close to it is left alone.
 RECLAIM_TOLERANCE = 0.1
-# An interim move is chosen among this many sizes, since one placement of 3,000 subtasks takes 0.3 s.
-_MAX_INTERIM_SIZE_COUNT = 32
 
 
 def needs_resizing(job: ManagedJob) -> bool:
@@ -179,6 +177,16 @@ def _find_partial_move(cycle: Cycle, move: Move, may_wait: bool) -> Move | None:
         return msgspec.structs.replace(move, demand=demand)
 
     counts = range(1, len(additions)) if is_scale_down else range(int(start == current), len(additions) + 1)[::-1]
-    counts = counts if may_wait else counts[:: 1 + len(counts) // _MAX_INTERIM_SIZE_COUNT]
-    index = bisect.bisect_left(counts, True, key=lambda count: has_placement(cycle, build_move(count), may_wait))
+    # A placement of 3,000 subtasks takes 0.3 s, so the search starts at the largest part that the free slots hold.
+    slot_limit = math.inf if is_scale_down else cycle.sum_available_slots(job, may_wait) * move.max_load + 1
+    low = high = bisect.bisect_left(
+        counts, True, key=lambda count: get_total_slots(build_move(count).demand) < slot_limit
+    )
+
+    def is_placeable(added_count: int) -> bool:
+        return has_placement(cycle, build_move(added_count), may_wait)
+
+    while high < len(counts) and not is_placeable(counts[high]):
+        low, high = high + 1, high + 2 * (high - low + 1)
+    index = bisect.bisect_left(counts, True, low, min(high, len(counts)), key=is_placeable)
     return build_move(counts[index]) if index < len(counts) else None
