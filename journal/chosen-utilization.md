@@ -1,0 +1,48 @@
+# The utilization follows from the cost of a lost node
+
+## Problem
+
+The policy sized every established job for 0.9, scaled it up at 0.94 and planned catch-ups at 0.95. Real workers
+saturate at 0.95 to 0.98, and a job at that limit never catches up. Figures are simulated.
+
+## Design
+
+A loss puts a job L + 2f behind, for an outage L and a steady freshness f. If that is E over the target, it stays over for
+E × s / (s − u), at utilization u and saturation s. With r losses a day and a quarter of the budget of 86 s:
+
+    u = s − max(0.03, s × E × r / 21.6 s)
+
+It is at least 0.75, and at most 0.05 below the backend's known saturation, for noise. The job measures f, and L and s
+as medians of its last three stalls within three days. One store outage therefore changes nothing, and a low s cannot last
+for ever at a utilization that would never measure it again. r assumes that a node is lost once a year, which is once a day at the size of the largest job.
+
+| Peak lag after a loss | 10 nodes | 300 nodes |
+| --- | --- | --- |
+| 6 s | 0.90 | 0.90 |
+| 7 s | 0.90 | 0.88 |
+| 9 s | 0.90 | 0.81 |
+| 30 s | 0.90 | 0.75 |
+
+The scale-up threshold and the catch-up are now relative to s as well.
+
+## Options
+
+- **Minimizing node time plus priced lateness,** at the highest price of a hold, gives 0.82 for E = 2 s (calculated). Lateness
+  within the budget costs the user nothing, so the budget is a constraint instead.
+- **The current node count** instead of the day's mean would change the target through the day, and undo rescales. Not built.
+- **s from the busiest subtask** tends to 1 among thousands. The mean of the busiest group includes the imbalance, and has the unit of u.
+
+## largest-job-auto
+
+It loses three nodes at once, at its peak.
+
+| Version | Node seconds | Over the target |
+| --- | --- | --- |
+| a741d73, in its simulator (s = 0.98) | 28.04 M | 70 s |
+| s = 0.92, epochs of 0.2 s: the policy chooses 0.84 | 29.88 M | 20 s for the loss, 200 s in transfers |
+| s = 0.95, epochs of 0.1 s: 0.90. The load is about 1% higher | 28.47 M | 250 s |
+| Three spare nodes instead of one, and the band counted as a part of a rise's step | 28.50 M | 0 s |
+| The same, sizing a falling load for the top of the band (reverted) | 28.45 M | 190 s |
+LARGEST
+In the third row the loss found the job at 0.923, and the survivors that took the lost load were saturated. Two more spare
+nodes cost 0.6%; the headroom for the same effect would cost about 3%. They follow from the price of a hold, if a tenth of all losses take one more node. That tenth is an assumption.
