@@ -44,7 +44,7 @@ class SparePool:
                 reserved_slots[name] = sum([group.reserved_slots for group in groups.values()])
         self.holds = self.sizer.list_holds(now_s, reserved_slots)
         failover_slots = self.sizer.count_failover_slots(settings.node_capacity.slot_count, startup_s)
-        failover_slots = settings.node_capacity.slot_count if needs_spare_node else failover_slots
+        failover_slots = max(failover_slots, settings.node_capacity.slot_count * needs_spare_node)
         # A spike and the loss of a node rarely coincide, so they share the slots.
         targets = (
             (0.0, "No risk is worth the cost of spare slots."),
