@@ -10,7 +10,7 @@ from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_
 from streamscale.scheduler.demand import compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.placement import NodeFilter
 from streamscale.scheduler.shares import LOAD_TOLERANCE
-from streamscale.scheduler.steps import divide_long_steps, plan_steps
+from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_steps
 
 # A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
 LIFETIME_RANGE_S = (30.0, 1800.0)
@@ -90,7 +90,8 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     steps, must_wait = [best.weighted], (is_blocked and move.cause != "start") or not cycle.is_ready(best.weighted)
     is_urgent = job.is_urgent if move.cause == "policy" else unchanged.peak_load > job.saturation_limit
     if current.placement and not (must_wait or job.view.restarts_to_rescale):
-        if is_urgent:
+        # Each step of a scale-up delays the policy's next decision.
+        if is_urgent and (move.cause != "policy" or objective.estimate_move_s(current, best.weighted) > MAX_STEP_S):
             steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count)
         if compute_peak_worker_load(current, job.demand, ledger.speeds) > job.overload_limit:
             steps = divide_long_steps(objective, current, steps, job.view.graph.key_group_count)
