@@ -230,3 +230,36 @@ The machines had 8 cores, and most ran at a load average of 2 to 5 per core.
 | `306adc1` | 600 | 200 | 67 | 1 history entry |
 | `21ff138` | 622, 624 | 300 | 220 | 1 history entry |
 | `f42a6ac` | 1 | 500 | 5 power losses | Nothing |
+
+## Third round: after delta deploys, value patches, event-time cuts and the new scheduler
+
+A third model that had written none of the system extended the check. The question for borrowed machines: which timing
+findings of the second round remain when each run has 8 cores to itself?
+
+| Before | Now |
+| --- | --- |
+| No join, no failing call, and one fixed shape of a large value | The ledger job. Its join must equal one pass in time order |
+| No lost transaction of a sink, and no abandoned epoch | PostgreSQL continues from an old copy; 60 events cost 50 ms each |
+| A history entry was checked only if the log had its rescale | Every entry ends, no outcome changes, and every logged rescale is in the history |
+| A stalled reader counted as understated freshness | `status` is also compared with the submission time of each checkpoint, without the reader's 1.5 s and during store outages too. What only the reader sees has its own name |
+| The load average, which counts waiting processes | CPU utilization every 0.5 s |
+
+One check became looser, because the documented rule changed: a timer may fire at a record of its key that is
+`max_delay_s` past it. The old rule gave 76 violations in a minute. The new one needs such a record next to the firing,
+appended before each record that the firing precedes.
+
+### Findings
+
+| Symptom | Cause | Result |
+| --- | --- | --- |
+| **P1: 4,006 rows were missing from PostgreSQL** | A sink reports lost output once per connection. A takeover rolled the job back 4 s after a failover, which dropped the queued repetition, and the surviving workers published over the gap | The repetition outlives the attempt (`68c412f`) |
+| **P1: the same loss if the replica lacks a `--rewind`** | Found by reading that code, and reproduced in a test. The abandoned cursors set the first epoch to repeat | Cursors are verified again first (`5262c14`) |
+| The join differed from its replay in 109 to 688 rows, in 3 of 6 runs | The engine read some records late. Their partition then counted as lagging, which bounds timers for `idle_timeout_s`. Three ways were found by reading and by a reproduction; the runs do not show which one began each episode | |
+| | A reader took only its record limit of what arrived between its two polls, counted in bytes in an attempt's first epoch | It takes all ordered records up to the cut |
+| | A file that appeared during a rescale was read after it | Partitions are added during the prefetch, and the merge always waits for them |
+| | A file that is created between one worker's listing and another's poll; once in 20 rotations with paused workers | Open and documented. Its first records no longer make it lag. The check reports it as `order at a new file` |
+| `history` lacked a completed rescale | The controller was killed within a second of two rescales, and a summary has only the last | A leader that meets an unknown rescale restores the ones before it from the log |
+| A first start took 16 s | Seven new jobs reserve more than the 14 slots until they are measured. Agents refused the overcommitted start six times | Open |
+
+The first attempt to tell joining workers their missed partitions sent them a `StartEpoch` of their own. The seeded
+interleavings failed with wrong output: an agent merges the reports of one relayed command. All now get the same one.
