@@ -151,3 +151,18 @@ def test_whole_slots_are_rounded_to_the_nearest_size(can_share_slots, stated_uti
         rates={"events": 10_400},
     )
     assert job.run_for(200).parallelism["sessions"] == expected
+
+
+@pytest.mark.parametrize("period_s", [2, 5, 10])
+@pytest.mark.parametrize("phase_s", [0, 2])
+def test_producer_that_always_writes_in_batches_is_sized_by_its_mean(period_s, phase_s):
+    job = create_job(rates={"events": lambda time_s: 0 if (time_s - phase_s) % period_s else 10_000 * period_s})
+    assert list_loads(job.run_for(100), 100) == pytest.approx([7] * 100, rel=0.1)
+
+
+def test_pause_is_not_a_rise_in_cost():
+    job = create_job().run_for(100)
+    job.costs_s["sessions"] *= 1000
+    loads = list_loads(job, 8)
+    job.costs_s["sessions"] /= 1000
+    assert max(loads + list_loads(job, 30)) == pytest.approx(7, rel=0.01)

@@ -16,6 +16,9 @@ COST_STEP_FRACTION = 0.25
 COST_STEP_BUSY_FRACTION = 0.1
 # Consecutive intervals that confirm a finding. A stall resembles several findings, and can span two intervals.
 CONFIRMING_INTERVAL_COUNT = 3
+# Below this fraction of its rate, a busy operator is paused, as by garbage collection, for at most this time.
+PAUSE_RATE_FRACTION = 0.02
+MAX_PAUSE_S = 10.0
 
 
 class OperatorCost(msgspec.Struct, frozen=True, gc=False):
@@ -36,9 +39,16 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     anchor: tuple[float, float] | None = None  # an earlier (input_rate, load) at this parallelism
     # (duration_s, busy seconds per subtask beyond the prediction) since key groups moved, while caches may be cold.
     warm_up: tuple[float, float] | None = None
+    pause_s: float = 0.0  # for how long the operator has been busy with nearly no progress
 
     def add_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
-        """After a move, keep the earlier cost until a higher one has lasted or has caused more lag than the slack."""
+        """Keep the earlier cost through a pause, and after a move until a higher one lasts or exceeds the slack."""
+        is_paused = (
+            interval.records_in < PAUSE_RATE_FRACTION * self.input_rate * interval.duration_s
+            and interval.busy_s - interval.firing_busy_s > MAX_FIXED_LOAD * interval.duration_s * parallelism
+        )
+        if is_paused and self.pause_s + interval.duration_s <= MAX_PAUSE_S:
+            return replace(self, pause_s=self.pause_s + interval.duration_s)
         warm_up = (0.0, 0.0) if interval.starts_generation and self.cost_s else self.warm_up
         if warm_up:
             predicted_s = self.fixed_load * interval.duration_s * parallelism + self.cost_s * interval.records_in
@@ -50,7 +60,8 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
                 and warm_up[1] < config.slack_s
             ):
                 return replace(self, warm_up=warm_up)
-        return self._fit_interval(interval, parallelism, config.timing.smoothing_s)
+        cost = self._fit_interval(interval, parallelism, config.timing.smoothing_s)
+        return replace(cost, pause_s=MAX_PAUSE_S) if is_paused else cost
 
     def _fit_interval(self, interval: Interval, parallelism: int, smoothing_s: float) -> "OperatorCost":
         duration_s, elapsed_s = interval.duration_s, interval.duration_s * parallelism

@@ -39,8 +39,10 @@ class SourceEstimate(msgspec.Struct, frozen=True):
             sample_s = timing.smoothing_s / 2
         if trend.sample_count and duration_s + interval.duration_s / 2 < sample_s:
             return replace(self, unsampled=(duration_s, count))
+        # A first batch is too short to raise the trend.
+        previous_rate = trend.rate or (trend.samples[0][2] if trend.samples else 0.0)
         stall_filter, samples = self.stall_filter.filter_sample(
-            (time_s, duration_s, count / duration_s), trend.rate, timing.smoothing_s
+            (time_s, duration_s, count / duration_s), previous_rate, timing.smoothing_s
         )
         for sample in samples:
             trend = trend.add_sample(sample, timing.trend_s)

@@ -63,4 +63,5 @@ class StallFilter(msgspec.Struct, frozen=True, gc=False):
         return sample_rate >= (STALL_RATIO if is_awaited else FLUSH_RATIO) * self.rate
 
     def _is_outage(self, timeout_s: float) -> bool:
-        return self.stall_s > min(self.traffic_s, timeout_s)
+        # A new source's first gaps can be those between its producer's batches.
+        return self.stall_s > min(max(self.traffic_s, timeout_s / 4), timeout_s)
