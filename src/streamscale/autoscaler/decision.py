@@ -71,12 +71,14 @@ class Headroom(msgspec.Struct, frozen=True):
     over_target_s: float = 0.0  # time over the freshness target in about the last day
     budget_s: float = 0.0  # the time over the freshness target that one day allows
     max_busy_fraction: float = MAX_BUSY_FRACTION  # at which the job's workers saturate
+    loss_margin: float = 0.0  # the part of the headroom that is kept for a lost node's load
 
     @property
     def max_utilization(self) -> float:
         """A group whose mean utilization is forecast to exceed it is scaled up."""
         target = self.target_utilization
-        return target + min(BAND_SHARE * (self.saturation - target), MAX_BAND_WIDTH * min(2 * target, 1.0))
+        headroom = max(self.saturation - self.loss_margin - target, MIN_HEADROOM)
+        return target + min(BAND_SHARE * min(headroom, 1 - target), MAX_BAND_WIDTH * min(2 * target, 1.0))
 
     @property
     def max_busiest_utilization(self) -> float:

@@ -10,6 +10,7 @@ from streamscale.autoscaler.spares import NODE_LIFETIME_DAYS
 BUDGET_FRACTION = 0.001
 # The part of that budget for lost nodes. The rest is for spikes and rescales.
 NODE_LOSS_BUDGET_SHARE = 0.25
+ABSORBED_LOAD = 0.02  # the busy fraction that a lost node adds to the workers that take its key groups
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
 
 
@@ -24,7 +25,8 @@ def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
         target, reason = DEFAULT_TARGET_UTILIZATION, "Stalls have repeatedly put the job over its freshness target."
     else:
         target, reason = compute_recoverable_utilization(config, history)
-    return Headroom(target, reason, history.over_target_s, budget_s, history.get_max_busy_fraction(config))
+    loss_margin = ABSORBED_LOAD * min(_estimate_losses_per_day(config, history), 1.0)
+    return Headroom(target, reason, history.over_target_s, budget_s, history.get_max_busy_fraction(config), loss_margin)
 
 
 def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory) -> tuple[float, str]:
@@ -36,7 +38,7 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
     timing, environment, saturation = config.timing, config.environment, history.get_max_busy_fraction(config)
     peak_s = history.get_outage_s(config) + 2 * history.steady_freshness_s.value
     excess_s = max(peak_s - config.settings.freshness_target_s, 0.0)
-    losses_per_day = history.mean_load.value / saturation / environment.slots_per_node / NODE_LIFETIME_DAYS
+    losses_per_day = _estimate_losses_per_day(config, history)
     headroom = saturation * excess_s * losses_per_day / (NODE_LOSS_BUDGET_SHARE * BUDGET_FRACTION * DAY_S)
     reason = f"Its workers saturate at {saturation:.0%}, and "
     if headroom > MIN_HEADROOM:
@@ -53,3 +55,8 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
         reason = "The job is new; its utilization rises as it is measured."
     # Rounding keeps the reservations, and so the scheduler's ledger, from changing in every evaluation.
     return round(target, 2), reason
+
+
+def _estimate_losses_per_day(config: JobConfig, history: FreshnessHistory) -> float:
+    environment = config.environment
+    return history.mean_load.value / environment.max_busy_fraction / environment.slots_per_node / NODE_LIFETIME_DAYS
