@@ -72,14 +72,14 @@ def forecast_demand(
     if (peak_rate := trend.get_unexplained_peak(timing.reversal_window_s)) <= FLUCTUATION_RATIO * trend.rate:
         trend_rate = max(trend_rate, peak_rate / math.sqrt(band_ratio))
 
-    def get_pattern_rate(until_s: float) -> float:
+    def get_pattern_rate(until_s: float, budget_ratio: float = 1.0) -> float:
         rate = source.pattern.predict_peak(until_s / timing.day_s)
         if rate <= FLUCTUATION_RATIO * trend.rate:
             return 0.0
         # A rise on one day can be an incident. One at the same time on two days is no coincidence.
         budget_s = compute_budget_s(lead_s, 1 if len(source.pattern.past_days) == 1 else MAX_RECURRENCE_COUNT)
         hold_s = get_request_lead_s(lead_s) + timing.day_s / BINS_PER_DAY
-        return rate if (rate - trend.rate) * hold_s <= risk.mean_rate.value * budget_s else 0.0
+        return rate if (rate - trend.rate) * hold_s <= risk.mean_rate.value * budget_s * budget_ratio else 0.0
 
     def get_scheduled_rate(until_s: float) -> float:
         schedules = config.settings.schedules
@@ -90,11 +90,13 @@ def forecast_demand(
     retention_horizon_s = request_horizon_s + timing.reversal_window_s
     scheduled_rate = get_scheduled_rate(request_horizon_s)
     expected_rate = max(held_rate, get_pattern_rate(request_horizon_s))
+    # So that noise does not undo it, capacity for the pattern is given up only if it costs twice its budget.
+    retained_rate = max(get_pattern_rate(request_horizon_s, 2), get_pattern_rate(retention_horizon_s, 2) / band_ratio)
     candidates: dict[Constraint, float] = {
         "demand": trend_rate,
         "schedule": get_scheduled_rate(retention_horizon_s),
         "returning_load": held_rate,
-        "daily_pattern": max(expected_rate, get_pattern_rate(retention_horizon_s) / band_ratio),
+        "daily_pattern": retained_rate,
     }
     constraint = max(candidates, key=candidates.__getitem__)
     # A backlog shows that a high estimate is not noise.
