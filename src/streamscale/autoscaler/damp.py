@@ -16,7 +16,7 @@ from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a scale-down
 # Each recent scale-down that was undone within Timing.undo_window_s raises the cost of the next.
-UNDONE_COST_EXPONENT = 2
+UNDONE_COST_EXPONENT = 2.3
 REVERSAL_LOAD_RATIO = 1.2  # a group whose load has changed by this factor may change direction at once
 SCALE_UP_REASONS: dict[Constraint, str] = {
     "schedule": "A schedule requires more subtasks of {}.",
