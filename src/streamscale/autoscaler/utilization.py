@@ -12,6 +12,9 @@ BUDGET_FRACTION = 0.001
 NODE_LOSS_BUDGET_SHARE = 0.25
 ABSORBED_LOAD = 0.02  # the busy fraction that a lost node adds to the workers that take its key groups
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
+# From this mean load, noise averages out over the subtasks. ABSORBED_LOAD keeps the scale-up threshold where it was.
+LARGE_JOB_SLOTS = 1000
+LARGE_JOB_FORECAST_HEADROOM = 0.04
 
 
 def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
@@ -45,7 +48,8 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
         reason += f"it loses a node every {1 / losses_per_day:.1f} days, which puts it {peak_s:.1f} s behind."
     else:
         reason += "a lost node is too rare or too brief to need more headroom."
-    target = min(saturation - max(headroom, MIN_HEADROOM), environment.max_busy_fraction - FORECAST_HEADROOM)
+    forecast_headroom = FORECAST_HEADROOM if history.mean_load.value < LARGE_JOB_SLOTS else LARGE_JOB_FORECAST_HEADROOM
+    target = min(saturation - max(headroom, MIN_HEADROOM), environment.max_busy_fraction - forecast_headroom)
     target = max(target, DEFAULT_TARGET_UTILIZATION)
     # A rise that nothing covers costs about one node start-up, so a job is new until it has saved that much budget.
     evidence_s = (environment.node_startup_s - config.slack_s) / BUDGET_FRACTION
