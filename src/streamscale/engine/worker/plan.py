@@ -37,6 +37,7 @@ class OperatorPlan:
     proposal_edges: list[Shuffle] = field(default_factory=list)
     timer_delay_ms: int | None = None  # see OperatorStep
     is_routed_evenly: bool = False
+    runs_ahead: bool = False  # its later epochs go before the earlier ones of the worker's other operators
 
 
 class WorkerPlan:
@@ -86,6 +87,7 @@ class WorkerPlan:
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
             if sole and routing[graph.operators[sole.operator_index].name][sole.input_index] == "local":
                 sole.shuffle = None
+        self._mark_leading_operators(graph)
 
     def count_workers(self, group: str) -> int:
         return len(self._workers[group])
@@ -106,6 +108,23 @@ class WorkerPlan:
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
         shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges]
         return {address for shuffle in shuffles for address in shuffle.get_first_hops()} | self._relay_receivers
+
+    def _mark_leading_operators(self, graph: JobGraph) -> None:
+        """Let a source's group run ahead if this worker also receives from it, among others.
+
+        Otherwise no receiver could start an epoch before this worker had processed the previous one, and every epoch
+        would take as long as its slowest worker.
+        """
+        source_groups = {graph.group_names[name] for name in graph.sources}
+        leading_groups = {
+            plan.group
+            for plan in self.operators.values()
+            for edge in plan.outputs
+            if plan.group in source_groups and (receiver := self.operators.get(edge.operator_index))
+            if receiver.group != plan.group and self.count_workers(receiver.group) > 1
+        }
+        for plan in self.operators.values():
+            plan.runs_ahead = plan.group in leading_groups
 
     def _add_edge(
         self, sender_group: str, group: str, operator_index: int, input_index: int, mode: Routing = "even"

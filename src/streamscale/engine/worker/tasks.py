@@ -116,7 +116,7 @@ Task = ProcessTask | ProposeCutTask | FinishCallsTask | SendHandoverTask | Accep
 
 
 class TaskQueue:
-    """Each operator runs its tasks in order. Among operators, handovers and proposals precede the oldest epoch."""
+    """Each operator runs its tasks in order. _get_priority() decides among operators."""
 
     def __init__(self) -> None:
         # By (epoch, operator index).
@@ -171,9 +171,7 @@ class TaskQueue:
         ]
         if not ready:
             return None
-        first = min(
-            ready, key=lambda task: (isinstance(task, ProcessTask), task.epoch.command.epoch, task.operator_index)
-        )
+        first = min(ready, key=_get_priority)
         return self._queues[first.operator_index].popleft()
 
     def _is_ready(self, task: Task, now_s: float) -> bool:
@@ -189,3 +187,9 @@ class TaskQueue:
         if has_input:
             task.input_complete_at_s = task.input_complete_at_s or now_s
         return inbox.handover_count >= task.old_owner_count
+
+
+def _get_priority(task: Task) -> tuple[int, int, int]:
+    """Handovers and proposals go first, then operators that run ahead, then the oldest epoch."""
+    rank = 2 - task.epoch.plan.operators[task.operator_index].runs_ahead if isinstance(task, ProcessTask) else 0
+    return rank, task.epoch.command.epoch, task.operator_index
