@@ -214,3 +214,12 @@ def test_job_on_hundreds_of_nodes_leaves_its_coordinator_time():
     pacer.record_epoch(build_report(1000, work_s=2.0, is_limited=False), span_s=2.0)
     pacer.configure(1.0, 8, {"events": 1}, worker_count=3000, node_count=626)
     assert pacer.epoch_length_s == 1 / 7
+
+
+@pytest.mark.parametrize(("reader_count", "is_early"), [(1, False), (16, True)])
+def test_shuffle_between_many_workers_keeps_more_epochs_in_flight_under_backlog(reader_count, is_early):
+    pacer = EpochPacer()
+    pacer.configure(interval_s=1.0, depth=2, reader_counts={"source": reader_count}, worker_count=16)
+    pacer.start_epoch(10.0)
+    pacer.record_backlog(reader_count, max_unread_count=10**6)
+    assert (pacer.get_next_start_s(running_epoch_count=5) < 10.1) == is_early

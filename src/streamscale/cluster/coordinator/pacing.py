@@ -18,6 +18,7 @@ _MAX_EPOCH_LENGTH_S = 1.0
 _MIN_EPOCH_LENGTH_S = 0.1
 _OVERLOAD_EPOCH_LENGTH_S = 0.2  # the minimum under a persistent backlog
 _MIN_WIDE_WORKER_COUNT = 40
+_MIN_SHUFFLE_READER_COUNT = 8
 # In a wide job, each subtask of a worker exchanges many messages per epoch.
 _EPOCH_LENGTH_PER_SUBTASK_S = 0.05
 _SHARED_WORKER_EPOCH_LENGTH_S = 0.25
@@ -81,6 +82,8 @@ _NARROW = _Parameters(
     has_even_checkpoints=False,
     has_proportional_limits=False,
 )
+# Two stages between many workers. With fewer epochs in flight, each waits for the slowest: journal/source-run-ahead.md.
+_SINGLE_SHUFFLE = _NARROW._replace(backlog_epochs_per_stage=3.0)
 _WIDE = _Parameters(
     window_epochs_per_stage=3.0,
     backlog_epochs_per_stage=3.0,
@@ -139,7 +142,9 @@ class EpochPacer:
         length_s = max(_MIN_EPOCH_LENGTH_S, min(_SHARED_WORKER_EPOCH_LENGTH_S, length_s))
         self._depth = math.ceil(depth * (_MIN_EPOCH_LENGTH_S / length_s))
         self._deployment_length_s = max(length_s, EPOCH_LENGTH_PER_NODE_S * node_count)
-        self._parameters = _WIDE if worker_count >= _MIN_WIDE_WORKER_COUNT else _NARROW
+        is_single_shuffle = depth == 2 and max(reader_counts.values(), default=0) >= _MIN_SHUFFLE_READER_COUNT
+        narrow_parameters = _SINGLE_SHUFFLE if is_single_shuffle else _NARROW
+        self._parameters = _WIDE if worker_count >= _MIN_WIDE_WORKER_COUNT else narrow_parameters
         # After a large scale-down the old rate would fill every epoch in flight with several lengths of work.
         rate_factor = min(1.0, self._parameters.scale_down_tolerance * worker_count / self._worker_count)
         for cost in self._costs.values():
