@@ -259,7 +259,7 @@ appended before each record that the firing precedes.
 | | A file that appeared during a rescale was read after it | Partitions are added during the prefetch, and the merge always waits for them |
 | | A file that is created between one worker's listing and another's poll; once in 20 rotations with paused workers | Open and documented. Its first records no longer make it lag. The check reports it as `order at a new file` |
 | `history` lacked a completed rescale | The controller was killed within a second of two rescales, and a summary has only the last | A leader that meets an unknown rescale restores the ones before it from the log |
-| A first start took 16 s | Seven new jobs reserve more than the 14 slots until they are measured. Agents refused the overcommitted start six times | Open |
+| A first start took 16 s | Seven new jobs reserve more than the 14 slots until they are measured. Agents refused the overcommitted start six times, although the manual allows it | A start may overcommit CPU, as a recovery does |
 
 The first attempt to tell joining workers their missed partitions sent them a `StartEpoch` of their own. The seeded
 interleavings failed with wrong output: an agent merges the reports of one relayed command. All now get the same one.

@@ -61,6 +61,15 @@ def test_partition_that_appears_during_a_prefetch_is_read_before_the_switch(clus
     assert cluster.summary.attempt == attempt
 
 
+def test_start_may_overcommit_cpu_but_a_rescale_may_not():
+    cluster = SimulatedCluster(seed=0)
+    for placement, expected in ((INITIAL_PLACEMENT, True), (LARGER_PLACEMENT, False)):
+        with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as spy:
+            cluster.run_rescale(placement)
+            wait_for_state(cluster, "running")
+        assert {call.args[-1] for call in spy.call_args_list} == {expected}
+
+
 def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):
     attempt, survivor = cluster.summary.attempt, cluster.get_workers()[Slot("b", 0)]
     record = cluster.run_rescale(LARGER_PLACEMENT)

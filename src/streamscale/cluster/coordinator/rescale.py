@@ -152,7 +152,9 @@ class Rescale:
                 new = node.get(index, Reservation())
                 node[index] = Reservation(new.cpu, old.memory_bytes, max(old.disk_bytes, new.disk_bytes))
         min_attempts = {slot: context.attempt for slot in self.target.get_slots() if slot not in context.workers}
-        context.workers.start_workers(context.attempt, context.record.program, reservations, min_attempts, False)
+        # On a full cluster, the controller starts a job on fewer slots than it reserves.
+        is_start = not self.record.old_parallelism
+        context.workers.start_workers(context.attempt, context.record.program, reservations, min_attempts, is_start)
         self._has_requested_workers = True
 
     def _update_record(self, **changes: Any) -> None:
