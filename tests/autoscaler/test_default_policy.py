@@ -384,3 +384,12 @@ def test_random_job_does_not_oscillate_under_steady_demand(seed):
         history = [settled[name], *job.get_history(name)]
         assert history in (sorted(history), sorted(history, reverse=True))
     assert max(job.backlogs.values()) < 10_000
+
+
+def test_first_sample_after_a_rollback_sizes_for_its_backlog():
+    job = FluidJob()
+    job.run_for(60)
+    job.attempt, job.backlogs = 2, {"events": 300_000}
+    job.reset_counters()
+    job.run_for(1)
+    assert job.decision.action == "rescale" and job.decision.is_catching_up

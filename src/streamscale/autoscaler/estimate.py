@@ -12,7 +12,7 @@ from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
 from streamscale.autoscaler.groups import Gauges, GroupEstimate, Saturation
-from streamscale.autoscaler.samples import MIN_INTERVAL_S, Observation
+from streamscale.autoscaler.samples import MIN_INTERVAL_S, Interval, Observation
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.shortfall import FetchWait, Shortfall
 from streamscale.autoscaler.sources import SourceEstimate
@@ -100,6 +100,10 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
         if name in firings or interval.newly_due_count:
             previous = firings.get(name) or Firings(Cycle(time_s - interval.duration_s))
             firings[name] = previous.add_interval(time_s, interval, sample, cost.output_ratio, timing.smoothing_s)
+    # An attempt's first sample has no interval, but the first rescale after a rollback must drain its backlog.
+    for name in sources.keys() - observation.intervals.keys():
+        if sources[name].trend.rate:
+            sources[name] = sources[name].add_backlog(observation.latest[name], Interval(1.0), config.slack_s)
     growth = {
         name: estimate.state_growth[name].add_size(
             time_s,
