@@ -67,7 +67,7 @@ silence the watermark now passes inputs that end over 5 s earlier, and they hold
 ## Cost
 
 Instructions per JSON record in one worker with a per-record count, before and after commit `c693554`. Measured with
-Cachegrind on the cases of `benchmarks/event_time_cpu.py`, at 80,000 records. The question for a borrowed machine was the
+Cachegrind on the cases of `benchmarks/event_time_cpu.py`, at 80,000 records. The question for a second, idle machine was the
 CPU time, but repeats differed by up to 2 times on both machines.
 
 | Case | Before | After | Change |

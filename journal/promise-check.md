@@ -233,7 +233,7 @@ The machines had 8 cores, and most ran at a load average of 2 to 5 per core.
 
 ## Third round: after delta deploys, value patches, event-time cuts and the new scheduler
 
-A third model that had written none of the system extended the check. The question for borrowed machines: which timing
+A third model that had written none of the system extended the check. The question for dedicated machines: which timing
 findings of the second round remain when each run has 8 cores to itself?
 
 | Before | Now |
