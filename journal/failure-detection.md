@@ -70,7 +70,7 @@ One run, with right output. The figures before are those of the reproductions.
 | Design | Result (measured in the fault campaign, on etcd and MinIO) |
 | --- | --- |
 | A standby takes a shard when its 3 s etcd lease expires | Output gap of 3.9 to 5.2 s after SIGKILL. 12.8 s once, when etcd also lost its quorum: each election restarts the lease timers |
-| Coordinators also watch each other directly (chosen) | 1.2 s after SIGKILL, in one run of `faults.toml`; `docs/guarantees.md` has the campaign |
+| Coordinators also watch each other directly (chosen) | 1.2 s after SIGKILL, in one run of `faults.toml`; `fault-runs.md` has the campaign |
 
 The first design assumed that a takeover needs agreement. It does not, because the manifest log fences. When a peer's
 connection closes or is silent for 3 s, the others divide its shards by their sorted IDs, append their fences, and

@@ -10,7 +10,7 @@ case.
 
 ## What the runs found
 
-Measured on a 32-core machine shared with other work. The current figures are in `docs/guarantees.md`.
+Measured on a 32-core machine shared with other work. The current figures are in `docs/results.md`.
 
 | Run | Result | Cause | Change |
 | --- | --- | --- | --- |

@@ -48,7 +48,7 @@ and a killed TaskManager found three faults, each now a test:
 
 ## Runs of the compressed day
 
-Seed 4 is in `docs/flink.md`. These ran with an earlier tuning, and before the three fixes above:
+Seed 4 is in `first-round-results.md`. These ran with an earlier tuning, and before the three fixes above:
 
 | Run | Policy | Slot seconds | Saving | Rescales | Median restart | Lag p99 | Lag maximum | Lag within 5 s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ store node. It grows in steps, from 600 subtasks on 6 nodes.
 
 ## Runs
 
-All figures are measured unless marked, each in one run, on the hardware of `docs/wide-job.md`. Runs that were plainly
+All figures are measured unless marked, each in one run, on VMs with 8 vCPUs and 32 GiB. Runs that were plainly
 failing were stopped without checking their output.
 
 | Run | Result | Cause and change |

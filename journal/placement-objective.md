@@ -10,7 +10,7 @@ for 10 to 30 minutes. At a high utilization every overload was urgent.
 
 ## Design
 
-Observers propose moves, and `control/reconciler.py` prices their candidates; `docs/scheduling.md` has the terms. The horizon is the time
+Observers propose moves, and `control/reconciler.py` prices their candidates; [`mechanisms.md`](mechanisms.md#when-a-job-moves) has the terms. The horizon is the time
 for which a condition has lasted, as in ski rental. That replaces every cooldown, and needs no compression in fast scenarios.
 All running jobs go through the levelling solver. Best-fit remains for starts, jobs under a slot, and the static baseline.
 

@@ -97,7 +97,7 @@ In the full-size run it was a median of 0.5 s below the largest freshness that `
 
 ## The full-size run
 
-`docs/wide-job.md` has the figures of `2ec2054`: 25% within 5 s, against 64% before. The guess from the second small run, that
+b37c352's `docs/wide-job.md` has the figures of `2ec2054`: 25% within 5 s, against 64% before. The guess from the second small run, that
 the job now tolerates a starved node, was wrong. There that node ran for only a minute, and was then the one that lost power.
 
 1. **The backlog did not drain until traffic fell.** From 105 to 490 s, one host with 4.2 vCPUs of steal time finished 50% of
@@ -111,7 +111,7 @@ the job now tolerates a starved node, was wrong. There that node ran for only a 
 3. **The coordinators used 0.32 cores, and at most 0.44**, against 0.55 and 0.78 on another host.
 
 Two changes followed. The budget allowed no second full-size run, so **neither has a measured gain**. The small day in
-`docs/wide-job.md` shows only that they work.
+b37c352's `docs/wide-job.md` shows only that they work.
 
 **Even checkpoints.** A fifth of the checkpoints held one or two epochs, because scheduled and early ones alternated. With
 a slow store they used up the limit of seven uncommitted checkpoints, and admission stopped for up to 3 s. Under backlog

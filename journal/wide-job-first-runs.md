@@ -1,7 +1,7 @@
 # The first runs at 3,000 subtasks
 
 These runs precede node speeds and levelled recovery. Each figure is measured, in a single run, after a 30 s warm-up, at the
-size and on the hardware of `docs/wide-job.md`. `wide-runs.md` has the later runs.
+size and on the hardware of b37c352's `docs/wide-job.md`. `wide-runs.md` has the later runs.
 
 ## Steady load
 
@@ -72,4 +72,3 @@ so one agent's steal time was injected.
    2 GB for about 40 MB of state, which saturated the store for 5 s.
 4. **The coordinator's segment catalog** grows with the workers: each checkpoint adds a segment for every stateful one. Epoch
    reports and metrics are merged per node.
-

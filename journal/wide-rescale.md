@@ -134,7 +134,7 @@ The guess that recovery should always spread state as widely as possible holds o
 
 ## Answers
 
-From the two runs of `baeab90` in `docs/wide-job.md`, without tracing.
+From the two runs of `baeab90` in b37c352's `docs/wide-job.md`, without tracing.
 
 1. The switch fits: 13 rescales between 700 and 2,240 workers stayed within 5 s. Near the peak they did not. There, output
    was up to 7.5 s behind in the seconds *after* a rescale, while the store received 200 to 280 MB/s instead of 130.
