@@ -18,7 +18,7 @@ for ever at a utilization that would never measure it again. r assumes that a no
 
 | Peak lag after a loss | 10 nodes | 300 nodes |
 | --- | --- | --- |
-| 6 s | 0.90 | 0.90 |
+| 6 s | 0.90 | 0.91 |
 | 7 s | 0.90 | 0.88 |
 | 9 s | 0.90 | 0.81 |
 | 30 s | 0.90 | 0.75 |
@@ -43,6 +43,29 @@ It loses three nodes at once, at its peak.
 | s = 0.95, epochs of 0.1 s: 0.90. The load is about 1% higher | 28.47 M | 250 s |
 | Three spare nodes instead of one, and the band counted as a part of a rise's step | 28.50 M | 0 s |
 | The same, sizing a falling load for the top of the band (reverted) | 28.45 M | 190 s |
-LARGEST
+
 In the third row the loss found the job at 0.923, and the survivors that took the lost load were saturated. Two more spare
 nodes cost 0.6%; the headroom for the same effect would cost about 3%. They follow from the price of a hold, if a tenth of all losses take one more node. That tenth is an assumption.
+
+With the scheduler's single objective, the result depends on where in its band the loss, and the first rise of the morning, find
+the job. The limits are 28.4 M and 86 s.
+
+| Variant | Node seconds | Over the target, by seed |
+| --- | --- | --- |
+| 0.90, scale-up at 0.93 | 28.51 to 28.54 M | 0, 40 s |
+| Planning one more rescale ahead | 28.48 to 28.61 M | 150, 0 s |
+| The same, with smaller scale-downs | 28.44 to 28.45 M | 90, 20 s |
+| 0.90, scale-up at 0.92 | 28.54 to 28.73 M | 0, 0 s, and 810, 20 s in a second form of the same rule |
+| 0.90, scale-up at 0.91, smaller scale-downs | 28.66 M | 80, 60 s |
+| 0.88, scale-up at 0.91 | 28.98 to 29.04 M | 230, 0, 310, 10, 0, 120, 0, 0 s |
+| **0.91, scale-up at 0.928** | 28.30 to 28.36 M | 0, 0, 50, 80, 120, 0, 210, 90 s |
+
+Three points of headroom bought no freshness: five of eight seeds pass either way. We kept the last row, for jobs from 1,000 slots. Its
+scale-up threshold is no higher than that of other jobs. **It was chosen on this scenario,** and the scenario's own seed is one of the good ones.
+
+## Not solved
+
+- In the one late run that we traced at 0.88, the coordinator spread the lost load over survivors, which were then saturated, and the
+  controller left 9 to 13 ready spare slots unused for 240 s. The model assumes that a loss leaves the workers about equally busy.
+- Measured on a real job of 883 subtasks at a stated 0.90, a fault cost 35 to 40 s over the target. Until a job has measured
+  two of its own, the policy assumes an outage of 1.5 s, which is too optimistic for that job.
