@@ -272,6 +272,16 @@ def test_first_records_of_a_new_file_do_not_make_it_lag(tmp_path):
     assert job.reached_times_ms == [(START_S + 2) * 1000]
 
 
+def test_records_do_not_overtake_a_file_that_follows_a_costly_discovery(tmp_path, monkeypatch):
+    monkeypatch.setattr("streamscale.engine.operators.source._MAX_DISCOVERY_CPU_FRACTION", 1e-9)
+    append_times(tmp_path / "a.jsonl", [START_S])
+    job = start_job(tmp_path)
+    job.discovery_interval_s = 3600
+    job.read_records()
+    expected = append_times(tmp_path / "b.jsonl", [START_S + 1]) + append_times(tmp_path / "a.jsonl", [START_S + 2])
+    assert job.read_records() == expected
+
+
 def test_buffered_records_fire_no_timer_until_the_other_partitions_resume(tmp_path):
     start_s, job = round(time.time()) - 200, start_job(tmp_path, worker_count=2)
     for name in ("a.jsonl", "b.jsonl"):

@@ -121,7 +121,8 @@ class SourceReader:
             if not all(partition.is_deleted for partition in self._tombstones):
                 self._set_partitions(self.partitions + self._tombstones)
             self._discovery_due_s = time.monotonic() + DISCOVERY_INTERVAL_S
-            self._discovery_allowed_s = start_s + (time.thread_time() - start_cpu_s) / _MAX_DISCOVERY_CPU_FRACTION
+            if not self._source.merges_by_event_time:  # In a merge, later records would overtake the new partition.
+                self._discovery_allowed_s = start_s + (time.thread_time() - start_cpu_s) / _MAX_DISCOVERY_CPU_FRACTION
         elif has_changed is not None and not has_changed:
             self._discovery = current
         return [*self._admitted, *self._discovered]
@@ -330,7 +331,7 @@ class SourceReader:
             self._times.record_cut(combined, self.partitions)
         if combined.latest != START_POSITION:
             self._latest = combined.latest
-            if self._discovery.epoch == self._epoch:
+            if self._discovery.epoch == self._epoch and not self._source.may_have_new_partitions():
                 self._discovery = self._discovery._replace(latest=combined.latest)
         return self._merger.take_records(combined.end), combined.horizon is not None
 
