@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 # A condition for which no move paid is examined again after an eighth of its horizon, but at least this often.
 MAX_RETRY_INTERVAL_S = 30.0
+# On a large, full cluster thousands of searches would fail. A cycle stops after this many of one kind.
+MAX_BACK_OFFS_PER_CYCLE = 32
 
 
 @dataclass(slots=True)
@@ -19,17 +21,28 @@ class Horizons:
 
     def __init__(self) -> None:
         self._episodes: dict[str, _Episode] = {}
+        self._back_off_count = 0  # in this cycle
+        self._postponed: set[str] = set()  # subjects that were due after the limit; they go first
+        self._is_resuming = False  # this cycle began with postponed subjects
 
     def observe_condition(self, subject: str, severity: float, now_s: float) -> float:
         """Return the time in which severity would cost what the condition has cost so far, or 0 during a back-off."""
         episode = self._episodes.get(subject) or self._episodes.setdefault(subject, _Episode(now_s, severity, severity))
         episode.cost += severity * (now_s - episode.observed_at_s)
         episode.observed_at_s, episode.severity = now_s, severity
-        return episode.cost / severity if severity > 0 and episode.cost >= episode.retry_cost else 0.0
+        is_due, is_first = severity > 0 and episode.cost >= episode.retry_cost, subject in self._postponed
+        if is_due and self._back_off_count >= MAX_BACK_OFFS_PER_CYCLE:
+            if is_first or not self._is_resuming:
+                self._postponed.add(subject)
+            return 0.0
+        self._postponed.discard(subject)
+        # A subject that has not failed yet is not made to wait for those that have.
+        may_search = is_first or not self._is_resuming or not episode.retry_cost
+        return episode.cost / severity if is_due and may_search else 0.0
 
     def back_off(self, subject: str) -> None:
         """The back-off ends sooner if the condition gets worse."""
-        episode = self._episodes[subject]
+        episode, self._back_off_count = self._episodes[subject], self._back_off_count + 1
         episode.retry_cost = episode.cost + min(episode.cost / 8, episode.severity * MAX_RETRY_INTERVAL_S)
 
     def end_back_offs(self) -> None:
@@ -38,3 +51,5 @@ class Horizons:
 
     def remove_ended_conditions(self, now_s: float) -> None:
         self._episodes = {key: episode for key, episode in self._episodes.items() if episode.observed_at_s == now_s}
+        self._postponed &= self._episodes.keys()
+        self._back_off_count, self._is_resuming = 0, bool(self._postponed)
