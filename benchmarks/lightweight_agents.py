@@ -124,10 +124,11 @@ class StubWorker:
     def _process_epoch(self, start):
         now_s = time.time()
         span_s, self._epoch_started_s = now_s - self._epoch_started_s, now_s
-        work_s, record_count = span_s * sum(BUSY_FRACTIONS.values()), int(span_s * RECORD_RATE)
+        work_s, record_count = span_s * sum(BUSY_FRACTIONS.values()), round(span_s * RECORD_RATE)
         done = protocol.EpochDone(self._attempt, start.epoch, work_s, record_count)
         done.loads = self._loads if start.reports_loads else {}
         if "events" in self._key_groups:
+            done.origins = {"events": protocol.OriginReport(work_s, record_count, record_count)}
             done.offsets = {"events": {0: int(now_s * RECORD_RATE)}}
         if start.is_checkpoint and "count" in self._key_groups:
             self._checkpoint_count += 1
