@@ -63,6 +63,19 @@ the job. The limits are 28.4 M and 86 s.
 Three points of headroom bought no freshness: five of eight seeds pass either way. We kept the last row, for jobs from 1,000 slots. Its
 scale-up threshold is no higher than that of other jobs. **It was chosen on this scenario,** and the scenario's own seed is one of the good ones.
 
+## Slow transfers
+
+`day-cpu` without its target was late for 20 s on 2 of 12 seeds: at 0.9 a transfer took 25 s, an hour of its curve. The headroom now
+also covers the rise during one subtask's transfer, at a slope of three times the rate per day. In real time that matters only for transfers of over 20 minutes.
+
+| Option | Node seconds | Late seeds of 12 |
+| --- | --- | --- |
+| None | 4,980 to 5,124 | 2 |
+| Always include the transfer in the lead time | 5,131 to 5,271 | 7 |
+| Headroom for a slope of 2 | 5,055 to 5,163 | 4 |
+| Headroom for a slope of 3, which is about that curve's steepest | 5,191 to 5,392 | 0 |
+| A utilization of 0.75 | 5,550 to 5,873 | 0 |
+
 ## Not solved
 
 - In the one late run that we traced at 0.88, the coordinator spread the lost load over survivors, which were then saturated, and the

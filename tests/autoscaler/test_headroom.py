@@ -50,8 +50,9 @@ def skip_half_day(job):
     return job.run_for(10)
 
 
-@pytest.mark.parametrize(("scale", "lag_s", "expected"), [(1, 9, 0.9), (100, 4, 0.91), (100, 9, 0.87), (100, 11, 0.8)])
+@pytest.mark.parametrize(("scale", "lag_s", "expected"), [(1, 9, 0.9), (100, 4, 0.91), (100, 9, 0.86), (100, 11, 0.78)])
 def test_utilization_follows_the_cost_and_the_frequency_of_lost_nodes(scale, lag_s, expected):
+    """The large job loses 0.79 nodes a day, so it needs a headroom of (lag_s - 5) * 0.79 / 21.6 below 1."""
     job = create_large_job(scale).run_for(60)
     assert skip_half_day(roll_back(job, lag_s)).decision.headroom.target_utilization >= 0.9
     headroom = skip_half_day(roll_back(job, lag_s)).decision.headroom
@@ -74,3 +75,9 @@ def test_recurring_stalls_hold_headroom_for_a_while():
     [hold] = job.autoscaler.list_holds("orders")
     assert (hold.incident, hold.slots) == ("stall", pytest.approx(11 / 0.75 - 11 / 0.9, rel=0.02))
     assert skip_half_day(job).decision.headroom.target_utilization == 0.9
+
+
+@pytest.mark.parametrize(("state_bytes", "expected"), [(1e9, 0.9), (24e9, 0.84)])
+def test_headroom_covers_the_rise_during_a_long_transfer(state_bytes, expected):
+    job = FluidJob(gauges={"sessions": {"state_bytes": state_bytes}}, is_applying=False).run_for(20)
+    assert job.decision.headroom.target_utilization == pytest.approx(expected, abs=0.021)

@@ -39,6 +39,7 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
     observed_s: float = 0.0
     over_target_s: float = 0.0  # decays over a day
     mean_load: RunningMean = RunningMean()  # in slots, over a day
+    subtask_state_bytes: float = 0.0
     steady_freshness_s: RunningMean = RunningMean()
     stall: Stall | None = None
     # The stalls that exceeded the target without a spike. Their level is a fraction of the job's capacity.
@@ -92,6 +93,7 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
             observed_s=self.observed_s + elapsed_s,
             over_target_s=math.exp(-elapsed_s / timing.day_s) * self.over_target_s + late_s,
             mean_load=self.mean_load.add_value(load, elapsed_s * (not has_spike and not stall), timing.day_s),
+            subtask_state_bytes=estimate.subtask_state_bytes,
             steady_freshness_s=steady,
             stall=stall,
         )

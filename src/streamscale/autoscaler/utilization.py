@@ -5,6 +5,7 @@ from streamscale.autoscaler.decision import MIN_HEADROOM, Headroom
 from streamscale.autoscaler.freshness_history import FreshnessHistory
 from streamscale.autoscaler.settings import DAY_S, DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.spares import NODE_LIFETIME_DAYS
+from streamscale.graph.transfer import estimate_transfer_s
 
 # A job may be over its freshness target for this fraction of the time.
 BUDGET_FRACTION = 0.001
@@ -15,6 +16,7 @@ FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs nois
 # From this mean load, noise averages out over the subtasks. ABSORBED_LOAD keeps the scale-up threshold where it was.
 LARGE_JOB_SLOTS = 1000
 LARGE_JOB_FORECAST_HEADROOM = 0.04
+MAX_GROWTH_PER_DAY = 3.0  # the relative slope of a daily curve's rise
 
 
 def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
@@ -49,6 +51,12 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
     else:
         reason += "a lost node is too rare or too brief to need more headroom."
     forecast_headroom = FORECAST_HEADROOM if history.mean_load.value < LARGE_JOB_SLOTS else LARGE_JOB_FORECAST_HEADROOM
+    transfer_s = estimate_transfer_s(history.subtask_state_bytes, DEFAULT_TARGET_UTILIZATION)
+    if (growth := MAX_GROWTH_PER_DAY * transfer_s / timing.day_s) > max(forecast_headroom, headroom):
+        forecast_headroom, reason = (
+            growth,
+            f"Its load can rise during the {transfer_s:.0f} s that its state takes to move.",
+        )
     target = min(saturation - max(headroom, MIN_HEADROOM), environment.max_busy_fraction - forecast_headroom)
     target = max(target, DEFAULT_TARGET_UTILIZATION)
     # A rise that nothing covers costs about one node start-up, so a job is new until it has saved that much budget.
