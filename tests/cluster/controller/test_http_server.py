@@ -113,6 +113,7 @@ def test_submission_is_idempotent_and_does_not_run_the_code(client, tmp_path):
 
 def test_external_job_receives_its_controls(client):
     report = build_report("external")
+    report.history[0].time_s = 1.0  # The history is ordered by time.
     assert client.report_external_job(report).settings == report.detail.settings
     client.update_settings("external", {"paused": True})
     client.rescale_job("external", {"output": 4})

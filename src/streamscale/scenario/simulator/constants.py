@@ -1,4 +1,4 @@
-"""The engine's timings in the model. docs/simulation.md gives the origin of each."""
+"""The constants of the simulated engine."""
 
 # Busy time of one operator in one subtask for each epoch, whatever the epoch's size.
 STATELESS_EPOCH_COST_S = 0.0003
