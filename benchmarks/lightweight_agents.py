@@ -24,6 +24,7 @@ from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
 from streamscale.cluster.records import NodeRecord
 from streamscale.cluster.roles import PYTHON_GC_THRESHOLD
 from streamscale.engine import protocol
+from streamscale.engine.deploy_bases import DeployBases
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.logs import configure_logging
@@ -60,6 +61,7 @@ class StubWorker:
         self.slot = None
         self._emit = emit
         self._assignment = self._next_assignment = None
+        self._attempt, self._deploy_bases, self._early_frames = 0, DeployBases(), []
 
     @property
     def is_killed(self):
@@ -74,9 +76,9 @@ class StubWorker:
     def send_frame(self, frame):
         match command := command_decoder.decode(frame):
             case protocol.Deploy():
-                self._attempt, self._checkpoint_epoch = command.attempt, command.epoch
-                self._checkpoint_count = random.randrange(COMPACTION_INTERVAL)
-                self._adopt_assignment(command.assignment)
+                self._apply_deploy(command)
+            case _ if command.attempt > self._attempt:
+                self._early_frames.append(frame)
             case protocol.Prefetch():
                 if command.change:
                     self._next_assignment = command.change.apply_to(self._assignment)
@@ -109,7 +111,21 @@ class StubWorker:
         }
         self._emit(protocol.MetricsReport(self._attempt, self._assignment.generation, operators))
 
+    def _apply_deploy(self, command):
+        if (deploy := self._deploy_bases.expand_deploy(command)) is None:
+            self._emit(protocol.DeployRequest(command.attempt))
+            return
+        self._attempt, self._checkpoint_epoch = deploy.attempt, deploy.epoch
+        self._checkpoint_count = random.randrange(COMPACTION_INTERVAL)
+        self._adopt_assignment(deploy.assignment)
+        frames, self._early_frames = self._early_frames, []
+        for frame in frames:
+            if command_decoder.decode(frame).attempt == deploy.attempt:
+                self.send_frame(frame)
+
     def _adopt_assignment(self, assignment):
+        addresses = dict.fromkeys(assignment.get_slots(), self.address)
+        self._deploy_bases.add_generation(self._attempt, assignment, addresses)
         self._assignment = assignment
         self._generation_started_s = self._epoch_started_s = time.time()
         self._key_groups, self._loads = {}, {}
