@@ -6,6 +6,7 @@ import pytest
 
 from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.settings import Bounds, JobSettings, Schedule
+from streamscale.autoscaler.trend import Trend
 from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, WINDOW_PIPELINE, FluidJob
 
 SLOW_NODES = Environment(node_startup_s=90)
@@ -120,3 +121,8 @@ def test_single_burst_is_not_expected_on_the_next_day(factor):
     job.rates = {"events": lambda time_s: 10_000 * (factor if 20_000 < time_s <= 20_090 else 1)}
     job.run_for(30_000).rescales.clear()
     assert job.run_for(86_400).rescales == []
+
+
+def test_trend_follows_a_rise_after_all_earlier_samples_have_expired():
+    trend = Trend().add_sample((1.0, 1.0, 100.0), max_age_s=10).add_sample((100.0, 1.0, 500.0), max_age_s=10)
+    assert trend.rate == 500

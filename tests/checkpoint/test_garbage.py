@@ -14,6 +14,7 @@ from streamscale.checkpoint.reader import CommitReader, OutputExpiredError, Outp
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.checkpoint.shard_state import MAX_SAVEPOINT_COUNT, SAVEPOINT_RETENTION_S
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.storage.base import StoreUnavailableError
 from tests.checkpoint.logs import SHARD, commit_definition, commit_entry, commit_epochs, flip_bit, read_epochs
 from tests.support.manifest_log import take_over_log
 
@@ -285,3 +286,20 @@ def test_object_that_is_not_a_bundle_is_kept(store):
     JobLog(store).commit()
     store.put("state/notes.txt", b"not a bundle")
     assert collect_and_list(store) == {"state/notes.txt"}
+
+
+def test_follower_does_not_wait_for_each_download_that_failed_in_a_past_outage(store, monkeypatch):
+    job, failed_epochs = JobLog(store), set()
+    for epoch in (1, 2, 3):
+        job.commit_checkpoint(epoch, output=upload_bundle(store, epoch, kind="output"))
+
+    def fail_once(_store, output):
+        if output.info.epoch in failed_epochs:
+            return CONTENT
+        failed_epochs.add(output.info.epoch)
+        raise StoreUnavailableError("connection refused")
+
+    monkeypatch.setattr("streamscale.checkpoint.output_stream.read_output", fail_once)
+    monkeypatch.setattr(store, "read_thread_count", 2)
+    stream = iter(OutputStream(CommitReader(store, "job", "job"), "sink", follow=True))
+    assert [next(stream) for _ in range(3)] == [EncodedPart(epoch, CONTENT) for epoch in (1, 2, 3)]

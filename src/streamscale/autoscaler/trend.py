@@ -82,7 +82,7 @@ class Trend(msgspec.Struct, frozen=True):
             rate = min(rates[: max(count - 1, 1)]) - deficit  # the oldest sample can contain the step
         margin = CONFIDENCE_DEVIATIONS * rate * math.sqrt(variance / sum(recent))
         min_rise = OUTLIER_DEVIATIONS * rate * math.sqrt(2 * variance / recent[0])  # of one sample over the next
-        if rate > self.rate > 0 and rates[0] - max(rates[1], self.rate) > min_rise:
+        if len(rates) > 1 and rate > self.rate > 0 and rates[0] - max(rates[1], self.rate) > min_rise:
             # The rise has not ended yet. That of an input that begins only shows how its readers start.
             return rate, (rates[0] - max(rates[1], self.rate)) / recent[0], margin, 0.0, recent[0]
         is_step = len(samples) >= MIN_LINE_SAMPLE_COUNT  # otherwise the history has only begun

@@ -126,9 +126,10 @@ class OutputStream:
             except StoreUnavailableError as error:
                 if not self._follow:
                     raise
-                yield error
+                if download is None:  # A download that ran ahead may have failed in an outage that has ended.
+                    yield error
+                    time.sleep(RETRY_INTERVAL_S)
                 download = None
-                time.sleep(RETRY_INTERVAL_S)
 
     def _read_part(self, output: OutputRef, download: Future[bytes] | None) -> EncodedPart | OutputGapError:
         info = output.info
