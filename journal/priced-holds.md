@@ -45,7 +45,24 @@ it is three times.
 
 ## What each change gained
 
-RESULTS
+`python -m experiments.policy_ablation`. Each cell is node seconds and the share of time within the target.
+
+| Removed | Scenario | With it | Without it |
+| --- | --- | --- | --- |
+| The price (a741d73, in its simulator) | `one-spike` | 309,300, 99.00% | 3,242,000, 98.87% |
+| Steps for node requests | `short-burst` | 296,768, 99.04% | 327,280, 99.10% |
+| Steps for node requests | `one-spike` | 309,300, 99.00% | 314,080, 99.01% |
+| Doubling the price | `old-peaks` | 465,464, 97.89% | 362,688, 95.87% |
+| Holds for recurring spikes | `periodic-producer` | 88,200, 100% | 76,032, 67.35% |
+| The hold in an outage | `producer-flush` | 284,212, 98.34% | 279,864, 96.67% |
+| The spare pool | `repeated-spike` | 4,627, 100% | 4,496, 78.32% |
+| A new job's headroom, which has no price | `live-event` | 455,090, 100% | 402,190, 98.92% |
+
+`volatile-trace` fell from 7.15 M node seconds to 5.14 M, at 99.97%. Measured on 8 cores, `repeated-spike` was at most 1.6 s behind
+in its second and third spike.
+
+Of 40 unseen seeds of `benchmarks.random_incidents` (100 to 139), 33 are within both limits. Four cost too much, and three are 17
+to 66 s later than b37c352, whose simulator saturates at 0.98 instead of 0.95.
 
 ## What failed
 
@@ -77,5 +94,7 @@ At a utilization of 0.9 the doubling test lags by up to 1.7 s, which is within t
 
 ## Not solved
 
-- A spike that is no more frequent than about once a day never earns its hold.
-- A burst that lasts about one node start-up gets all its nodes, and uses none: 30 times the rate for 91 s added 21% to six hours.
+- **Rare spikes are late more often than before.** One to four a day, of varying height, do not earn a hold in a job that is alone
+  in its cluster. 29 of the 48 seeds of `benchmarks.random_traffic` are 99.9% fresh, against 37 before. The lower saturation is a part of that; we did not separate the two.
+- **A burst that lasts about one node start-up gets all its nodes.** 29 times the rate for 90 s, with a later cost fault, added 62% to six hours
+  (seed 100). About half of that is the two minutes for which a scale-down waits: that wait is priced as if the surplus were the job's own size. Dividing it by the surplus is untried.
