@@ -166,3 +166,10 @@ def test_pause_is_not_a_rise_in_cost():
     loads = list_loads(job, 8)
     job.costs_s["sessions"] /= 1000
     assert max(loads + list_loads(job, 30)) == pytest.approx(7, rel=0.01)
+
+
+def test_overestimated_arrivals_without_a_lag_are_no_wait_for_fetches():
+    job = create_job(rates={"events": 500}, parallelism={"events": 1, "sessions": 1, "store": 1})
+    for time_s in range(1, 60):
+        job.gauges = {"events": {"records_arrived": 560 * time_s}}
+        assert job.run_for(1).decision.groups["events"].load_slots < 0.2

@@ -179,7 +179,12 @@ def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation
     min_fraction = 0.0 if estimate.groups[group].detector.limit else MIN_BOTTLENECK_BUSY_FRACTION
     is_bottleneck = is_saturated or (is_backlogged and busiest > max(min_fraction, 2 * hottest))
     bottleneck = group if is_bottleneck else None
-    lagging_sources = [name for name, shortfall in estimate.shortfalls.items() if shortfall.is_confirmed]
+    # Arrivals can be estimated from bytes. Without backpressure, only a lag shows that a shortfall is real.
+    lagging_sources = [
+        name
+        for name, shortfall in estimate.shortfalls.items()
+        if shortfall.is_confirmed and (shortfall.is_backpressured or estimate.sources[name].lag_s > config.slack_s)
+    ]
     if not lagging_sources or any(max(each) >= SATURATED_BUSY_FRACTION for each in gauges.values()):
         return _Limits(bottleneck)
     waiting_sources = tuple(name for name in lagging_sources if not estimate.shortfalls[name].is_backpressured)
