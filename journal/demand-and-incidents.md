@@ -18,9 +18,14 @@ Measured on 8-core VMs. Each column adds one step from the load to the bill.
 | The same, yes | 7,645 | 7,630 | 7,748 | 9,369 | 9,369 |
 | Fixes of the start, cheaper scale-downs, a deadline for backlogs, no | 7,495 | 7,301 | 7,426 | 9,191 | 9,193 |
 | The same, yes | 7,762 | 7,578 | 7,711 | 9,537 | 9,538 |
+| Consolidation without cooldowns, a utilization that rises sooner, no | 8,073 | 7,729 | 7,812 | 8,666 | 8,671 |
+| The same, yes | 7,710 | 7,546 | 7,668 | 8,605 | 8,628 |
 
-So spares cost 5,000 to 6,500, the flush 5,000, the ratcheting reservation of a start about 700, and one false finding of
-slow fetches about 600. The last step cut the time over 5 s at the start from 44 to 53 s to 19 to 23 s. Its changes ran together.
+So spares cost 5,000 to 6,500, the flush 5,000, and the ratcheting reservation of a start about 700. The fixes of the start cut
+its time over 5 s from 44 and 53 s to 19 and 23 s. The changes of one row ran together.
+
+At 1750eac, three runs used 8,568, 8,911 and 9,153 node seconds, and three with the stall 8,266, 8,616 and 9,849. All output was
+right, and was over 5 s only at the start (22 to 46 s) and after the flush (26 to 35 s).
 
 ## A stall and its flush
 
@@ -32,7 +37,10 @@ slow fetches about 600. The last step cut the time over 5 s at the start from 44
 
 A stall is trusted no longer than the traffic before it lasted, or the end of a burst from idle would freeze the burst's rate.
 The first version ended the episode at the first ordinary sample. A sample that held 17 s of outage and 1 s of flush looked
-ordinary, and the job was sized for 13 times its rate.
+ordinary, and the job was sized for 13 times its rate. A producer that wrote every 5 s from the job's start was sized for five
+times its rate for good, since each gap outlasted the traffic before it. A gap of 15 s is therefore always trusted.
+
+A stall of only some producers is not recognized. Its flush is priced like any spike.
 
 ## Nearly idle sources
 
@@ -40,6 +48,9 @@ A source that read 5% less than arrived for 5 s, which chance does at 15 records
 saturation. Now a shortfall must exceed three standard deviations of a Poisson count. A wait for fetches is a time per record, so nothing is
 divided by a busy fraction, and one finding at most doubles the load. Backpressure was first judged by the last interval alone:
 behind a slow database, one interval without it scaled an idle source to 3 subtasks.
+
+Summing the shortfall over intervals then let three of the six runs at 1750eac scale up a nearly idle source, for up to 1,200 node
+seconds. In the one recorded case the source was 1 s behind. The finding now also needs a lag over the slack.
 
 ## A job's start
 

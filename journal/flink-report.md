@@ -27,7 +27,24 @@ Its best known tuning (target 0.75, band 0.65 to 0.9, no alignment) ran beside `
 | b6a2703, 12 | 12,309, 18, 100% | 10,568, 30, 100% |
 | 92d4810, 13 | 12,187, 17, 100% | 10,524, 29, 100% |
 
-Most of the gain is the higher utilization that the policy chooses. Apache was not tried with a target above 0.75.
+Most of the gain is the higher utilization that the policy chooses.
+
+With its target at 0.85, the Apache autoscaler uses 11,441 to 11,574 slot seconds (three seeds), and 11,126 to 11,294 if its band
+also moves to 0.75 to 0.95. All runs were within 5 s. A fluid model of the job guided these steps:
+
+| streamscale | Model | Measured |
+| --- | --- | --- |
+| Utilization 0.9, reached after 3 hours | 10,450 | 10,544 |
+| 0.93 alone; 1.5 hours alone | 10,300; 10,360 | |
+| 0.93 after 1 hour | 10,080 | 10,347; 10,354 |
+| A group joins a scale-up only if that adds few slots; sizes are rounded to the nearest | 9,930 | 10,358; 10,305 |
+| A rise between two samples must exceed their noise (1750eac) | 9,930 | 10,410; 10,251 |
+
+The last two steps gained nothing on seed 12 that the model promised. Noise at the first peak undoes a scale-down there, which
+delays every scale-down of the night. The result is 9 to 11% below a target of 0.85, and 8% below the moved band.
+
+We expected Flink's subtasks to saturate at a busy fraction of 1, which would have justified 0.95. Measured on a busy machine, 5, 10
+and 16 subtasks reach a mean of 0.98, 0.95 and 0.92, so we stopped at 0.93.
 
 ## Flink 2.1
 
