@@ -57,11 +57,10 @@ In a scale-down, each busy survivor downloads 2.6 GB on the core that processes 
 
 A lower priority for the download threads was not built: they hold the GIL, and most of the cost is outside them.
 
-## Result
+## Result with the eased traffic
 
 One run of 1,500 s with all of these changes, measured with `benchmarks.multi_host`. The output of all 11.7 million
-events equals a sequential run's. Utilizations are calculated from the first run's cost per record. The original traffic
-was not run again: it saturates the job long before the 130 s that the download needs.
+events equals a sequential run's. Utilizations are calculated from the first run's cost per record.
 
 | Event | Utilization | Moved | Duration | Worst freshness |
 | --- | --- | --- | --- | --- |
@@ -70,7 +69,7 @@ was not run again: it saturates the job long before the 130 s that the download 
 
 Neither was followed by a rewrite or a slow node.
 
-## Lost machines
+## Lost machines in that run
 
 The job did not return to its target in the 755 s that remained after the first of two losses.
 
@@ -83,13 +82,28 @@ The job did not return to its target in the 755 s that remained after the first 
 An earlier, abandoned run also lost one of 16 machines unplanned, and its freshness peaked at 25 s. We do not know why
 these two machines failed, and have not excluded memory exhaustion.
 
-What remains:
+## The original traffic, with a restore that does not block
 
-- A restore's downloads are not paced, so they stall the records. Pacing was not built: at a utilization of 0.75 these
-  survivors have almost no CPU time to spare, and reads of single values add to the cost. It might help at lower ones.
-- Restoring a subtask on one node cost nine times the lag of spreading it. `place_lost_subtasks` spreads it only if the
-  survivors have spare time, and they were draining a backlog. It should compare that overload with the restore's duration.
-- Utilization omits the wait for a core, so this job saturates at 0.82, below the policy's limit of 0.85.
+The scenario again starts at 8,000 events/s, a utilization of 0.76, and rises by 27% in 60 s. One run of 1,200 s, measured
+with the changes of `non-blocking-restore.md`, stepped scale-ups, and 10 independent store servers of 2 cores. The state is
+211 GB, or 2.5 times the memory of 20 machines. The output of all 10.2 million events equals a sequential run's.
+
+| Event | Moved | Duration | Worst freshness | Over the target |
+| --- | --- | --- | --- | --- |
+| Scale-up from 16 to 19, then to 20 in seven steps | 33 GB, then 10 GB | 173 s, then 213 s | 6.4 s | About 26 s |
+| Scale-down from 20 to 17 | 31 GB | 304 s | 2.7 s | 0 s |
+| One of 17 destroyed, at a utilization of 0.73 | 12.4 GB | First checkpoint after 1.6 s | 12.8 s | 166 s; the bandwidth limit is 10 to 14 s |
+
+The scale-up missed 5 s although two things favoured it. New machines were ready after 2 s, since the policy ran at a time
+scale of 30. And the policy asked for 19 subtasks 80 s before the rise, apparently extrapolating the start of the traffic. In
+a trial that first grew to 18, freshness peaked at 9.3 s.
+
+The scale-down waited for its slowest machine, which had the least idle time for its download.
+
+After the loss, freshness was 5.4 s and then under 5 s. The policy then scaled up to 20 at constant traffic, on forecasts of
+0.91 and 1.02; the mean afterwards was 0.61. The lag grew during those steps, and was back within the target 204 s after the
+loss. In the trial, a loss of one of 18 at 0.69 was about 4 s over the target. So the scale-up, which makes saturated survivors
+export state, probably cost more than it saved. The policy should not extrapolate across a restore.
 
 ## What limits 2 TB
 
@@ -100,4 +114,6 @@ All calculated; no run had that size.
 - A scale-up by a quarter moves 400 GB, which needs 1.7 GB/s from the store to end in 240 s. These 16 servers wrote
   0.65 GB/s when nearly saturated, at which the initial load would take 51 minutes.
 - 32,768 key groups of the recommended 64 MB hold 2.1 TB.
+- A loss gets cheaper with more machines, if all of them share it: each of 149 survivors loads 90 MB. But each then reads
+  the index of the lost worker's deltas, so the store's request rate becomes the limit.
 - Segments of 16 MiB make at least 120,000 entries in the coordinator's catalog.

@@ -89,6 +89,13 @@ job could still lose a node.
 - **A node requested for a terminating node was released as it became ready**, because the levelled job waited out the delay for
   overloads. A job that was levelled while its nodes start no longer waits.
 
+## Nodes with one worker
+
+On one-core machines, a record's cost differed from 58 to 115 µs between machines and drifted by 20% within a minute
+(measured). Following those estimates migrated state every 12 s, and the job fell 110 s behind. Such a node's speed is therefore
+a mean of 45 to 180 samples, and counts only if it differs from normal by 20%. A machine near that threshold still causes
+repeated migrations: see `many-keys.md`.
+
 ## CPU time
 
 At 2,923 subtasks on 731 nodes, in the simulator on a busy 8-core machine: 70 to 90 ms for each sample of the estimator, at most 0.24 s
