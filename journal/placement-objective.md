@@ -66,6 +66,11 @@ and its longest rescale from 8 to 15 s to 7 to 10 s, for 4% more node time (thre
 
 ## What it did not achieve
 
+Measured once each with those changes, both wide scenarios still miss. `wide-day` used 10,641 node seconds (limit 9,800; the rules had 10,710), was
+98.5% fresh (the rules: 100%), and had a rescale of 6 s. `wide-steady` was 58 s over (limit 30; the rules: 10), nearly all after the slow node, and made 23
+migrations. The policy and the engine changed too, so the cause is not isolated, but on these machines packing has again bought almost no node time and cost
+freshness. The simulator's 9,260 and 0 s were wrong. Next: run both without packing, and price a shared worker's exposure to noise.
+
 The estimate was 600 lines and 25 constants fewer. The two packages have about as many of both as before: the objective replaced the timeouts
 and thresholds of moves, but steps, recovery's choice of survivors and the speed estimator added their own. The estimator has 20 constants,
 and recovery 7. Each guards against something that was seen on real machines, so none was removed to meet a count.

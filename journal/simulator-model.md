@@ -48,3 +48,19 @@ slowest worker, and `transfer-model.md` applies.
 | 0.95, the lower of two pinned hosts (kept) | 24.7 |
 
 Applying that limit to a node's total as well made 60 small jobs late for 11% of a day. It was measured for a worker, so nodes keep all their slots.
+
+## Against real faults
+
+The last row compares commits 15 minutes apart. The others use the final source.
+
+| Lost node in | Measured, seconds over | Simulated | Within 1.5 times or 5 s |
+| --- | --- | --- | --- |
+| `wide-steady`, 60 machines | 0.5 | 0 | Yes |
+| The day at 3,000 subtasks and 0.9, during a switch | 77 | 5 | **No** |
+| The same day, in falling traffic | 35 | 2 | **No** |
+| `many-keys`, 16 one-core machines | 226 to 228, until the runs ended | 0 | **No** |
+| `deep-faults-busy` without a spare node | 10.5, 47 and 72 | 70 to 84 | One run of three |
+
+The causes were not isolated. At 3,000 subtasks the real job was late for 10% of the time even outside its faults, and a rescale took 4 to 8 s
+where the model takes 2. Two of the three `many-keys` runs were already 21 and 29 s behind before the fault: those machines saturated at a
+utilization of 0.76, with unequal processors and a tunnelled network on their only core. The model has neither. No constant was fitted to these runs.
