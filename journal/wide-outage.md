@@ -57,7 +57,7 @@ reservation replaced it. Now only a new attempt does.
 | Fewer receivers | With 8 per subtask, a worker at 0.88 gets 0.99 and never catches up |
 | Idle workers on the spare node | They would save the 1.2 s until the workers listen, but not the 2 s after it |
 | One survivor restores the subtask and hands it on | It needs the state in one process first, so it does not scale to large state |
-| The first key group's owner serves a segment | Built first. Deltas list different key groups, so receivers opened 4,200 connections. The lowest owner is nearly always the same worker |
+| The first key group's owner serves a segment | Built first. Deltas list different key groups, so receivers opened 4,200 connections. The owner with the lowest hash is nearly always the same worker |
 | Share all segments up to 4 MiB | Built first. For a subtask with 3 million keys, one core would have relayed 32 MB. The limit is now 8 MiB in total |
 | Resume attempts after a takeover | It needs retransmission between agents and coordinators, for one loss in 626 |
 
