@@ -263,3 +263,35 @@ appended before each record that the firing precedes.
 
 The first attempt to tell joining workers their missed partitions sent them a `StartEpoch` of their own. The seeded
 interleavings failed with wrong output: an agent merges the reports of one relayed command. All now get the same one.
+
+### Findings of the later runs
+
+| Symptom | Cause | Result |
+| --- | --- | --- |
+| `read --follow` printed nothing for up to 98 s while the jobs were fresh | The store failed while the readers had 64 downloads ahead. Each failed one cost a wait of 2 s, also after the outage | It is repeated at once (`980cd58`) |
+| Later records overtook a new file; found by reading, and reproduced in a test | Discovery was limited to 2% of the CPU time | A merged source discovers at every change (`a395509`). Its cost in a large, changing directory is not measured |
+| `IndexError` in 8 evaluations of the policy | A trend whose earlier samples had expired | Fixed (`980cd58`) |
+| 115 and 169 rows of the join differed from a replay | The open race of a new file. Both times it was the first epoch of an attempt, which took 3 and 6 s | Open. It needs a second exchange between the readers |
+| Gaps of 6.2 to 8.9 s when a coordinator is paused, or cut off from the store or the agents | `PeerMonitor` does not count the 0.1 s of each probe, so its 3 s last 5.6 s while the host answers | Open. The widest jobs were measured with the longer timeout |
+| The last windows and timers of two runs were reported as lost | A handover or rollback in the 4 s pause before the final events makes them a jump, which is confirmed after 10 s. The check waits 8 s. Reproduced without a cluster: 0.01 s, and 10.0 s after a handover | Open; the check is unchanged |
+| One of 13 readers exited: a log entry was missing | The others and the final `read` got it. It was written just before a pause of MinIO, so a late repeated write may have hidden it briefly. Not reproduced | Open |
+| `status` was up to 7 s below the lag of PostgreSQL | Rows that a failover lost do not count in freshness | Documented |
+| `status` said 5.1 to 8.2 s while a client saw 0.9 to 3.8 s, in 9 samples | Probably input that keeps the age of an outage until all of it is read | As documented |
+| One checkpoint took 7 s after a restore | Epochs held over a second of work, probably from a low first estimate of the cost. They were abandoned after 16 s | Open |
+
+### Runs
+
+Each run had an 8-core machine and 500 events/s, at a median CPU utilization of 33 to 72%.
+
+| Commit | Seeds | Faults | Result, without overstated freshness |
+| --- | --- | --- | --- |
+| `09de7fe` | 705 to 707 | 264 | The join in all three; the history entry |
+| `a03feba` | 715 to 717 | 264 | The lost rows; the slow start |
+| `91cb114`, `ab0066b` | 725 to 727, 735 to 737 | 0 | They did not start: the check passed an option that had been removed |
+| `6e23aee` | 745 to 747 | 288 | Two had more failovers (31), rotations and worker kills. One row at a new file; the 7 s checkpoint; freshness after a failover |
+| `8d3519f` | 806 to 811 | 516 | 115 rows of the join; one slow takeover; one reader 1.4 s behind `status` |
+| `1750eac` | 903 to 911 | 1,008 | 169 rows of the join; the stalled readers; the reader that exited; the last windows; one slow takeover |
+| `a395509` | 933 to 941 | 896 | The last windows; three slow takeovers; freshness after a failover. Seed 939 had not finished when its machine was returned |
+| `68c412f` | 2 | 8 power losses | Nothing |
+
+In the last two sets, no record took over 4.5 s under steady load, and `status` was never below the lag in the log.
