@@ -272,7 +272,7 @@ interleavings failed with wrong output: an agent merges the reports of one relay
 | Later records overtook a new file; found by reading, and reproduced in a test | Discovery was limited to 2% of the CPU time | A merged source discovers at every change (`a395509`). Its cost in a large, changing directory is not measured |
 | `IndexError` in 8 evaluations of the policy | A trend whose earlier samples had expired | Fixed (`980cd58`) |
 | 115 and 169 rows of the join differed from a replay | The open race of a new file. Both times it was the first epoch of an attempt, which took 3 and 6 s | Open. It needs a second exchange between the readers |
-| Gaps of 6.2 to 8.9 s when a coordinator is paused, or cut off from the store or the agents | `PeerMonitor` does not count the 0.1 s of each probe, so its 3 s last 5.6 s while the host answers | Open. The widest jobs were measured with the longer timeout |
+| Gaps of 6.2 to 8.9 s when a coordinator is paused, or cut off from the store or the agents | `PeerMonitor` does not count the 0.1 s of each probe, so its 3 s last 5.6 s while the host answers | The probe now overlaps the interval. The widest jobs were measured with the longer timeout |
 | The last windows and timers of two runs were reported as lost | A handover or rollback in the 4 s pause before the final events makes them a jump, which is confirmed after 10 s. The check waits 8 s. Reproduced without a cluster: 0.01 s, and 10.0 s after a handover | Open; the check is unchanged |
 | One of 13 readers exited: a log entry was missing | The others and the final `read` got it. It was written just before a pause of MinIO, so a late repeated write may have hidden it briefly. Not reproduced | Open |
 | `status` was up to 7 s below the lag of PostgreSQL | Rows that a failover lost do not count in freshness | Documented |

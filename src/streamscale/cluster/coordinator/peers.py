@@ -57,9 +57,11 @@ class PeerMonitor:
             peer.send([msgspec.msgpack.encode(PeerHello())])
             # Counting sleeps instead of reading a clock leaves out this process's own stalls.
             while not peer.is_closed and silence_s < SILENCE_TIMEOUT_S:
-                await asyncio.sleep(_CHECK_INTERVAL_S)
+                interval = asyncio.create_task(asyncio.sleep(_CHECK_INTERVAL_S))
+                is_lost = silence_s >= _HOST_PROBE_DELAY_S and await _is_host_lost(address)
+                await interval
                 silence_s += _CHECK_INTERVAL_S
-                if silence_s >= _HOST_PROBE_DELAY_S and await _is_host_lost(address) and silence_s:
+                if is_lost and silence_s > _HOST_PROBE_DELAY_S:  # A frame during the probe has reset silence_s.
                     break
         if status := self._statuses.pop(address, None):
             await self._on_failure(status, {each.coordinator_id for each in self._statuses.values()})
