@@ -77,3 +77,9 @@ scenario. Again no run had a violation.
 | `4174dba` | 45.3% | 100% | 1.8 s | 19 | 0.18 s | 1.8 s | 5.0 GB | 394 s |
 | `baseline` | 42.1% | 100% | 4.1 s | 11 | 0.63 s | 2.5 s | 13.7 GB | 501 s |
 | `4174dba` | 46.1% | 100% | 2.1 s | 16 | 0.21 s | 2.1 s | 4.2 GB | 357 s |
+
+## A fourth curve
+
+`scenarios/commuter.toml` was written after the source was frozen at 1750eac. `docs/results.md` has all twelve runs of 48dbeaf, b37c352,
+a741d73 and that commit. They ran on three 8-core VMs, because the one 32-core machine ran the deep scenarios; the job's operators mostly
+wait. On this smooth day the round gains nothing over a741d73: its gains are on incidents and real jobs.

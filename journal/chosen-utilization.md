@@ -82,3 +82,12 @@ also covers the rise during one subtask's transfer, at a slope of three times th
   controller left 9 to 13 ready spare slots unused for 240 s. The model assumes that a loss leaves the workers about equally busy.
 - Measured on a real job of 883 subtasks at a stated 0.90, a fault cost 35 to 40 s over the target, and a compressed day at 3,569 subtasks was only 70% fresh. Until a job has measured
   two of its own, the policy assumes an outage of 1.5 s, which is too optimistic for that job.
+
+## `day-cpu` on real cores
+
+Measured once at 5ea25ab, on 32 cores, pinned and without a stated utilization: 5,669 node seconds, but 80 s over the target (86.7% fresh,
+at most 13.8 s behind). The simulator gave 5,268 and 0 s. All of the lateness came from one scale-up at 351 s, from 4 to 5 subtasks of
+`sessions` and 6 to 8 nodes. Its prefetch took 78 s, in which the last worker loaded 558 MiB; the day's other moves of that size took 5 to
+15 s. That is 7 MB/s, near the floor of `CorePacer`, so the receiver was probably a running worker without idle time. Traffic rose by a
+quarter meanwhile, and no other rescale could start. Not tried: sending a scale-up's state only to new workers, and withdrawing a
+scale-up whose prefetch is far slower than planned.
