@@ -74,3 +74,14 @@ The last run was late for 5.6 s, on the morning's rise. A migration of 4.8 s cam
 In the last run a node was slowed at about 65 s and left by 79 s, after two migrations that only shed load. The job then stayed
 8 s behind on 48 nodes until a scale-up at 103 s. It made 23 migrations in 300 s, as at least nine other VMs were measured at
 0.64 to 0.92 of normal speed.
+
+The policy expects a job at 0.75 to drain with a quarter of its arrival rate. These VMs read 45,000 events/s on 48 nodes, which is
+the arrival rate, and about 49,000 on 50. Two new nodes were ready at 77 and 85 s, and stayed unused until 103 s.
+
+**One change was tried and not kept.** A job on 20 or more nodes waited up to 5 s for the verdict on a node with a slow sample, and
+its interim scale-up could fill workers to the overload limit. With the faults at 74 and 264 s, it was **111 s** over the target, at
+most 9.9 s behind, and on at most 55 nodes; its output was verified. A migration still preceded the verdict, which took 10 s. The
+spare node had gone to a mild overload 2 s before the fault, and new nodes were requested only 21 and 30 s after it. The
+simulator shows no lateness with or without the change, even with eight slightly slow nodes.
+
+Not tried: keep the spare for faults, request its replacement when it is taken, and size a drain by the measured throughput.
