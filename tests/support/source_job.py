@@ -20,6 +20,7 @@ class SourceJob:
         self.names, self.offsets, self.states = list(names), dict(offsets), {}
         self.dead_letters, self.batches, self.reached_times_ms = [], [], []
         self.idle_rule, self.discovery_interval_s = IdleRule(), 0
+        self.after_discovery = lambda: None
         self._create_source, self._worker_count, self.epoch = create_source, worker_count, 0
         self.restart()
 
@@ -46,16 +47,16 @@ class SourceJob:
         added = list(dict.fromkeys(self._discovered)) if admits_partitions else []
         self.names += added
         self._discovered = [] if admits_partitions else self._discovered
-        parts = []
+        parts, proposals = [], []
         for index, reader in enumerate(self.readers):
             if added:
                 reader.add_partitions(added, self._owners == index, self.epoch)
             reader.start_epoch(self.epoch, record_limit, self.idle_rule)
-            with mock.patch.object(source, "DISCOVERY_INTERVAL_S", self.discovery_interval_s):
-                self._discovered += reader.discover_partitions(self._owners[0] == index)
-        proposals = [reader.propose_cut() for reader in self.readers if self._merges]
+            self._discover_partitions(index)
+            proposals += [reader.propose_cut()] if self._merges else []
+        combined = self._confirm_cut(combine_proposals(proposals)) if proposals else None
         for reader in self.readers:
-            cut = reader.cut_epoch(combine_proposals(proposals) if proposals else None)
+            cut = reader.cut_epoch(combined)
             self.offsets |= cut.offsets
             self.states |= reader.take_states()
             self.dead_letters += cut.dead_letters
@@ -66,6 +67,20 @@ class SourceJob:
         self.batches.append(records.batch)
         self.reached_times_ms = records.get_reached_times_ms().tolist()
         return self.batches[-1].to_records()
+
+    def _discover_partitions(self, index):
+        with mock.patch.object(source, "DISCOVERY_INTERVAL_S", self.discovery_interval_s):
+            self._discovered += self.readers[index].discover_partitions(self._owners[0] == index)
+        self.after_discovery()
+
+    def _confirm_cut(self, combined):
+        horizons = []
+        for index, reader in enumerate(self.readers):
+            reader.record_proposals(combined)
+            if combined.needs_confirmation:
+                self._discover_partitions(index)
+                horizons.append(reader.get_discovery_horizon())
+        return combined.apply_confirmations(horizons)
 
     def read_records(self, record_limit=1000):
         """Run epochs until everything readable is read."""

@@ -198,6 +198,7 @@ def test_stop_iteration_in_a_key_function_rejects_only_its_record(tmp_path):
 def confirmation_clock(monkeypatch):
     """The monotonic clock by which jumps in event time are confirmed. Set its return_value."""
     monkeypatch.setattr(series_times, "time", mock.Mock(**{"monotonic.return_value": 0.0}))
+    series_times.time.time = lambda: START_S + series_times.time.monotonic()
     return series_times.time.monotonic
 
 
@@ -236,12 +237,55 @@ def test_jump_at_the_end_moves_the_watermark_once_no_earlier_record_is_recent(tm
     assert (len(job.read_records()), job.get_watermark_ms()) == (1, (START_S + 9000) * 1000)
 
 
+@pytest.mark.parametrize("move", [SourceJob.restart, SourceJob.rescale])
+def test_rollback_or_handover_does_not_change_when_a_jump_moves_the_watermark(tmp_path, confirmation_clock, move):
+    append_times(tmp_path / "a.jsonl", [START_S] * 20 + [START_S + 5000])
+    job = start_job(tmp_path, 2)
+    job.read_records()
+    for elapsed_s, expected_s in [(0, START_S), (4, START_S), (9.9, START_S), (10.1, START_S + 5000)]:
+        confirmation_clock.return_value = elapsed_s
+        move(job)
+        assert (job.run_epoch(), job.get_watermark_ms()) == ([], expected_s * 1000)
+
+
+@pytest.mark.parametrize("move", [SourceJob.restart, SourceJob.rescale])
+@pytest.mark.parametrize("unread_count", [0, 5])
+def test_record_after_a_pause_with_a_rollback_or_handover_is_no_jump(tmp_path, confirmation_clock, move, unread_count):
+    job = start_job(tmp_path, 2)
+    for step in range(60):
+        confirmation_clock.return_value = step / 10
+        append_times(tmp_path / "a.jsonl", [START_S + step / 10] * 5)
+        if step < 60 - unread_count:
+            job.read_records()
+    confirmation_clock.return_value = 10
+    move(job)
+    append_times(tmp_path / "a.jsonl", [START_S + 10])
+    job.read_records()
+    assert job.get_watermark_ms() == (START_S + 10) * 1000
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_records_do_not_overtake_a_file_that_appears_between_the_polls_of_two_workers(tmp_path, seed):
+    generator, job, expected = random.Random(seed), start_job(tmp_path, 1 + seed), []
+
+    def append_records():
+        for _ in range(generator.randrange(3) * (len(expected) < 100)):
+            name = f"{generator.randrange(1 + len(expected) // 8)}.jsonl"
+            expected.extend(append_times(tmp_path / name, [START_S + len(expected)]))
+
+    job.after_discovery, received = append_records, []
+    while len(expected) < 100:
+        received += job.run_epoch()
+    assert received + job.read_records() == expected
+
+
 def test_irregular_records_that_follow_the_clock_move_the_watermark_at_once(tmp_path, confirmation_clock):
     generator, job = random.Random(0), start_job(tmp_path)
     for _ in range(100):
         confirmation_clock.return_value += generator.choice([0, 0, 0, 1, 7])
         (record,) = append_times(tmp_path / "a.jsonl", [START_S + confirmation_clock.return_value])
         assert (job.read_records(), job.get_watermark_ms()) == ([record], record["at"] * 1000)
+        generator.choice([job.restart, job.rescale, lambda: None])()
 
 
 def test_records_fire_no_timer_ahead_of_a_partition_that_lags(tmp_path):

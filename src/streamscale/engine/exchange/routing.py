@@ -66,7 +66,7 @@ class Shuffle:
         is_keyed: bool,
     ) -> None:
         """receivers_by_key_group holds indexes into addresses. Unless is_keyed, it sets only each receiver's share."""
-        self._operator_index = operator_index
+        self.operator_index = operator_index
         self._input_index = input_index
         self._sender_index = sender_index
         self._addresses = addresses
@@ -84,7 +84,7 @@ class Shuffle:
         self, attempt: int, epoch: int, records: OrderedBatch | None
     ) -> Iterator[tuple[str, PeerMessage]]:
         """Yield the epoch's (address, message) pairs."""
-        header = attempt, epoch, self._operator_index
+        header = attempt, epoch, self.operator_index
         chunks: list[list[Chunk | None]] = [[] for _ in self._addresses]
         if records:
             records, counts = self._group_by_receiver(records, epoch)
@@ -98,10 +98,12 @@ class Shuffle:
                     chunks[receiver].append(chunk)
         yield from self._address_chunks(header, chunks)
 
-    def build_broadcast(self, attempt: int, epoch: int, content: bytes) -> Iterator[tuple[str, PeerMessage]]:
+    def build_broadcast(
+        self, attempt: int, epoch: int, inbox_index: int, content: bytes
+    ) -> Iterator[tuple[str, PeerMessage]]:
         """Yield the messages that deliver content to every receiver, as the layout of an empty chunk."""
         chunks: list[Chunk | None] = [Chunk(content, ())]
-        return self._address_chunks((attempt, epoch, self._operator_index), [chunks] * len(self._addresses))
+        return self._address_chunks((attempt, epoch, inbox_index), [chunks] * len(self._addresses))
 
     def _address_chunks(
         self, header: tuple[int, int, int], chunks: list[list[Chunk | None]]

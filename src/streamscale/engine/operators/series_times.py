@@ -1,6 +1,5 @@
 """How far the event time of one series has advanced, and where its records sort. See journal/event-time.md."""
 
-import math
 import time
 
 import msgspec
@@ -19,6 +18,7 @@ CONFIRMATION_TIMEOUT_S = 10.0
 _ARRIVAL_TOLERANCE_S = 1.0
 # In a backlog the watermark does not pass any of this many next records.
 _NEXT_RECORD_COUNT = 15
+_HISTORY_SAMPLE_COUNT = 4
 
 
 class SeriesState(msgspec.Struct, array_like=True):
@@ -28,6 +28,12 @@ class SeriesState(msgspec.Struct, array_like=True):
     merge_time_ms: int = 0
     unconfirmed_times_ms: list[int] = []
     lagged_at_ms: int = 0
+    # The following fields are absent before format version 4.
+    has_outliers: bool = False
+    history_count: int = 1  # the last confirmed records, with which a jump is compared
+    history_offsets_ms: list[int] = []  # how far the merge times of evenly spaced ones precede merge_time_ms
+    saved_at_ms: int = 0  # Unix time
+    read_ages_ms: list[int] = []  # how long before it those samples, and the unconfirmed records, were read
 
 
 class SeriesTimes:
@@ -42,16 +48,20 @@ class SeriesTimes:
         self.lagged_at_ms = state.lagged_at_ms  # the Unix time at which a record last arrived behind the merge
         self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
-        self._times_ms, self._read_at_s = np.zeros(0, np.int64), np.zeros(0)
+        self._has_outliers = state.has_outliers
+        count, offsets_ms = state.history_count * bool(state.merge_key), state.history_offsets_ms
+        self._times_ms = state.merge_time_ms - _interpolate_samples(offsets_ms, count)
         # Element i + 1 belongs to record i, and element 0 to the record before the first.
-        self._merge_times_ms, self._merge_keys = np.array([state.merge_time_ms]), np.array([state.merge_key])
-        self._taken_count = self._confirmed_count = 0
-        self._has_outliers = False
-        # Which records were recent before this monotonic time is unknown.
-        self._restored_at_s = time.monotonic() if state.merge_key else -math.inf
+        self._merge_times_ms = np.append(state.merge_time_ms - max(offsets_ms, default=0), self._times_ms)
+        self._merge_keys = np.full(count + 1, state.merge_key)
+        self._read_at_s = np.full(count, time.monotonic(), float)
+        self._history_count = self._confirmed_count = count  # The restored history is approximate, and has no keys.
         if state.unconfirmed_times_ms:
             self.append_times(np.array(state.unconfirmed_times_ms, np.int64))
-            self._taken_count = len(self._times_ms)
+        self._taken_count = len(self._times_ms)
+        if ages_ms := state.read_ages_ms:
+            all_ages_ms = np.append(_interpolate_samples(ages_ms[: len(offsets_ms)], count), ages_ms[len(offsets_ms) :])
+            self._read_at_s -= all_ages_ms / 1000 + max(0.0, time.time() - state.saved_at_ms / 1000)
 
     @property
     def pending_keys(self) -> Array:
@@ -67,7 +77,7 @@ class SeriesTimes:
         return int(self._merge_keys[max(self._taken_count, len(self._times_ms) - successor_count)])
 
     def append_times(self, times_ms: Array) -> None:
-        old_count, start = len(self._times_ms), max(0, len(self._times_ms) - LOOKAHEAD_COUNT)
+        old_count, start = len(self._times_ms), max(self._history_count, len(self._times_ms) - LOOKAHEAD_COUNT)
         self._times_ms = np.concatenate([self._times_ms, times_ms])
         self._read_at_s = np.concatenate([self._read_at_s, np.empty(len(times_ms))])
         self._read_at_s[old_count:] = time.monotonic()
@@ -103,9 +113,19 @@ class SeriesTimes:
 
     def export_state(self) -> SeriesState:
         index = min(self._confirm_records(), self._taken_count)
-        unconfirmed_ms = self._times_ms[index : self._taken_count].tolist()
+        count = min(index, LOOKAHEAD_COUNT)
+        samples = index - count + _list_sample_indexes(count)
+        read_at_s = np.append(self._read_at_s[samples], self._read_at_s[index : self._taken_count])
         return SeriesState(
-            int(self._merge_keys[index]), int(self._merge_times_ms[index]), unconfirmed_ms, self.lagged_at_ms
+            int(self._merge_keys[index]),
+            int(self._merge_times_ms[index]),
+            self._times_ms[index : self._taken_count].tolist(),
+            self.lagged_at_ms,
+            self._has_outliers,
+            count,
+            (self._merge_times_ms[index] - self._merge_times_ms[samples + 1]).tolist(),
+            round(time.time() * 1000),
+            ((time.monotonic() - read_at_s) * 1000).astype(np.int64).tolist(),
         )
 
     def _retain_records(self, start: int, end: int) -> None:
@@ -114,7 +134,7 @@ class SeriesTimes:
             self._merge_times_ms[start : end + 1],
             self._merge_keys[start : end + 1],
         )
-        self._taken_count -= start
+        self._taken_count, self._history_count = self._taken_count - start, max(0, self._history_count - start)
         self._confirmed_count = max(0, min(self._confirmed_count, end) - start)
 
     def _confirm_records(self) -> int:
@@ -125,8 +145,9 @@ class SeriesTimes:
             first = max(0, count - LOOKAHEAD_COUNT)
             merge_times_ms, read_at_s = self._merge_times_ms[first:], self._read_at_s[first:]
             steps_ms = np.diff(merge_times_ms)
-            # A jump outruns both the clock and the usual step.
-            is_jump = steps_ms > (np.diff(read_at_s, prepend=read_at_s[0]) + self._max_step_s) * 1000
+            # A jump outruns the usual step, and is further ahead of the clock than any record before it.
+            leads_s = merge_times_ms / 1000 - np.append(read_at_s[0], read_at_s)
+            is_jump = leads_s[1:] > np.maximum.accumulate(leads_s[:-1]) + self._max_step_s
             is_jump &= (steps_ms > 2 * _find_low_median(np.append(steps_ms, 0))) & (merge_times_ms[:-1] > 0)
             is_jump &= merge_times_ms[1:] > self._find_majority_time_ms(first)
             count = next(iter((start + np.flatnonzero(is_jump[start - first :])).tolist()), count)
@@ -136,8 +157,6 @@ class SeriesTimes:
     def _find_majority_time_ms(self, first: int) -> int:
         """Return the time that most of the recent records from index first have reached."""
         times_ms, recent_since_s = self._times_ms[first:], time.monotonic() - self._timeout_s
-        if self._restored_at_s > recent_since_s:
-            return 0
         recent_ms = times_ms[(self._read_at_s[first:] > recent_since_s) & (times_ms != IMPLAUSIBLE_TIME_MS)]
         return _find_low_median(recent_ms) if len(recent_ms) else IMPLAUSIBLE_TIME_MS
 
@@ -156,6 +175,17 @@ def _select_outliers(times_ms: Array) -> Array:
         np.minimum(limits_ms, medians_ms[:count], out=limits_ms)
         width *= 3
     return times_ms > limits_ms
+
+
+def _list_sample_indexes(count: int) -> Array:
+    sample_count = min(count, _HISTORY_SAMPLE_COUNT)
+    return np.arange(sample_count) * (count - 1) // max(1, sample_count - 1)
+
+
+def _interpolate_samples(samples: list[int], count: int) -> Array:
+    """Return count values, which are 0 if there are no samples."""
+    values = np.interp(np.arange(count), _list_sample_indexes(count), samples) if samples else np.zeros(count)
+    return values.astype(np.int64)
 
 
 def _find_low_median(values: Array) -> int:

@@ -53,13 +53,13 @@ class _Discovery(NamedTuple):
 
     time_s: float = 0.0  # Unix time
     latest: MergePosition = START_POSITION
-    epoch: int = 0
 
 
 class SourceReader:
     """One attempt's reader. offsets and states are those of the restored checkpoint, by partition index.
 
-    An epoch calls start_epoch and cut_epoch. If the source merges by event time, propose_cut comes between them.
+    An epoch calls start_epoch and cut_epoch. If the source merges by event time, propose_cut and record_proposals come
+    between them.
     """
 
     def __init__(
@@ -87,7 +87,7 @@ class SourceReader:
         self._admitted: dict[str, tuple[int, _Discovery]] = {}  # former entries of it, until their first epochs
         self._latest = START_POSITION  # of the related sources, as of the last epoch in which they had records
         self._discovery_due_s = self._discovery_allowed_s = self._may_lag_until_s = 0.0
-        self._is_discovery_delayed = False
+        self._is_discovery_delayed = self._detects_changes = False
         # Of the current epoch.
         self._epoch = self._record_limit = 0
         self._offsets: dict[int, int] = {}
@@ -109,10 +109,10 @@ class SourceReader:
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""
-        current, start_s = _Discovery(time.time(), self._latest, self._epoch), time.monotonic()
+        current, start_s = _Discovery(time.time(), self._latest), time.monotonic()
         has_changed = self._source.may_have_new_partitions()
         is_due = start_s >= min(self._discovery_due_s, self._discovery_allowed_s if has_changed else math.inf)
-        self._is_discovery_delayed = bool(has_changed) and not is_due
+        self._is_discovery_delayed, self._detects_changes = bool(has_changed) and not is_due, has_changed is not None
         if is_due:
             previous, self._discovery, start_cpu_s = self._discovery, current, time.thread_time()
             names = self._source.discover_partitions(self._names, is_primary)
@@ -164,18 +164,27 @@ class SourceReader:
 
     def propose_cut(self) -> CutProposal:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
-        horizons = [self._merger.read_ahead(self._unread, self._blocked, self._record_limit)]
-        horizons += [discovery.latest for discovery in self._discovered.values()]
-        horizons += [discovery.latest for _, discovery in self._admitted.values()]
+        horizon = self._merger.read_ahead(self._unread, self._blocked, self._record_limit)
+        latest = self._merger.get_latest_position()
         ends_outage, self._times.ends_outage = self._times.ends_outage, False
         return CutProposal(
-            min(filter(None, horizons), default=None),
-            self._merger.get_latest_position(),
+            min(filter(None, [horizon, self.get_discovery_horizon()]), default=None),
+            latest,
             len({partition.series for partition in self.partitions}),
             self._times.find_lowest_time_ms(self._times.select_lagging_partitions(self.partitions)),
             self._times.find_lowest_time_ms(self.partitions),
             ends_outage,
+            max(latest, self._latest) if self._detects_changes else None,
         )
+
+    def record_proposals(self, combined: CombinedCut) -> None:
+        """If combined.needs_confirmation, then discover again, and exchange the results of get_discovery_horizon."""
+        if combined.latest != START_POSITION:
+            self._latest = combined.latest
+
+    def get_discovery_horizon(self) -> MergePosition | None:
+        """Return a position that precedes the records of the new partitions that this epoch cannot read."""
+        return min([discovery.latest for discovery in self._list_discoveries()], default=None)
 
     def cut_epoch(self, combined: CombinedCut | None = None) -> Cut:
         """Return the records up to the end of the combined proposals, or the same fraction of each series' backlog."""
@@ -207,8 +216,7 @@ class SourceReader:
 
     def get_unread_since_s(self) -> float | None:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
-        discoveries = [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
-        discoveries += [self._discovery] if self._is_discovery_delayed else []
+        discoveries = self._list_discoveries() + [self._discovery] * self._is_discovery_delayed
         unread_times_s = [
             each.covered_at_s
             for each in self.partitions
@@ -244,6 +252,9 @@ class SourceReader:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return self._estimate_records(arrived_offsets)
+
+    def _list_discoveries(self) -> list[_Discovery]:
+        return [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
 
     def _estimate_records(self, offset_count: float) -> float:
         return offset_count * self._recent_records / self._recent_offsets
@@ -329,10 +340,6 @@ class SourceReader:
                 self._refresh_partitions()
                 self._merger.read_arrivals(self._unread, self._record_limit, combined.end)
             self._times.record_cut(combined, self.partitions)
-        if combined.latest != START_POSITION:
-            self._latest = combined.latest
-            if self._discovery.epoch == self._epoch and not self._source.may_have_new_partitions():
-                self._discovery = self._discovery._replace(latest=combined.latest)
         return self._merger.take_records(combined.end), combined.horizon is not None
 
     def _read_fraction(self) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:

@@ -28,6 +28,8 @@ class CutProposal(msgspec.Struct, array_like=True, gc=False):
     lagging_time_ms: int | None
     active_time_ms: int | None  # the same of all partitions that are not idle
     ends_outage: bool  # a partition delivers records that it had buffered, so the silent ones may have some too
+    # The records up to it had arrived when it last looked for new partitions. None if looking again finds no more.
+    listed_until: MergePosition | None
 
 
 class CombinedCut(NamedTuple):
@@ -38,15 +40,24 @@ class CombinedCut(NamedTuple):
     series_count: int
     lagging_time_ms: int | None
     ends_outage: bool
+    listed_until: MergePosition | None
 
     @property
     def end(self) -> MergePosition:
         """The last position of the epoch."""
         return min(self.latest, self.horizon or self.latest)
 
+    @property
+    def needs_confirmation(self) -> bool:
+        """Whether a partition may have appeared between one reader's discovery and a record that another has polled."""
+        return self.listed_until is not None and self.listed_until < self.end
 
-encode_proposal = msgspec.msgpack.Encoder().encode
+    def apply_confirmations(self, horizons: Sequence[MergePosition | None]) -> "CombinedCut":
+        return self._replace(horizon=min(filter(None, [self.horizon, *horizons]), default=None))
+
+
 decode_proposal = msgspec.msgpack.Decoder(CutProposal).decode
+decode_confirmation = msgspec.msgpack.Decoder(MergePosition | None).decode
 
 
 def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
@@ -58,4 +69,5 @@ def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
         sum([each.series_count for each in proposals]),
         min([time_ms for time_ms in lagging_times_ms if time_ms is not None], default=None),
         ends_outage,
+        min([each.listed_until for each in proposals if each.listed_until], default=None),
     )

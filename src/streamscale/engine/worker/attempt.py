@@ -23,6 +23,8 @@ from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.publisher import Publisher
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
+    ConfirmCutTask,
+    CutTask,
     Epoch,
     FinishCallsTask,
     ProcessTask,
@@ -144,6 +146,7 @@ class Attempt:
         for index in self.plan.operators:
             if self.plan.operators[index].proposal_edges:
                 self.tasks.add_task(ProposeCutTask(index, epoch))
+                self.tasks.add_task(ConfirmCutTask(index, epoch))
             self.tasks.add_task(ProcessTask(index, epoch))
 
     def apply_commit(self, command: Commit) -> None:
@@ -248,7 +251,7 @@ class Attempt:
         due_s = self._next_generation.advance_round(self.received_copies) if self._next_generation else math.inf
         return 0.0 if has_more else due_s
 
-    def _process_task(self, task: ProcessTask | ProposeCutTask | FinishCallsTask, start_s: float) -> None:
+    def _process_task(self, task: ProcessTask | CutTask | FinishCallsTask, start_s: float) -> None:
         epoch = task.epoch
         plan = epoch.plan.operators[task.operator_index]
         # Loading the initial state is not a cost of processing records.
@@ -264,8 +267,11 @@ class Attempt:
             self._executor.finish_calls(task)
             calls_s = task.counted.get_busy_s(task.calls.concurrency) if task.calls else 0.0
             epoch.add_work(self._timer.finish_task(task.counted.cpu_s) + calls_s, plan.origin_shares)
-        elif isinstance(task, ProposeCutTask):
-            self._executor.propose_cut(task)
+        elif isinstance(task, CutTask):
+            if isinstance(task, ProposeCutTask):
+                self._executor.propose_cut(task)
+            else:
+                self._executor.confirm_cut(task)
             epoch.add_work(self._timer.finish_task() if is_measured else 0.0, plan.origin_shares)
         else:
             step = self._executor.process_task(task)
@@ -282,7 +288,7 @@ class Attempt:
                 counters.firing_busy_s += (firing_fraction + search_fraction) * (counters.busy_s - previous_busy_s)
         self._environment.marker.set_operator("")
         # Records that were passed on without a copy stay alive until the next operator has run.
-        if all(edge.shuffle for edge in plan.outputs) and not isinstance(task, ProposeCutTask):
+        if all(edge.shuffle for edge in plan.outputs) and not isinstance(task, CutTask):
             resume_cycle_collection()
         if epoch.unprocessed_count == 0:
             for each in epoch.plan.operators.values() if self._publishing_s else ():

@@ -11,12 +11,12 @@ from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, Ou
 from streamscale.engine.batch import Batch, fan_out_check
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.encoding import encode_batch
-from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks
+from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_proposal, encode_proposal
+from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_confirmation, decode_proposal
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.timed import TimedOperator
@@ -32,16 +32,18 @@ from streamscale.engine.tagged_values import encode_tagged
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.key_functions import replace_keys
-from streamscale.engine.worker.origins import fire_due, read_source, start_reading
+from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
 from streamscale.engine.worker.publisher import Publisher
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
+    ConfirmCutTask,
     Epoch,
     FinishCallsTask,
     ProcessTask,
     ProposeCutTask,
     SendHandoverTask,
     TaskQueue,
+    get_proposal_index,
 )
 from streamscale.engine.worker.uploads import Uploader
 from streamscale.engine.worker.work_timer import WorkTimer
@@ -95,9 +97,26 @@ class Executor:
     def propose_cut(self, task: ProposeCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
         start_reading(self._readers, task.epoch, index)
-        content = encode_proposal(self._readers[index].propose_cut())
+        content = encode_message(self._readers[index].propose_cut())
         for edge in task.epoch.plan.operators[index].proposal_edges:
-            self._send_messages(edge.build_broadcast(command.attempt, command.epoch, content), task.epoch)
+            inbox_index = get_proposal_index(edge.operator_index)
+            self._send_messages(edge.build_broadcast(command.attempt, command.epoch, inbox_index, content), task.epoch)
+
+    def confirm_cut(self, task: ConfirmCutTask) -> None:
+        command, index = task.epoch.command, task.operator_index
+        reader, chunks = (
+            self._readers[index],
+            self._tasks.inboxes.pop((command.epoch, get_proposal_index(index))).chunks,
+        )
+        cut = combine_proposals([decode_proposal(chunk.layout) for chunk in chunks])
+        self._tasks.inboxes[command.epoch, index].cut = cut
+        reader.record_proposals(cut)
+        if cut.needs_confirmation:
+            discover_partitions(reader, task.epoch, index)
+            content = encode_message(reader.get_discovery_horizon())
+            for edge in task.epoch.plan.operators[index].proposal_edges:
+                messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
+                self._send_messages(messages, task.epoch)
 
     def process_task(self, task: ProcessTask) -> OperatorStep:
         epoch, index = task.epoch, task.operator_index
@@ -178,9 +197,10 @@ class Executor:
         return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
 
     def _prepare_cut(self, task: ProcessTask) -> CombinedCut | None:
-        """Combine the proposals that a source has received. One without them starts to read only now."""
-        if chunks := self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index)).chunks:
-            return combine_proposals([decode_proposal(chunk.layout) for chunk in chunks])
+        """Return the cut of the related sources. A source without one starts to read only now."""
+        inbox = self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index))
+        if inbox.cut:
+            return inbox.cut.apply_confirmations([decode_confirmation(chunk.layout) for chunk in inbox.chunks])
         start_reading(self._readers, task.epoch, task.operator_index)
         return None
 

@@ -61,6 +61,11 @@ def start_reading(readers: Mapping[int, SourceReader], epoch: Epoch, operator_in
         fraction = sum(map(_count_unread_records, readers.values())) / max_unread_count
         record_limit = math.ceil(record_limit * min(1.0, max(_MIN_RECORD_LIMIT_FRACTION, fraction)))
     reader.start_epoch(epoch.command.epoch, record_limit, epoch.command.idle_rules.get(plan.name, IdleRule()))
+    discover_partitions(reader, epoch, operator_index)
+
+
+def discover_partitions(reader: SourceReader, epoch: Epoch, operator_index: int) -> None:
+    plan = epoch.plan.operators[operator_index]
     if names := reader.discover_partitions(bool(plan.owned[0])):
         epoch.done.discovered_partitions[plan.name] = names
 

@@ -11,6 +11,7 @@ from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records
 from streamscale.engine.operators.asynchronous import CallBatch, CallTotals
+from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochDone, OriginReport, StartEpoch
 from streamscale.engine.worker.meter import Meter
@@ -55,6 +56,7 @@ class Inbox:
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
     value_reads: list[Future[Any]] | None = None  # see lookahead.py
+    cut: CombinedCut | None = None  # of a source; the messages are then its confirmations
 
 
 @dataclass(slots=True)
@@ -65,7 +67,15 @@ class ProcessTask:
 
 @dataclass(slots=True)
 class ProposeCutTask:
-    """Precedes the ProcessTask of a source that merges by event time, whose input is the proposals."""
+    """The first task of a source that merges by event time. It sends to the inboxes at get_proposal_index."""
+
+    operator_index: int
+    epoch: Epoch
+
+
+@dataclass(slots=True)
+class ConfirmCutTask:
+    """The second. It combines the proposals, and sends a confirmation to each ProcessTask if they need one."""
 
     operator_index: int
     epoch: Epoch
@@ -112,7 +122,12 @@ class AcceptHandoverTask:
     input_complete_at_s: float | None = None
 
 
-Task = ProcessTask | ProposeCutTask | FinishCallsTask | SendHandoverTask | AcceptHandoverTask
+CutTask = ProposeCutTask | ConfirmCutTask
+Task = ProcessTask | CutTask | FinishCallsTask | SendHandoverTask | AcceptHandoverTask
+
+
+def get_proposal_index(operator_index: int) -> int:
+    return -1 - operator_index
 
 
 class TaskQueue:
@@ -179,11 +194,12 @@ class TaskQueue:
             return not self._call_queues.get(task.operator_index)
         if isinstance(task, FinishCallsTask | ProposeCutTask):
             return True
-        inbox = self.inboxes[task.epoch.command.epoch, task.operator_index]
+        index = get_proposal_index(task.operator_index) if isinstance(task, ConfirmCutTask) else task.operator_index
+        inbox = self.inboxes[task.epoch.command.epoch, index]
         expected_count = task.epoch.plan.operators[task.operator_index].expected_message_count
         has_input = inbox.message_count >= expected_count and not inbox.awaited_chunk_count
-        if isinstance(task, ProcessTask):
-            return has_input
+        if not isinstance(task, AcceptHandoverTask):
+            return has_input or (inbox.cut is not None and not inbox.cut.needs_confirmation)
         if has_input:
             task.input_complete_at_s = task.input_complete_at_s or now_s
         return inbox.handover_count >= task.old_owner_count
