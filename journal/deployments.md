@@ -39,6 +39,11 @@ Comparing source text or bytecode calls every refactoring and Python upgrade a c
 resolved. It can still report a change that keeps every key, hence `--keep-state`. Sampling input and comparing the keys was not built: it
 needs access to the input, and all upstream code, in the client.
 
+A `map` before `key_by("id")` can change the key too. Comparing whole upstream functions would refuse nearly every deployment, and teach
+users to pass `--keep-state` always. The comparison therefore covers a slice: the expressions that are assigned to a field of the key, the
+variables that they read, and the same for the fields that they read, back to the source. It follows data flow, not control flow, since
+a new condition usually filters records and changes no key.
+
 ## One outcome for each rescale
 
 A request could be archived and never written, and a restored metadata store could repeat a request that had ended. Keeping the IDs of

@@ -85,3 +85,50 @@ def test_key_change_reaches_every_stateful_operator_until_the_next_key_by():
 
     assert list_changed_operators("title") == list_changed_operators("viewer", "title") == ["first", "second"]
     assert list_changed_operators("title", "viewer") == list_changed_operators("viewer", None, "account") == []
+
+
+def load_keyed_graph(definition, operators, **constants):
+    code = f"""
+import dataclasses, functools, streamscale.connectors
+{definition}
+job = streamscale.Job("job")
+job.source("events", streamscale.connectors.JsonLinesSource("input")){operators}.process("sum", print, state=int)
+"""
+    for name, value in constants.items():
+        code = code.replace(name, repr(value))
+    return load_job(JobProgram("job.py", code, {}, dropped_state=())).build_graph()
+
+
+PARSE = ".map('parse', parse).key_by('id')"
+
+
+@pytest.mark.parametrize(
+    ("definition", "operators"),
+    [
+        ("parse = lambda r: {'id': r[FIELD], 'limit': LIMIT}", PARSE),
+        ("parse = lambda r: dict(r, limit=LIMIT, id=r[FIELD])", PARSE),
+        ("def parse(r):\n r['id'] = r.get(FIELD)\n r['limit'] = LIMIT\n return r", PARSE),
+        ("async def parse(r):\n a, b = r[FIELD], LIMIT\n c = a.lower()\n return {'id': c, 'limit': b}", PARSE),
+        ("KEY = 'id'\ndef build(r): return {KEY: r[FIELD], 'limit': LIMIT}\ndef parse(r): return build(r)", PARSE),
+        ("def build(n, r): return {'id': r[FIELD], 'limit': n}\nparse = functools.partial(build, LIMIT)", PARSE),
+        (
+            "Event = dataclasses.make_dataclass('Event', ['limit', 'id'])",
+            ".map('parse', lambda r: Event(LIMIT, r[FIELD])).key_by(lambda event: event.id)",
+        ),
+        ("", ".map('parse', lambda r: (r[FIELD], LIMIT)).key_by(lambda pair: pair[0])"),
+        ("", ".flat_map('split', lambda r: [(word, LIMIT) for word in r[FIELD].split()]).key_by(lambda p: p[0])"),
+        ("", ".flat_map('a', lambda r: r[FIELD].split()).filter('b', lambda w: len(w) > LIMIT).key_by(lambda w: w)"),
+        ("", ".map('a', lambda r: {'x': r[FIELD], 'n': LIMIT}).map('b', lambda r: {'id': r['x']}).key_by('id')"),
+        ("def emit(r, context): yield {'id': r[FIELD], 'n': LIMIT}", ".process('a', emit, state=int).key_by('id')"),
+    ],
+)
+def test_earlier_operator_changes_the_key_only_through_its_fields(definition, operators):
+    graph = load_keyed_graph(definition, operators, FIELD="viewer", LIMIT=1)
+    losses = find_data_losses(graph, load_keyed_graph(definition, operators, FIELD="title", LIMIT=1))
+    assert [(loss.kind, loss.operator) for loss in losses] == [("key", "sum")]
+    assert list(find_data_losses(graph, load_keyed_graph(definition, operators, FIELD="viewer", LIMIT=2))) == []
+
+
+def test_operator_that_copies_the_key_field_changes_no_key():
+    graph = load_keyed_graph("def parse(r): return {'id': r['id'], 'size': r['size'] * 8}", PARSE)
+    assert list(find_data_losses(load_keyed_graph("", ".key_by('id')"), graph)) == []

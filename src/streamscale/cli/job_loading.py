@@ -50,10 +50,11 @@ def load_submission(
 
 def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
     """Run the stored code, if it was submitted before graphs held each stateful operator's schema and key."""
-    if not any(each.is_stateful and not each.key_signatures for each in previous.graph.operators):
+    if not any(each.is_stateful and not each.key_origins for each in previous.graph.operators):
         return None
     try:
-        return load_job(previous.program).build_graph()
+        with create_import_directory() as directory:
+            return load_job(previous.program, directory).build_graph()
     except InvalidInputError as error:
         message = f"the state types and keys are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)

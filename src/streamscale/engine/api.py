@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.engine.batch import Array, Batch, Key
 from streamscale.engine.connectors.base import Sink, Source
-from streamscale.engine.key_signatures import describe_key
+from streamscale.engine.key_signatures import describe_key, describe_key_origin
 from streamscale.engine.operators.asynchronous import (
     DEFAULT_CONCURRENCY,
     DEFAULT_TIMEOUT_S,
@@ -81,6 +81,7 @@ class Vertex:
     implementation: Source | Operator | AsyncMapOperator
     inputs: tuple[Input, ...]
     setup: Callable[[], object] | None = None
+    record_builders: tuple[object, ...] = ()  # the job's functions that produce the operator's output
 
 
 class Job:
@@ -100,17 +101,32 @@ class Job:
         self.vertices.append(Vertex(OperatorSpec(name, "source", **bounds), connector, ()))
         return Stream(self, (Input(name),))
 
+    def build_topology(self) -> JobGraph:
+        """Return the graph without the descriptions of its keys, which only a deployment needs."""
+        return JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
+
     def build_graph(self) -> JobGraph:
-        graph = JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
-        keys: dict[str, set[tuple[str, str]]] = {}
+        graph = self.build_topology()
+        keys: dict[str, set[tuple[str, str, str]]] = {}  # source name, signature and origin
+        functions: dict[str, list[object]] = {}  # those that built an operator's output, the latest first
         for vertex in self.vertices:
-            name, source = vertex.spec.name, vertex.implementation
-            keys[name] = {(name, describe_key(source.key_selector))} if isinstance(source, Source) else set()
+            name, implementation = vertex.spec.name, vertex.implementation
+            keys[name], functions[name] = set(), list(vertex.record_builders)
+            if isinstance(implementation, Source):
+                keys[name].add((name, describe_key(implementation.key_selector), describe_key_origin(None, ())))
             for input_ in vertex.inputs:
-                new_key = input_.get_keys and describe_key(input_.get_keys)
-                keys[name] |= {(origin, new_key or key) for origin, key in keys[input_.upstream]}
+                earlier, selector = functions[input_.upstream], input_.get_keys
+                new_key = selector and (describe_key(selector), describe_key_origin(selector, earlier))
+                keys[name] |= {(key[0], *(new_key or key[1:])) for key in keys[input_.upstream]}
+                functions[name] = [each for each in functions[name] if each not in earlier] + earlier
         operators = (
-            structs.replace(spec, key_signatures=tuple(sorted(keys[spec.name]))) if spec.is_stateful else spec
+            structs.replace(
+                spec,
+                key_signatures=tuple(sorted({(source, signature) for source, signature, _ in keys[spec.name]})),
+                key_origins=tuple(sorted({(source, origin) for source, _, origin in keys[spec.name]})),
+            )
+            if spec.is_stateful
+            else spec
             for spec in graph.operators
         )
         return JobGraph(tuple(operators), self.key_group_count)
@@ -160,7 +176,7 @@ class Stream:
         self, name: str, function: Callable[[Batch], Batch], **options: Unpack[OperatorOptions]
     ) -> "Stream":
         _refuse_async_functions(name, function)
-        return self._add_operator(name, "map", BatchMapOperator(function), options)
+        return self._add_operator(name, "map", BatchMapOperator(function), options, function)
 
     def process(
         self,
@@ -181,7 +197,9 @@ class Stream:
             if on_timer
             else RecordKeyedOperator(function, codec, on_error)
         )
-        return self._add_operator(name, "keyed", implementation, options, state_schema=encode_schema(state))
+        return self._add_operator(
+            name, "keyed", implementation, options, function, on_timer, state_schema=encode_schema(state)
+        )
 
     def sort_by_time(self, name: str, **options: Unpack[OperatorOptions]) -> "Stream":
         """Emit each key's records in event-time order, when the watermark reaches them."""
@@ -203,7 +221,7 @@ class Stream:
         """
         _refuse_async_functions(name, function, initial_keys, initialize)
         implementation = BatchKeyedOperator(function, build_schema(state), initial_keys, initialize)
-        return self._add_operator(name, "keyed", implementation, options)
+        return self._add_operator(name, "keyed", implementation, options, function)
 
     def window(
         self,
@@ -221,7 +239,7 @@ class Stream:
         _validate_error_policy(name, on_error)
         _refuse_async_functions(name, add, result)
         implementation = RecordWindowOperator(size_ms, state, add, result, ValueCodec(state, name), on_error)
-        return self._add_operator(name, "window", implementation, options, state_schema=encode_schema(state))
+        return self._add_operator(name, "window", implementation, options, result, state_schema=encode_schema(state))
 
     def window_batches(
         self,
@@ -237,7 +255,7 @@ class Stream:
         size_ms = _convert_window_size(name, size_s)
         _refuse_async_functions(name, add, result)
         implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
-        return self._add_operator(name, "window", implementation, options)
+        return self._add_operator(name, "window", implementation, options, result)
 
     def sink(
         self,
@@ -269,16 +287,19 @@ class Stream:
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
         _validate_error_policy(name, on_error)
+        record_builders = () if result_kind == "filter" else (function,)
         if not is_async_function(function):
             if (concurrency, timeout_s) != (DEFAULT_CONCURRENCY, DEFAULT_TIMEOUT_S):
                 raise InvalidInputError(f"concurrency and timeout_s of {name!r} need an `async def` function")
-            return self._add_operator(name, "map", RecordMapOperator(function, result_kind, on_error), options)
+            return self._add_operator(
+                name, "map", RecordMapOperator(function, result_kind, on_error), options, *record_builders
+            )
         if not isinstance(concurrency, int) or concurrency < 1:
             raise InvalidInputError(f"concurrency of {name!r} is {concurrency!r}; expected an integer of at least 1")
         if not isinstance(timeout_s, int | float) or not timeout_s > 0:
             raise InvalidInputError(f"timeout_s of {name!r} is {timeout_s!r}; expected a positive number")
         implementation = AsyncMapOperator(function, result_kind, on_error, concurrency, timeout_s)
-        return self._add_operator(name, "map", implementation, options)
+        return self._add_operator(name, "map", implementation, options, *record_builders)
 
     def _add_operator(
         self,
@@ -286,6 +307,7 @@ class Stream:
         kind: OperatorKind,
         implementation: Operator | AsyncMapOperator,
         options: OperatorOptions,
+        *record_builders: object,
         **spec_fields: Any,
     ) -> "Stream":
         if not isinstance(name, str):
@@ -306,7 +328,7 @@ class Stream:
         spec = OperatorSpec(
             name, kind, edges, state_signature=", ".join(signature), publishes=publishes, **bounds, **spec_fields
         )
-        self.job.vertices.append(Vertex(spec, implementation, self.inputs, setup))
+        self.job.vertices.append(Vertex(spec, implementation, self.inputs, setup, record_builders))
         return Stream(self.job, (Input(name),))
 
 

@@ -1,5 +1,6 @@
 """Describes how a key is derived, so that a deployment can detect state that was stored under other keys."""
 
+import ast
 import dis
 import hashlib
 import inspect
@@ -7,14 +8,15 @@ import operator
 import re
 import site
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from itertools import islice
-from types import CodeType, FunctionType, MethodType, ModuleType
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 
 from streamscale.engine.context import get_context
+from streamscale.engine.field_assignments import WHOLE_RECORD, find_field_expressions
 
-_MAX_TABLE_ROW_COUNT = 10_000  # Every worker builds the graph.
+_MAX_TABLE_ROW_COUNT = 10_000  # Stored signatures depend on it.
 
 
 def describe_key(selector: object) -> str:
@@ -28,7 +30,46 @@ def describe_key(selector: object) -> str:
     tokens = list(_iterate_tokens(selector, set()))
     if len(tokens) == 1 and isinstance(tokens[0], str):
         return f"field {tokens[0]!r}"
-    return f"function {hashlib.sha256(repr(tokens).encode()).hexdigest()[:8]}"
+    return f"function {_compute_digest(tokens)}"
+
+
+def describe_key_origin(selector: object, functions: Iterable[object]) -> str:
+    """Describe how functions compute the fields that selector reads. The function nearest to selector is the first.
+
+    Other fields do not matter, nor does copying a field unchanged.
+    """
+    fields = _select_fields(_iterate_tokens(selector, set())) or {WHOLE_RECORD}
+    origin: list[object] = []
+    for function in functions:
+        tokens = list(_iterate_assigned_tokens(function, fields, set()))
+        origin += [token for token in tokens if not (isinstance(token, str | int) and token in fields)]
+        fields = _select_fields([*fields, *tokens]) or fields
+    return f"expression {_compute_digest(origin)}" if origin else "the input's value"
+
+
+def _select_fields(tokens: Iterable[object]) -> set[object]:
+    return {token for token in tokens if isinstance(token, str | int)}
+
+
+def _compute_digest(tokens: list[object]) -> str:
+    return hashlib.sha256(repr(tokens).encode()).hexdigest()[:8]
+
+
+def _iterate_assigned_tokens(function: object, fields: Collection[object], visited: set[object]) -> Iterator[object]:
+    match function:
+        case partial(func=wrapped) | MethodType(__func__=wrapped):
+            yield from _iterate_assigned_tokens(wrapped, fields, visited)
+        case FunctionType() if function not in visited and _is_job_code(function):
+            visited.add(function)
+            code, namespace = function.__code__, _get_namespace(function)
+            yield from _iterate_code_tokens(code, namespace, set(), find_field_expressions(code, namespace, fields))
+            for name in (*code.co_names, *code.co_freevars):
+                yield from _iterate_assigned_tokens(namespace.get(name), fields, visited)
+
+
+def _get_namespace(function: FunctionType) -> dict[str, object]:
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    return function.__globals__ | {name: cell.cell_contents for name, cell in cells if cell != CellType()}
 
 
 def _iterate_tokens(value: object, visited: set[int], names: Collection[object] = ()) -> Iterator[object]:
@@ -66,10 +107,8 @@ def _iterate_member_tokens(value: object, visited: set[int], names: Collection[o
             parameters = get_context().parameters
             yield from [parameters[name] for name in names if isinstance(name, str) and name in parameters]
         case FunctionType() if not names or _is_job_code(value):
-            cells = zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
-            namespace = value.__globals__ | {name: cell.cell_contents for name, cell in cells}
             yield from _iterate_tokens((value.__defaults__, value.__kwdefaults__), visited)
-            yield from _iterate_code_tokens(value.__code__, namespace, visited)
+            yield from _iterate_code_tokens(value.__code__, _get_namespace(value), visited)
         case ModuleType() if not _is_job_code(value) and value.__name__ != "streamscale":
             yield (value.__name__,)
         case _ if not isinstance(value, type) and callable(value) and _is_job_code(value):
@@ -88,11 +127,16 @@ def _iterate_attribute_tokens(value: object, visited: set[int], names: Collectio
         yield from _iterate_tokens(attribute, visited, names)
 
 
-def _iterate_code_tokens(code: CodeType, namespace: dict[str, object], visited: set[int]) -> Iterator[object]:
+def _iterate_code_tokens(
+    code: CodeType, namespace: dict[str, object], visited: set[int], expressions: list[ast.expr] | None = None
+) -> Iterator[object]:
+    """expressions restricts the tokens to those parts of code."""
     for instruction in dis.get_instructions(code):
         name, argument = instruction.opname, instruction.argval
         if isinstance(argument, CodeType):
-            yield from _iterate_code_tokens(argument, namespace, visited)
+            yield from _iterate_code_tokens(argument, namespace, visited, expressions)
+        elif expressions is not None and not any(_is_within(instruction, each) for each in expressions):
+            continue
         elif instruction.opcode in dis.hasconst or name in ("LOAD_SMALL_INT", "LOAD_ATTR", "LOAD_METHOD"):
             yield from _iterate_tokens(argument, visited)
         elif name in ("LOAD_GLOBAL", "LOAD_DEREF") and argument in namespace:
@@ -103,6 +147,12 @@ def _iterate_code_tokens(code: CodeType, namespace: dict[str, object], visited: 
             yield (instruction.argrepr,)
         elif name == "COMPARE_OP":
             yield (argument,)
+
+
+def _is_within(instruction: dis.Instruction, expression: ast.expr) -> bool:
+    line, end_line, column, end_column = (value or 0 for value in instruction.positions or dis.Positions())
+    end = expression.end_lineno or 0, expression.end_col_offset or 0
+    return (expression.lineno, expression.col_offset) <= (line, column) and (end_line, end_column) <= end
 
 
 def _list_names(code: CodeType) -> list[object]:

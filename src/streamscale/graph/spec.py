@@ -47,6 +47,8 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     publishes: bool = False
     # Of a stateful operator: each source upstream, and how its records get their key. Empty before release 0.3.
     key_signatures: tuple[tuple[str, str], ...] = ()
+    # Likewise, how earlier operators compute the fields of the key. Empty before release 0.4.
+    key_origins: tuple[tuple[str, str], ...] = ()
 
     @property
     def is_stateful(self) -> bool:

@@ -8,7 +8,7 @@ from streamscale.cluster.logged_records import LoggedJob
 from streamscale.cluster.records import JobRecord
 from streamscale.engine.state.schema import find_state_changes
 from streamscale.errors import InvalidInputError
-from streamscale.graph.spec import JobGraph, OperatorSpec
+from streamscale.graph.spec import JobGraph
 
 
 class DataLoss(NamedTuple):
@@ -99,8 +99,10 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
             yield DataLoss("type", name, "", f"{subject} became a {after.kind} operator, which needs a new name")
         elif after.publishes != before.publishes:
             yield DataLoss("removal", name, name, f"{subject} no longer publishes to an external system")
-        elif key_change := _describe_key_change(before, after):
+        elif key_change := _describe_key_change(before.key_signatures, after.key_signatures):
             yield DataLoss("key", name, name, f"the key of {subject} changed {key_change}")
+        elif key_change := _describe_key_change(before.key_origins, after.key_origins):
+            yield DataLoss("key", name, name, f"an earlier operator changed the key of {subject} {key_change}")
         if after and after.kind == before.kind:
             yield from (DataLoss("type", name, *change) for change in find_state_changes(before, after))
 
@@ -144,14 +146,10 @@ def _find_returning_operators(
             yield DataLoss("return", name, name, description)
 
 
-def _describe_key_change(before: OperatorSpec, after: OperatorSpec) -> str:
-    """Adding or removing an input changes no key. A graph of release 0.2 has no key signatures to compare."""
-    common_sources = sorted({source for source, _ in before.key_signatures} & dict(after.key_signatures).keys())
-    for selected in common_sources or [""]:
-        old, new = (
-            {signature for source, signature in spec.key_signatures if selected in (source, "")}
-            for spec in (before, after)
-        )
+def _describe_key_change(before: Collection[tuple[str, str]], after: Collection[tuple[str, str]]) -> str:
+    """Adding or removing an input changes no key. A graph of an earlier release can lack descriptions to compare."""
+    for selected in sorted(dict(before).keys() & dict(after).keys()) or [""]:
+        old, new = ({text for source, text in keys if selected in (source, "")} for keys in (before, after))
         if old - new and new - old:
             return f"from {min(old - new)} to {min(new - old)}"
     return ""

@@ -281,6 +281,7 @@ def _complete_graph(record: JobRecord, rebuilt: JobGraph | None) -> JobRecord:
             each,
             state_schema=each.state_schema or other.state_schema,
             key_signatures=each.key_signatures or other.key_signatures,
+            key_origins=each.key_origins or other.key_origins,
         )
         for each in record.graph.operators
         for other in [rebuilt.operators_by_name.get(each.name, each)]

@@ -75,7 +75,7 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         capture_output()
         job = load_job(config.program, state_directory.parent / "program")
         job.name = config.job_name
-        graph = job.build_graph()
+        graph = job.build_topology()
     except InvalidInputError as error:
         emit(WorkerHello(peers.address))
         while True:
