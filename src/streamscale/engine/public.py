@@ -8,6 +8,7 @@ from streamscale.engine.connectors.base import (
     OutputPart,
     RejectedRecordsError,
     Sink,
+    SinkBehindError,
     Source,
     SourceBatch,
 )
@@ -27,6 +28,7 @@ __all__ = [
     "OutputPart",
     "RejectedRecordsError",
     "Sink",
+    "SinkBehindError",
     "Source",
     "SourceBatch",
     "Stream",

@@ -1,12 +1,16 @@
 """Changes to JSON Lines files whose records are either delivered or reported, and never skipped silently."""
 
+import os
+import random
 import shutil
+import time
 
 import pytest
 
-from streamscale.engine.connectors import followed_file, input_directory
+from streamscale.engine.connectors import followed_file, input_directory, unseen_files
 from streamscale.engine.connectors.base import DELETED_OFFSET
-from tests.engine.connectors.test_file_rotation import HEADER_ID, Log, is_open
+from streamscale.engine.context import get_context
+from tests.engine.connectors.test_file_rotation import HEADER_ID, Log, compress_file, is_open
 
 INTERRUPTIONS = [lambda log: None, Log.restart, Log.rescale]
 
@@ -15,6 +19,9 @@ INTERRUPTIONS = [lambda log: None, Log.restart, Log.rescale]
 def log(tmp_path, monkeypatch):
     monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(followed_file, "_MAX_CHECK_INTERVAL_S", 0)
+    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(unseen_files, "REGISTRATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(get_context(), "submitted_at_s", time.time())
     return Log(tmp_path / "input")
 
 
@@ -105,3 +112,124 @@ def test_edit_in_the_middle_of_a_file_is_reported(log, interrupt, monkeypatch):
     interrupt(log)
     assert read_all_ids(log) == [2000]
     assert "'events.jsonl' was edited" in get_warnings(log)
+
+
+def copy_without_times(log, seed):
+    paths = sorted(log.directory.rename(log.directory.with_name("original")).iterdir())
+    log.directory.mkdir()
+    for index, path in enumerate(random.Random(seed).sample(paths, len(paths))):
+        os.utime(shutil.copy(path, log.directory), (0, time.time() + index))
+    log.restart()
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("suffix", [None, "gz", "bz2", "zst"])
+@pytest.mark.parametrize("counters", [(5, 4, 3, 2, 1), (1, 2, 3, 4, 5)])
+def test_copy_of_the_directory_without_times_reads_only_the_unread_generations(log, counters, suffix, seed):
+    old, finished, *unread = [log.directory / f"events.jsonl.{counter}" for counter in counters]
+    for path, value in ((old, 100), (log.directory / "other.jsonl.1", 101)):
+        log.append_ids(HEADER_ID, value, name=path.name)
+        os.utime(path, (1, 1))
+    if suffix and seed % 2:
+        compress_file(old, suffix)
+    log.path.rename(finished)
+    log.append_ids(HEADER_ID)
+    assert read_all_ids(log) == [HEADER_ID]
+    for value, path in enumerate(unread, 1):
+        log.append_ids(value)
+        log.path.rename(path)
+    log.append_ids(4)
+    for path in list(log.directory.glob("events.jsonl.?")) if suffix else ():
+        compress_file(path, suffix)
+    copy_without_times(log, seed)
+    assert (read_all_ids(log), get_warnings(log)) == ([1, 2, 3, 4], "")
+
+
+def test_backup_copy_of_a_finished_file_is_not_read_from_a_copy_of_the_directory(log):
+    shutil.copy(log.path, f"{log.path}.20240131")
+    log.append_ids(1)
+    assert read_all_ids(log) == [1]
+    log.path.unlink()
+    read_all_ids(log)
+    copy_without_times(log, 0)
+    assert read_all_ids(log) == []
+
+
+def test_finished_file_with_only_a_header_does_not_hide_a_compressed_generation(log):
+    log.path.rename(f"{log.path}-20240101")
+    log.append_ids(HEADER_ID)
+    assert read_all_ids(log) == [HEADER_ID]
+    compress_file(log.path.rename(f"{log.path}-20240102"))
+    read_all_ids(log)
+    log.append_ids(HEADER_ID, 1)
+    compress_file(log.path.rename(f"{log.path}-20240103"))
+    log.restart()
+    assert read_all_ids(log) == [HEADER_ID, 1]
+    log.restart()
+    assert read_all_ids(log) == []
+
+
+def test_generation_in_an_unsupported_format_is_reported_unless_it_was_read(log):
+    compress_file(log.path.rename(f"{log.path}-20240101"), "deflate")
+    assert (read_all_ids(log), get_warnings(log)) == ([], "")
+    log.append_ids(1)
+    os.utime(log.path, (0, time.time() - 10))
+    get_context().submitted_at_s -= 20
+    compress_file(log.path.rename(f"{log.path}-20240102"), "deflate")
+    log.restart()
+    assert read_all_ids(log) == []
+    assert "'events.jsonl-20240102.deflate' may have unread records" in get_warnings(log)
+
+
+def create_and_remove_file(log, name):
+    log.append_ids(1, name=name)
+    (log.directory / name).rename(log.directory.parent / name)
+    os.utime(log.directory, ns=(0, time.time_ns()))
+
+
+def test_file_that_is_created_and_moved_away_while_the_job_is_stopped_is_reported_once(log):
+    create_and_remove_file(log, "brief.jsonl")
+    for expected in (True, False):
+        log.restart()
+        assert read_all_ids(log) == []
+        assert ("created and removed while the job was not running" in get_warnings(log)) == expected
+
+
+def test_recurring_temporary_files_give_no_warning(log):
+    create_and_remove_file(log, ".lock")
+    read_all_ids(log)
+    create_and_remove_file(log, ".lock")
+    log.restart()
+    assert (read_all_ids(log), get_warnings(log)) == ([], "")
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+def test_empty_file_that_is_filled_and_moved_away_is_reported(log, interrupt):
+    log.rotate_file()
+    (log.directory / "unused.jsonl").touch()
+    log.restart()
+    read_all_ids(log)
+    (log.directory / "unused.jsonl").unlink()
+    assert (read_all_ids(log), get_warnings(log)) == ([], "")
+    log.append_ids(1)
+    log.path.rename(log.directory / "../archived.jsonl")
+    log.append_ids(2)
+    interrupt(log)
+    assert read_all_ids(log) == [2]
+    assert "'events.jsonl' was last seen empty and then removed" in get_warnings(log)
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_generation_that_joined_its_moved_predecessor_while_the_job_was_stopped_is_reported(log, suffix):
+    for day, is_stopped in ((1, False), (2, False), (3, True)):
+        log.append_ids(HEADER_ID, day)
+        assert is_stopped or read_all_ids(log) == [HEADER_ID, day]
+        path = log.path.rename(log.directory.parent / f"events.jsonl-2024010{day}")
+        assert is_stopped or read_all_ids(log) == []
+        if suffix:
+            compress_file(path, suffix)
+        log.append_ids(-day, name=f"other-{day}.jsonl")
+        log.restart()
+        assert read_all_ids(log) == [-day]
+        assert bool(get_warnings(log)) == is_stopped
+    assert "events.jsonl-20240103" in get_warnings(log)

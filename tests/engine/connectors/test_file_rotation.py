@@ -1,15 +1,16 @@
 """JSON Lines files that are renamed, copied, truncated or deleted while a job reads them, or while it is stopped."""
 
-import bz2
 import gzip
 import itertools
 import json
-import lzma
 import os
 import random
 import shutil
+import sys
 import time
+import zipfile
 from contextlib import suppress
+from importlib import import_module
 from pathlib import Path
 
 import pytest
@@ -96,7 +97,13 @@ def test_new_reader_does_not_continue_in_an_older_file_with_the_same_start(log, 
 
 
 def compress_file(path, suffix="gz"):
-    Path(f"{path}.{suffix}").write_bytes({"gz": gzip, "bz2": bz2, "xz": lzma}[suffix].compress(path.read_bytes()))
+    if suffix == "zip":
+        with zipfile.ZipFile(f"{path}.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+            archive.writestr(path.name, path.read_bytes())
+    else:
+        zstd = "compression.zstd" if sys.version_info >= (3, 14) else "backports.zstd"
+        module = import_module({"gz": "gzip", "bz2": "bz2", "xz": "lzma", "zst": zstd, "deflate": "zlib"}[suffix])
+        Path(f"{path}.{suffix}").write_bytes(module.compress(path.read_bytes()))
     shutil.copystat(path, f"{path}.{suffix}")
     path.unlink()
 
@@ -157,7 +164,7 @@ def test_compressed_daily_files_are_read_from_the_unfinished_one(log):
     assert log.read_ids() == [1, 2, 3]
 
 
-@pytest.mark.parametrize("suffix", ["gz", "bz2", "xz"])
+@pytest.mark.parametrize("suffix", ["gz", "bz2", "xz", "zst", "zip"])
 @pytest.mark.parametrize("header", [[], [HEADER_ID]])
 @pytest.mark.parametrize("name_format", ["events.jsonl-202401{}", "events-2024-01-{}.jsonl", "events.{}.jsonl"])
 def test_generations_that_were_compressed_before_any_worker_opened_them_are_read(log, name_format, header, suffix):

@@ -2,19 +2,58 @@
 
 import bz2
 import gzip
+import importlib
 import lzma
 import math
 import os
 import shutil
+import sys
 import tempfile
+import zipfile
 import zlib
-from collections.abc import Callable
-from contextlib import suppress
-from io import BufferedIOBase
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
+from typing import IO, Any, BinaryIO, NoReturn
 
 from streamscale.engine.connectors.base import InputDeletedError
 
-_OPENERS: dict[str, Callable[[str], BufferedIOBase]] = {".gz": gzip.GzipFile, ".bz2": bz2.BZ2File, ".xz": lzma.LZMAFile}
+
+@contextmanager
+def _open_zstd(file: BinaryIO) -> Iterator[Any]:
+    zstd = importlib.import_module("compression.zstd" if sys.version_info >= (3, 14) else "backports.zstd")
+    try:
+        with zstd.open(file) as content:
+            yield content
+    except zstd.ZstdError as error:
+        raise ValueError(str(error)) from error
+
+
+def _open_zip(file: BinaryIO) -> IO[bytes]:
+    archive = zipfile.ZipFile(file)
+    (name,) = archive.namelist()
+    return archive.open(name)
+
+
+def _reject_format(_file: BinaryIO) -> NoReturn:
+    raise ValueError("the format is not supported")
+
+
+_OPENERS: dict[str, Callable[[BinaryIO], AbstractContextManager[Any]]] = {
+    ".gz": gzip.open,
+    ".gzip": gzip.open,
+    ".bz2": bz2.open,
+    ".xz": lzma.open,
+    ".lzma": lzma.open,
+    ".zst": _open_zstd,
+    ".zstd": _open_zstd,
+    ".zip": _open_zip,
+    **dict.fromkeys(
+        (".7z", ".age", ".br", ".deflate", ".gpg", ".lz", ".lz4", ".lzo", ".rar", ".snappy", ".sz", ".tgz", ".Z"),
+        _reject_format,
+    ),
+}
+# zipfile raises RuntimeError for an encrypted member.
+_CONTENT_ERRORS = (OSError, EOFError, RuntimeError, ValueError, zlib.error, lzma.LZMAError, zipfile.BadZipFile)
 
 
 def get_decompressed_name(name: str) -> str | None:
@@ -45,19 +84,20 @@ class DecompressedEntry:
         self._file = tempfile.TemporaryFile()  # noqa: SIM115
         self.path: str = f"/proc/self/fd/{self._file.fileno()}"
         try:
-            with _OPENERS[suffix](compressed.path) as content:
-                if os.fstat(content.fileno()).st_ino != compressed.stat().st_ino:
+            with open(compressed.path, "rb") as file, _OPENERS[suffix](file) as content:
+                if os.fstat(file.fileno()).st_ino != compressed.stat().st_ino:
                     raise FileNotFoundError(f"{compressed.path} was replaced after the directory was listed")
                 if max_bytes is None:
                     shutil.copyfileobj(content, self._file)
                 else:
                     self._file.write(content.read(max_bytes))
-        except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+        except _CONTENT_ERRORS as error:
             # gzip and bz2 report invalid content as an OSError without errno.
             if isinstance(error, FileNotFoundError) or getattr(error, "errno", None):
                 raise
             raise InputDeletedError(
-                f"{compressed.path} may have unread records, but is not a complete {suffix} file; restore or remove it"
+                f"{compressed.path} may have unread records, but cannot be decompressed ({error}); "
+                "decompress, restore or remove it"
             ) from error
         self._file.flush()
         os.utime(self._file.fileno(), ns=(0, compressed.stat().st_mtime_ns))

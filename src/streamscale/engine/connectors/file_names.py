@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 from streamscale.engine.connectors.line_files import EMPTY_PREFIX, Prefix
 
+# In the name of a partition that was discovered in a compressed file. Each worker's copy of it has another inode.
+DECOMPRESSED_INODE = 1
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 # What logrotate, Logback and Python's logging handlers append: ".1", "-20240131", ".2024-01-31.0", ".2024-01-31_23-59".
 _ROTATION_SUFFIX = re.compile(r"[._-]\d[\d._:T-]*Z?$")
@@ -71,5 +73,10 @@ def get_read_order(file_name: str, input_name: str, modified_ns: int) -> tuple[s
         date = _DATE.search(file_name)
         return get_series(input_name), date[1] if date else "~", False, modified_ns, 0
     date, suffix = _DATE.search(file_name), _ROTATION_SUFFIX.search(file_name)
-    rotation_count = int(suffix[0][1:]) if suffix and suffix[0][1:].isdigit() else 0
-    return get_series(file_name), date[1] if date else "~", suffix is None, modified_ns, -rotation_count
+    return get_series(file_name), date[1] if date else "~", suffix is None, modified_ns, -(get_counter(file_name) or 0)
+
+
+def get_counter(file_name: str) -> int | None:
+    """Return the number in a name such as app.jsonl.2 or app.2.jsonl."""
+    match = re.search(r"(?<!\d)[._-](\d+)(\.[a-z]+)?$", file_name)
+    return int(match[1]) if match else None

@@ -24,6 +24,7 @@ from streamscale.engine.connectors.line_files import (
     read_fingerprint,
     read_prefix,
 )
+from streamscale.engine.connectors.unseen_files import Listing
 
 # A writer appends to a rotated file until it reopens its log, so the file stays open for this long after a change.
 ROTATION_TIMEOUT_S = 5.0
@@ -46,6 +47,8 @@ class FileProof(msgspec.Struct, array_like=True):
     moved_path: bytes = b""  # where the file is, if it was moved out of the directory
     # Once the file has left the directory, only a file with this modification time or with its inode continues it.
     departed_modified_ns: int | None = None
+    former_path: bytes = b""  # moved_path, once the file is no longer there
+    listing: Listing | None = None  # of the directory; only in the proof of the source's first partition
 
     def get_identity(self) -> tuple[object, ...]:
         return self.name, self.inode, self.checksum, self.moved_path, self.departed_modified_ns
@@ -62,6 +65,7 @@ class FollowedFile:
         self.is_finished = position.offset == DELETED_OFFSET
         self.is_selected = False  # it is in the directory under a name that matches the pattern
         self.is_truncated = False
+        self.is_archived = False  # it is finished and has an archive, so a longer rotated file is another generation
         self.is_final = False  # it will not grow, so a half-written last line is read
         self.status = FileStatus()
         self.verifier = ContentVerifier()
@@ -94,6 +98,8 @@ class FollowedFile:
         attributes, proof = entry.stat(), self.proof
         is_other_file = attributes.st_ino != proof.inode and attributes.st_mtime_ns != proof.departed_modified_ns
         if proof.departed_modified_ns is not None and is_selected and is_other_file:
+            return False
+        if self.is_archived and self.is_finished and not is_selected and attributes.st_size != proof.offset:
             return False
         if self._retained_file and not has_writer(self._retained_file.fileno()):
             self.close()
@@ -145,7 +151,7 @@ class FollowedFile:
 
     def _check_moved_file(self) -> None:
         if (entry := find_entry(self.proof.moved_path, self.proof.inode)) is None:
-            self.proof.moved_path = b""
+            self.proof.moved_path, self.proof.former_path = b"", self.proof.moved_path
         elif (not self.is_finished or entry.attributes.st_size > self.proof.offset) and self._open_file(entry):
             self.is_finished = False
         else:

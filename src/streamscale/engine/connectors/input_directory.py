@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
 
+from streamscale.engine.connectors.archive_directories import list_moved_successors
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, Position
 from streamscale.engine.connectors.compressed_files import (
     DecompressedEntry,
@@ -14,8 +15,10 @@ from streamscale.engine.connectors.compressed_files import (
     read_original_time_s,
 )
 from streamscale.engine.connectors.file_names import (
+    DECOMPRESSED_INODE,
     PartitionName,
     find_input_name,
+    get_counter,
     get_read_order,
     get_series,
     is_generation,
@@ -23,6 +26,7 @@ from streamscale.engine.connectors.file_names import (
     parse_partition_name,
 )
 from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, FollowedFile
+from streamscale.engine.connectors.ignored_files import IgnoredFiles
 from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -32,13 +36,12 @@ from streamscale.engine.connectors.line_files import (
     read_fingerprint,
     read_prefix,
 )
+from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
-# In the name of a partition that was discovered in a compressed file. Each worker's copy of it has another inode.
-_DECOMPRESSED_INODE = 1
 
 
 class InputDirectory:
@@ -48,12 +51,16 @@ class InputDirectory:
         self.path = path
         self.files: dict[str, FollowedFile] = {}  # by partition, for those that this worker owns
         self.changed_partitions: set[str] = set()  # whose proofs changed
-        # Partitions of a file that already had one, because a rescale made two workers discover it.
-        self.duplicates: set[str] = set()
+        self.ignored_files = IgnoredFiles()
+        # Markers of ignored_files, and second partitions of a file that a rescale made two workers discover.
+        self._empty_partitions: set[str] = set()
         # Until all are partitions no file may finish, since only an unfinished one leads a later attempt to them.
         self.decompressed_entries: dict[tuple[int, int], Entry] = {}  # by the compressed file's inode and time
         self._pattern = pattern
         self._warnings = warnings
+        self._comparer = ListingComparer(warnings)
+        self._first_partition = ""
+        self._has_checked_moves = False
         self._directory_identity = (0, 0)  # at the latest listing
         self._owned: set[str] = set()
         self._generation_counts: Counter[tuple[str, int]] = Counter()
@@ -76,15 +83,20 @@ class InputDirectory:
     def register_partition(self, partition: str) -> str:
         """Return its series."""
         name = parse_partition_name(partition)
+        if self.ignored_files.register_marker(name):
+            self._empty_partitions.add(partition)
+            return get_series(name.file_name)
+        self._first_partition = self._first_partition or partition
+        self._comparer.partitions.append(name)
         self._warnings.record_discovery(name.file_name)
         if file := self._proposed.pop(partition, None):
             self._admitted[partition] = file
             entries = self.decompressed_entries.items()
             self.decompressed_entries = {key: each for key, each in entries if each.stat().st_ino != file.proof.inode}
         if name.inode and name.generation < self._generation_counts[name.fingerprint, name.inode]:
-            self.duplicates.add(partition)
+            self._empty_partitions.add(partition)
         else:
-            self._generation_counts[name.fingerprint, _DECOMPRESSED_INODE] += 1
+            self._generation_counts[name.fingerprint, DECOMPRESSED_INODE] += 1
             self._generation_counts[name.fingerprint, name.inode] = name.generation + 1
             self._latest_partitions.update(dict.fromkeys(_list_relation_keys(name), partition))
         return get_series(name.file_name)
@@ -93,7 +105,7 @@ class InputDirectory:
         self._owned.add(partition)
         if partition not in self._admitted:
             self._checked_archives.clear()  # This worker is now responsible for those of the partition's series.
-        if partition not in self.duplicates and (position.proof or position.offset != DELETED_OFFSET):
+        if partition not in self._empty_partitions and (position.proof or position.offset != DELETED_OFFSET):
             file = self._admitted.pop(partition, None) if position.offset is None else None
             self.files[partition] = file or FollowedFile(parse_partition_name(partition), position)
             if file:
@@ -129,9 +141,12 @@ class InputDirectory:
                 is_generation(name, input_name)
                 and modified_ns // 10**9 >= (missing.proof.first_modified_ns or 0) // 10**9
             ):
-                generations.append((get_read_order(name, input_name, modified_ns), entry))
+                order = self.ignored_files.contains_file(entry), get_read_order(name, input_name, modified_ns)
+                generations.append((order, entry))
         is_found = False
-        for _, entry in sorted(generations, key=lambda generation: generation[0]):
+        for (is_ignored, _), entry in sorted(generations, key=lambda generation: generation[0]):
+            if is_found and is_ignored:
+                break
             decompressed = DecompressedEntry(entry)
             with open_descriptor(decompressed.path) as descriptor:
                 is_found = is_found or missing.verify_proof(descriptor)
@@ -157,33 +172,73 @@ class InputDirectory:
                 continue
             input_name = None if self._is_selected(entry) else find_input_name(name, self._pattern)
             try:
-                if input_name and _is_after_submission(read_original_time_s(entry)):
-                    self._check_archive(entry, input_name, is_primary)
+                if input_name and not self.ignored_files.contains_file(entry):
+                    if _is_after_submission(read_original_time_s(entry)):
+                        self._check_archive(entry, input_name, is_primary)
+                    elif is_primary and get_context().submitted_at_s:
+                        self.ignored_files.add_file(entry, input_name)
             except FileNotFoundError:
                 continue
             except (InputDeletedError, PermissionError):
                 if time.time() - entry.stat().st_mtime < ROTATION_TIMEOUT_S:
                     continue  # It is still being written.
-                if is_primary:
-                    self._warnings.add_warning(entry.name, "may have unread records, but cannot be decompressed")
+                self._check_unreadable_archive(entry, name, is_primary)
             self._checked_archives.add(key)
+
+    def _check_unreadable_archive(self, entry: Entry, name: str, is_primary: bool) -> None:
+        """Only its modification time, which compressors keep, can show that its original was read."""
+        partition = self._latest_partitions.get(get_series(name))
+        times_ns = (file.proof.departed_modified_ns or file.status.modified_ns for file in self.files.values())
+        is_read = any(time_ns // 10**9 == entry.stat().st_mtime_ns // 10**9 for time_ns in times_ns)
+        if not is_read and (partition in self._owned if partition else is_primary):
+            self._warnings.add_warning(entry.name, "may have unread records, but cannot be decompressed")
 
     def _check_archive(self, entry: Entry, input_name: str, is_primary: bool) -> None:
         head = DecompressedEntry(entry, CHECKSUM_BYTES)
         fingerprint, prefix = _identify_content(head)
-        name = PartitionName(input_name, fingerprint, _DECOMPRESSED_INODE, 0, prefix)
+        name = PartitionName(input_name, fingerprint, DECOMPRESSED_INODE, 0, prefix)
         if not (fingerprint and self._is_responsible(head, name, is_primary)):
             return
         if (fingerprint, 0) in self._latest_partitions and not self._select_files(fingerprint):
             return  # Release 0.1 finished it, and stored no proof.
-        with open_descriptor(head.path) as descriptor:
-            if any(has_prefix(descriptor, file.proof.prefix) for file in self._select_files(fingerprint)):
-                return
+        if self._has_known_start(head):
+            return
         known_names = {parse_partition_name(each).file_name for each in self._latest_partitions.values()}
         if head.name != input_name or any(is_generation(head.name, each) for each in known_names):
             self.decompressed_entries[_get_archive_key(entry)] = DecompressedEntry(entry)
         else:
             self._warnings.add_warning(entry.name, "was never read, because it is compressed; decompress or remove it")
+
+    def _has_known_start(self, entry: Entry) -> bool:
+        """A finished file must match whole, since it may consist of a header that every file has."""
+        fingerprint, prefix = _identify_content(entry)
+        with open_descriptor(entry.path) as descriptor:
+            for file in self._select_files(fingerprint):
+                if file.proof.prefix == prefix if file.is_finished else has_prefix(descriptor, file.proof.prefix):
+                    file.is_archived = file.is_finished and prefix.length < CHECKSUM_BYTES
+                    return True
+        return False
+
+    def _check_moved_successors(self) -> None:
+        for entry in list_moved_successors(file.proof for file in self.files.values()):
+            with suppress(OSError, InputDeletedError):
+                head = DecompressedEntry(entry, CHECKSUM_BYTES) if get_decompressed_name(entry.name) else entry
+                fingerprint, _ = _identify_content(head)
+                related = self._latest_partitions.get((fingerprint,))
+                if fingerprint and (related is None or related in self._owned) and not self._has_known_start(head):
+                    self._warnings.add_warning(entry.path, "was moved there before the job had opened it; move it back")
+
+    def _record_listing(self, directory: os.stat_result, entries: list[Entry]) -> None:
+        """directory has the attributes from before entries were listed."""
+        file = self.files.get(self._first_partition)
+        if file and os.stat(self.path).st_mtime_ns == directory.st_mtime_ns:
+            empty_entries = [
+                each for each in entries if each.path in self._watched_versions and self._is_selected(each)
+            ]
+            previous = file.proof.listing
+            file.proof.listing = self._comparer.compare_listings(previous, directory, entries, empty_entries)
+            if file.proof.listing != previous:
+                self.changed_partitions.add(self._first_partition)
 
     def _select_files(self, fingerprint: str) -> list[FollowedFile]:
         return [file for file in (self.files | self._proposed).values() if file.partition.fingerprint == fingerprint]
@@ -200,11 +255,12 @@ class InputDirectory:
         attached: set[tuple[int, int]] = set()
 
         def attach_first(file: FollowedFile, candidates: Iterable[Entry]) -> bool:
-            proof = file.proof
-            for entry in sorted(
-                candidates,
-                key=lambda each: (each.name not in selected_names, each.name != proof.name, -each.stat().st_size),
-            ):
+            def rank_entry(entry: Entry) -> tuple[bool, bool, bool, int]:
+                # A proof that covers only a header also matches older generations.
+                is_older = not file.is_finished and entry.stat().st_ino != file.proof.inode and self._is_consumed(entry)
+                return is_older, entry.name not in selected_names, entry.name != file.proof.name, -entry.stat().st_size
+
+            for entry in sorted(candidates, key=rank_entry):
                 is_available = _get_identity(entry) not in attached or not (file.is_finished or file.partition.inode)
                 if is_available and file.attach_file(entry, entry.name in selected_names):
                     attached.add(_get_identity(entry))
@@ -238,6 +294,16 @@ class InputDirectory:
         self.changed_partitions.update(changed)
         return [entry for entry in entries if _get_identity(entry) not in attached]
 
+    def _is_consumed(self, entry: Entry) -> bool:
+        """Return whether a rotated file is ignored, or equals a finished one."""
+        finished = (each for each in self.files.values() if each.is_finished)
+        with suppress(FileNotFoundError, PermissionError), open_descriptor(entry.path) as descriptor:
+            return not self._is_selected(entry) and (
+                self.ignored_files.contains_file(entry)
+                or any(file.proof.offset == entry.stat().st_size and file.verify_proof(descriptor) for file in finished)
+            )
+        return False
+
     def _select_decompressed(self, file: FollowedFile) -> list[Entry]:
         entries = self.decompressed_entries.values()
         return [entry for entry in entries if is_generation(entry.name, file.partition.file_name)]
@@ -248,8 +314,13 @@ class InputDirectory:
         Only the owner of a related partition has the proof that tells whether a file is new.
         """
         self._watched_versions = {self.path: _read_version(self.path)}
-        self._decompress_missed_files(entries := self._list_entries(), is_primary)
+        directory, entries = _stat_directory(self.path), self._list_entries()
+        self._decompress_missed_files(entries, is_primary)
         identified = self._identify_entries(self.locate_files(entries))
+        self._record_listing(directory, entries)
+        if not self._has_checked_moves:
+            self._has_checked_moves = True
+            self._check_moved_successors()
         rotated_names = self._list_numbered_inputs([name for _, name in identified])
         found: dict[tuple[int, int], tuple[Entry, PartitionName]] = {}
         for entry, name in identified:
@@ -258,12 +329,14 @@ class InputDirectory:
                 originals = (each for each in rotated_names if is_numbered_name(entry.name, each))
                 name = name._replace(file_name=next(originals, name.file_name))
             with suppress(FileNotFoundError):
+                if (is_decompressed or not matches_pattern) and self.ignored_files.contains_file(entry):
+                    continue
                 is_candidate = is_decompressed or self._is_responsible(entry, name, is_primary)
                 if is_candidate and (matches_pattern or self._was_missed(entry, name)):
                     found.setdefault(_get_identity(entry), (entry, name))
-        for entry, name in sorted(
-            found.values(), key=lambda item: get_read_order(item[0].name, item[1].file_name, item[0].stat().st_mtime_ns)
-        ):
+                elif is_candidate and entry.stat().st_mtime < get_context().submitted_at_s:
+                    self.ignored_files.add_file(entry, name.file_name)
+        for entry, name in sorted(found.values(), key=lambda item: self._get_read_order(*item)):
             identity = name.fingerprint, name.inode
             name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
             file = FollowedFile(name, Position(None, b""))
@@ -274,6 +347,19 @@ class InputDirectory:
         if not self._proposed:
             self.decompressed_entries.clear()
         return list(self._proposed)
+
+    def _get_read_order(self, entry: Entry, name: PartitionName) -> tuple[str, str, bool, int, int]:
+        """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
+        rank, counter = entry.stat().st_mtime_ns, get_counter(entry.name)
+        previous = self.files.get(self._latest_partitions.get(get_series(name.file_name), ""))
+        if previous and previous.is_open and previous.proof.inode != previous.partition.inode and counter is not None:
+            names = {
+                each.name for each in self.decompressed_entries.values() if each.stat().st_ino == previous.proof.inode
+            }
+            is_located = previous.proof.name in names or previous.is_unchanged_at(self.path)
+            if is_located and (previous_counter := get_counter(previous.proof.name)) is not None:
+                rank = abs(counter - previous_counter)
+        return get_read_order(entry.name, name.file_name, rank)
 
     def verify_contents(self) -> None:
         """Continue the search for edits in the bytes that were read."""
@@ -324,7 +410,7 @@ class InputDirectory:
             with suppress(FileNotFoundError):
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
                 if fingerprint:
-                    inode = _DECOMPRESSED_INODE if isinstance(entry, DecompressedEntry) else attributes.st_ino
+                    inode = DECOMPRESSED_INODE if isinstance(entry, DecompressedEntry) else attributes.st_ino
                     identified.append((entry, PartitionName(input_name, fingerprint, inode, 0, prefix)))
                 else:
                     self._watched_versions[entry.path] = version
@@ -353,6 +439,7 @@ class InputDirectory:
             if file.recognize_copy(rotated):
                 if partition in self.files and file.proof.copies != previous_copies:
                     self.changed_partitions.add(partition)
+                    self.ignored_files.add_file(rotated, name.file_name)
                 return False
         if _is_after_submission(rotated.stat().st_mtime):
             return True
@@ -363,8 +450,7 @@ class InputDirectory:
 
     def _list_entries(self) -> list[Entry]:
         """Return the files, with cached attributes. A file precedes the symbolic links to it."""
-        if not os.path.isdir(self.path):
-            raise NotADirectoryError(f"the source directory {self.path} is missing or is not a directory")
+        _stat_directory(self.path)
         entries: list[os.DirEntry[str]] = []
         with os.scandir(self.path) as listing:
             for entry in listing:
@@ -379,6 +465,12 @@ def _list_relation_keys(name: PartitionName) -> list[Hashable]:
     """Return what a file shares with the partitions that it may belong to, the most specific first."""
     series = get_series(name.file_name)
     return [(name.fingerprint, name.inode), (name.fingerprint, series), (name.fingerprint,), series]
+
+
+def _stat_directory(path: str) -> os.stat_result:
+    if not os.path.isdir(path):
+        raise NotADirectoryError(f"the source directory {path} is missing or is not a directory")
+    return os.stat(path)
 
 
 def _read_version(path: str) -> tuple[int, int, int] | None:

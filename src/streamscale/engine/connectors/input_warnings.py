@@ -29,8 +29,11 @@ class InputWarnings:
         return text if time.monotonic() - time_s < WARNING_DURATION_S else ""
 
     def add_warning(self, file_name: str, problem: str) -> None:
-        self._latest = f"file {file_name!r} {problem}", time.monotonic()
-        print(f"warning: {self._directory}: {self._latest[0]}", file=sys.stderr, flush=True)
+        self.add_message(f"file {file_name!r} {problem}")
+
+    def add_message(self, text: str) -> None:
+        self._latest = text, time.monotonic()
+        print(f"warning: {self._directory}: {text}", file=sys.stderr, flush=True)
 
     def record_discovery(self, input_name: str) -> None:
         if self._watcher:

@@ -49,7 +49,7 @@ class JsonLinesSource(JsonSource):
     def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
         self._warnings.check_removed_files(is_primary)
         self._directory.verify_contents()
-        return self._directory.discover_partitions(is_primary)
+        return self._directory.discover_partitions(is_primary) + self._directory.ignored_files.propose_markers()
 
     def get_warning(self) -> str:
         return "" if self.skips_deleted_input else self._warnings.get_warning()

@@ -1,0 +1,90 @@
+"""Reports the traces of input that was written and removed between two listings, as while the job was stopped."""
+
+import os
+import time
+from contextlib import suppress
+from io import FileIO
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from streamscale.engine.connectors.compressed_files import Entry
+from streamscale.engine.connectors.file_names import DECOMPRESSED_INODE, PartitionName, is_generation
+from streamscale.engine.connectors.input_warnings import InputWarnings
+
+# Another worker may have opened a removed file, and gets this long to register its partition.
+REGISTRATION_TIMEOUT_S = 5.0
+
+
+class EmptyFile(NamedTuple):
+    name: bytes
+    partition_count: int  # of the source, when the file was first listed
+
+
+class Listing(msgspec.Struct, array_like=True):
+    """Checkpoints store the latest one."""
+
+    directory_inode: int
+    modified_ns: int
+    checksum: int  # of the entries' names and inodes
+    empty_files: dict[int, EmptyFile]  # by inode: input files without a first line, which are no partitions yet
+    has_temporary_files: bool = False  # files appear and disappear between listings even while the job runs
+
+
+class ListingComparer:
+    """One worker of an attempt compares each listing with the previous one."""
+
+    def __init__(self, warnings: InputWarnings) -> None:
+        self.partitions: list[PartitionName] = []
+        self._warnings = warnings
+        self._latest: Listing | None = None
+        self._open_files: dict[int, FileIO] = {}  # by inode, for Listing.empty_files
+        self._removal_times_s: dict[int, float] = {}  # by inode
+
+    def __del__(self) -> None:
+        for file in self._open_files.values():
+            file.close()
+
+    def compare_listings(
+        self, previous: Listing | None, directory: os.stat_result, entries: list[Entry], empty_entries: list[Entry]
+    ) -> Listing:
+        """Add the warnings, and return the listing to store instead of previous."""
+        inodes = {entry.name: entry.stat().st_ino for entry in entries}
+        checksum = xxhash.xxh32_intdigest(ascii((directory.st_nlink, inodes)).encode())
+        listing = Listing(directory.st_ino, directory.st_mtime_ns, checksum, {})
+        for entry in empty_entries:
+            listing.empty_files[inode := inodes[entry.name]] = EmptyFile(os.fsencode(entry.name), len(self.partitions))
+            if inode not in self._open_files:
+                with suppress(OSError):
+                    self._open_files[inode] = FileIO(entry.path)
+        if previous and previous.directory_inode == listing.directory_inode:
+            has_hidden_change = previous.checksum == checksum and previous.modified_ns != listing.modified_ns
+            listing.has_temporary_files = previous.has_temporary_files or (
+                has_hidden_change and previous is self._latest
+            )
+            if has_hidden_change and not listing.has_temporary_files:
+                self._warnings.add_message(
+                    "a file was created and removed while the job was not running; if it was input, it was not read"
+                )
+            for inode, file in previous.empty_files.items():
+                if inode in listing.empty_files or not (inode in inodes.values() or self._check_removal(inode, file)):
+                    listing.empty_files[inode] = file
+        for inode in self._open_files.keys() - listing.empty_files.keys():
+            self._open_files.pop(inode).close()
+        for inode in self._removal_times_s.keys() - listing.empty_files.keys():
+            del self._removal_times_s[inode]
+        self._latest = listing
+        return listing
+
+    def _check_removal(self, inode: int, file: EmptyFile) -> bool:
+        """Return False while the outcome is unknown."""
+        name, now_s = os.fsdecode(file.name), time.monotonic()
+        if (inode in self._open_files and not os.fstat(self._open_files[inode].fileno()).st_size) or any(
+            each.inode == inode or (each.inode == DECOMPRESSED_INODE and is_generation(each.file_name, name))
+            for each in self.partitions[file.partition_count :]
+        ):
+            return True
+        if is_overdue := now_s - self._removal_times_s.setdefault(inode, now_s) >= REGISTRATION_TIMEOUT_S:
+            self._warnings.add_warning(name, "was last seen empty and then removed, so any records in it were not read")
+        return is_overdue
