@@ -6,6 +6,7 @@ import time
 from types import SimpleNamespace
 
 from streamscale.engine.state.background import BackgroundIo
+from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.scenario.synthetic.costs import consume_cpu
 
 PART_COUNT, PART_BYTES, PART_CPU_S = 250, 2_000_000, 0.025
@@ -22,7 +23,9 @@ def measure_lag(utilization, is_paced, descriptor):
     start_s = due_s = time.monotonic()
     downloads, max_lag_s = [background.submit_download(download_part) for _ in range(PART_COUNT)], 0.0
     while not downloads[-1].done():
-        time.sleep(max(0.0, due_s - time.monotonic()))
+        if (idle_s := due_s - time.monotonic()) > 0:
+            with idle_signal:
+                time.sleep(idle_s)
         consume_cpu(utilization * EPOCH_S)
         max_lag_s, due_s = max(max_lag_s, time.monotonic() - due_s), due_s + EPOCH_S
     background.close()

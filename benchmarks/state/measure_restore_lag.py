@@ -75,7 +75,8 @@ def run_epochs(job, record_rate, has_lookahead):
             identities = hash_keys(job.random.choice(job.keys_by_rank, int(record_rate * EPOCH_LENGTH_S), False))
             queued.append((identities, store.request_values(*identities, job.epoch + index) if has_lookahead else []))
         if not queued or not all(read.done() for read in queued[0][1]):
-            time.sleep(0.003)
+            with core_pacer.idle_signal:
+                time.sleep(0.003)
             continue
         store.begin_epoch(job.epoch + len(lags_s))
         rows, _ = store.find_rows(*queued.popleft()[0])

@@ -13,10 +13,12 @@ MAX_PEER_COPY_BYTES = 256 << 20
 # The sender and the receiver each spend this CPU time.
 _CPU_S_PER_BYTE = 3e-9
 _CPU_S_PER_KEY = 0.5e-6
-# If less is idle, a transfer takes this fraction of a slot until its records are _MAX_ADDED_LAG_S behind.
+# If less is idle, a transfer takes this fraction of a slot until its records are MAX_ADDED_LAG_S behind.
 _BURST_FRACTION = 0.15
-_MAX_ADDED_LAG_S = 0.6
+MAX_ADDED_LAG_S = 0.6
 _MIN_IDLE_FRACTION = 0.02  # which it gets even from a saturated worker
+# The most that a transfer takes of a busy worker when it costs more than estimated, or relieves the job.
+MAX_TRANSFER_FRACTION = 0.4
 
 
 def estimate_transfer_cpu_s(size_bytes: float, key_count: float = 0) -> float:
@@ -36,5 +38,5 @@ def estimate_transfer_s(
     return max(
         size_bytes / link_bytes_per_s,
         cpu_s / max(idle_fraction, _BURST_FRACTION),
-        (cpu_s - _MAX_ADDED_LAG_S) / idle_fraction,
+        (cpu_s - MAX_ADDED_LAG_S) / idle_fraction,
     )

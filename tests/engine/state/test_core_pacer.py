@@ -1,58 +1,68 @@
+import threading
 from types import SimpleNamespace
 
 import pytest
 
 from streamscale.engine.state import core_pacer
-from streamscale.engine.state.core_pacer import MIN_BYTES_PER_S, CorePacer
+from streamscale.engine.state.core_pacer import MIN_BYTES_PER_S, CorePacer, IdleSignal
+from streamscale.graph.transfer import MAX_TRANSFER_FRACTION
 
-PART_BYTES = 2_000_000
+PART_BYTES, PART_CPU_S = 2_000_000, 0.01
+MIN_RATE_TIMEOUT_S = PART_BYTES / MIN_BYTES_PER_S
+BURST_TIMEOUT_S = PART_CPU_S / MAX_TRANSFER_FRACTION
 
 
 @pytest.fixture
-def download_part(tmp_path, monkeypatch):
-    """Return a function that advances the compute thread's times, and returns the pause after one part."""
-    path, totals_s = tmp_path / "schedstat", [0.0, 0.0, 100.0]
+def list_timeouts(tmp_path, monkeypatch):
+    """Return a function that downloads part_count parts, and waits for the whole timeout after each."""
+    path, clock = tmp_path / "schedstat", SimpleNamespace(time_s=0.0)
     monkeypatch.setattr(core_pacer, "Path", lambda _: path)
-    monkeypatch.setattr(core_pacer, "time", SimpleNamespace(monotonic=lambda: sum(totals_s)))
-    pacer = CorePacer()
+    monkeypatch.setattr(core_pacer, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(core_pacer, "idle_signal", signal := IdleSignal())
 
-    def download_part(cpu_s, wait_s, sleep_s, copy_cpu_s=0):
-        totals_s[:] = totals_s[0] + cpu_s, totals_s[1] + wait_s, totals_s[2] + sleep_s
-        path.write_text(f"{totals_s[0] * 1e9:.0f} {totals_s[1] * 1e9:.0f} 1\n")
-        return pacer.compute_pause_s(PART_BYTES, copy_cpu_s)
+    def list_timeouts(part_count, max_added_lag_s, wait_fraction=0.1, has_idle_time=True):
+        path.write_text(f"1 {10**12} 1\n")
+        pacer, timeouts_s = CorePacer(part_count * PART_BYTES, max_added_lag_s), []
+        for index in range(part_count):
+            clock.time_s += PART_CPU_S + sum(timeouts_s[-1:])
+            if has_idle_time or index == 0:
+                with signal:
+                    pass
+            path.write_text(f"1 {10**12 + wait_fraction * clock.time_s * 1e9:.0f} 1\n")
+            timeouts_s.append(pacer.compute_timeout_s(PART_BYTES, PART_CPU_S))
+        return timeouts_s
 
-    download_part.pacer = pacer
-    return download_part
-
-
-@pytest.mark.parametrize("times_s", [(0.05, 0.02, 0.03), (0.099, 0.001, 0)], ids=["idle_time", "own_core"])
-def test_download_is_not_paced_while_records_have_enough_cpu_time(download_part, times_s):
-    assert {download_part(*times_s) for _ in range(100)} == {0}
-
-
-def test_starved_compute_thread_lowers_the_rate_to_its_minimum_until_it_is_idle(download_part):
-    pauses_s = [download_part(0.05, 0.05, 0) for _ in range(100)]
-    assert pauses_s == sorted(pauses_s)
-    assert pauses_s[-1] == pytest.approx(PART_BYTES / MIN_BYTES_PER_S)
-    assert download_part(0, 0, 2) == 0
+    return list_timeouts
 
 
-def test_wait_before_a_download_hardly_delays_it(download_part):
-    assert download_part(1000, 1000, 0) < 0.1 * PART_BYTES / MIN_BYTES_PER_S
+def test_download_is_not_paced_if_the_compute_thread_has_its_own_core(list_timeouts):
+    assert set(list_timeouts(50, 0.0, wait_fraction=0.01, has_idle_time=False)) == {0}
+
+
+def test_download_without_allowed_lag_waits_for_idle_time_down_to_the_minimum_rate(list_timeouts):
+    assert set(list_timeouts(200, 0.0, has_idle_time=False)) == {MIN_RATE_TIMEOUT_S}
+
+
+def test_allowed_lag_is_used_at_the_end_of_the_download(list_timeouts):
+    assert list_timeouts(300, 99.5 * PART_CPU_S) == [MIN_RATE_TIMEOUT_S] * 200 + [BURST_TIMEOUT_S] * 100
+
+
+def test_allowed_lag_grows_while_the_compute_thread_is_saturated(list_timeouts):
+    assert 20 < list_timeouts(300, 1.0, has_idle_time=False).count(MIN_RATE_TIMEOUT_S) < 40
 
 
 def test_download_is_not_paced_without_schedstat(tmp_path, monkeypatch):
     monkeypatch.setattr(core_pacer, "Path", lambda _: tmp_path / "absent")
-    assert CorePacer().compute_pause_s(PART_BYTES, 0) == 0
+    assert CorePacer().compute_timeout_s(PART_BYTES, 0) == 0
 
 
-def test_wait_for_the_gil_lowers_the_rate_on_a_core_of_its_own(download_part):
-    pauses_s = [download_part(0.05, 0, 0.03, copy_cpu_s=0.05) for _ in range(200)]
-    assert pauses_s[-1] == pytest.approx(PART_BYTES / MIN_BYTES_PER_S)
-
-
-def test_restore_starts_at_the_minimum_rate_and_gains_speed_with_idle_time(download_part):
-    download_part(0, 0, 100)
-    download_part.pacer.lower_rate()
-    assert download_part(0.1, 0.01, 0) == pytest.approx(PART_BYTES / MIN_BYTES_PER_S)
-    assert download_part(0, 0, 2) == 0
+def test_idle_compute_thread_ends_the_wait():
+    signal = IdleSignal()
+    with signal:
+        assert signal.get_busy_s() == 0
+    waiter = threading.Thread(target=signal.wait_until_idle, args=[3600], daemon=True)
+    waiter.start()
+    waiter.join(0.05)
+    assert waiter.is_alive()
+    with signal:
+        waiter.join()

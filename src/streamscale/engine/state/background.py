@@ -11,7 +11,7 @@ from contextlib import contextmanager, nullcontext
 from typing import Any, TypeVar
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange
-from streamscale.engine.state.core_pacer import CorePacer
+from streamscale.engine.state.core_pacer import CorePacer, idle_signal
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.sources import MAX_GAP_BYTES
 from streamscale.storage.base import RangeReader, StoreUnavailableError
@@ -98,9 +98,12 @@ class BackgroundIo:
         self._limiter = None
 
     def start_restore(self, remote_bytes: int) -> None:
-        """Begin the download at its lowest rate, since the outage has left a backlog."""
+        """The download adds no lag, since the outage has left a backlog."""
         self._restore_started_at_s, self._restore_bytes, self.fetch_cost_bytes = time.monotonic(), remote_bytes, 0
-        self._core_pacer.lower_rate()
+        self._core_pacer = CorePacer(remote_bytes)
+
+    def start_prefetch(self, remote_bytes: int, max_added_lag_s: float) -> None:
+        self._core_pacer = CorePacer(remote_bytes, max_added_lag_s)
 
     def wait_for_completion(self) -> None:
         """Block until a function has completed since the previous call."""
@@ -140,10 +143,9 @@ class BackgroundIo:
                 os.fdatasync(descriptor)
                 disk_time_s += time.monotonic() - start_s
             ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
-            pause_s = ratio * disk_time_s
-            if download_cpu_s is not None and not self._is_download_urgent():
-                pause_s = max(pause_s, self._core_pacer.compute_pause_s(size_bytes, download_cpu_s))
-            self._closed.wait(min(_MAX_BACKOFF_S, pause_s))
+            self._closed.wait(min(_MAX_BACKOFF_S, ratio * disk_time_s))
+            if download_cpu_s is not None and not (self._closed.is_set() or self._is_download_urgent()):
+                idle_signal.wait_until_idle(self._core_pacer.compute_timeout_s(size_bytes, download_cpu_s))
 
     def read_ranges(
         self, location: ObjectRange, limiter: ReadLimiter | None, ranges: Sequence[tuple[int, int]]

@@ -105,20 +105,27 @@ class StateStore(StateAccess):
         self._wake()
 
     def prefetch(
-        self, added: KeyGroupMask, epoch: int, segments: list[SegmentRef], read_concurrency: float = math.inf
+        self,
+        added: KeyGroupMask,
+        epoch: int,
+        segments: list[SegmentRef],
+        read_concurrency: float = math.inf,
+        max_added_lag_s: float = 0.0,
     ) -> None:
         """Start loading added up to epoch. segments omits those of earlier calls for the same rescale."""
         load_task = self._load_segments(added & ~self._owned, segments, read_concurrency)
-        self._steps.tasks.append(self._run_prefetch_round(load_task, epoch))
+        self._steps.tasks.append(self._run_prefetch_round(load_task, epoch, max_added_lag_s))
         self._wake()
 
-    def prefetch_chunks(self, added: KeyGroupMask, epoch: int, chunks: list[bytes]) -> None:
+    def prefetch_chunks(
+        self, added: KeyGroupMask, epoch: int, chunks: list[bytes], max_added_lag_s: float = 0.0
+    ) -> None:
         """Like prefetch, with old owners' export_changes since the previous round's epoch.
 
         A round may be split into several calls by key group; all but the last pass the previous round's epoch.
         chunks may be newer than epoch, so no round of stored segments may follow.
         """
-        self._steps.tasks.append(self._run_prefetch_round(self._load_chunks(added, chunks), epoch))
+        self._steps.tasks.append(self._run_prefetch_round(self._load_chunks(added, chunks), epoch, max_added_lag_s))
         self._wake()
 
     def poll(self) -> bool:
@@ -252,9 +259,10 @@ class StateStore(StateAccess):
         self._writer.planner.record_handover(segments)
         return sum(content.records.nbytes for content in contents)
 
-    def _run_prefetch_round(self, load_task: LoadTask, epoch: int) -> Task:
+    def _run_prefetch_round(self, load_task: LoadTask, epoch: int, max_added_lag_s: float) -> Task:
         imported_bytes = self._loader.imported_bytes
         row_bytes = yield from load_task
         loaded_bytes = row_bytes + self._loader.imported_bytes - imported_bytes + self._table.count_remote_bytes()
+        self._background.start_prefetch(self._table.count_remote_bytes(), max_added_lag_s)
         yield from self._loader.download_values()
         self.prefetched_epoch, self.prefetched_bytes = epoch, self.prefetched_bytes + loaded_bytes

@@ -20,6 +20,7 @@ from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmen
 from streamscale.engine.output_capture import capture_output
 from streamscale.engine.program import load_job
 from streamscale.engine.protocol import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
+from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.environment import WorkerEnvironment
@@ -104,8 +105,13 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
 def _serve_messages(runtime: WorkerRuntime, inbox: SimpleQueue[Incoming | None]) -> NoReturn:
     while True:
         wait_s = min(_MAX_WAIT_S, runtime.run_next_task() - time.monotonic())
-        with contextlib.suppress(Empty):
-            while wait_s > 0 or not inbox.empty():
-                if (message := inbox.get(timeout=max(wait_s, 0))) is not None:
-                    runtime.handle_message(message)
-                wait_s = 0
+        message = None
+        if wait_s > 0 and inbox.empty():
+            with idle_signal, contextlib.suppress(Empty):
+                message = inbox.get(timeout=wait_s)
+        while True:
+            if message is not None:
+                runtime.handle_message(message)
+            if inbox.empty():
+                break
+            message = inbox.get()

@@ -22,13 +22,16 @@ from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.setups import SetupError
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
+from streamscale.graph.transfer import MAX_ADDED_LAG_S, MAX_TRANSFER_FRACTION
 
 # TLS handshakes are spread over this time per worker of the node, so that they leave CPU time for records.
 _CONNECT_TIME_PER_WORKER_S = 0.03
 # Divided among a node's workers. A tiny share of a round is bound by the store's latency, and must not end last.
 _MIN_NODE_READ_CONCURRENCY = 0.25
-# Copies that are behind their schedule would otherwise take nearly all of the compute thread's time.
-_MAX_COPY_TIME_FRACTION = 0.4
+# Copies get MAX_TRANSFER_FRACTION of the compute thread, averaged over this time, since a task can last as long.
+_COPY_WINDOW_S = 0.25
+# A rescale that removes no worker relieves the job, and so repays this much lag.
+_RELIEF_LAG_S = 2.0
 
 
 @dataclass
@@ -96,6 +99,8 @@ class NextGeneration:
         self._copy_receivers: set[str] = set()  # addresses
         self._unsent_copies: list[_ScheduledCopy] = []  # of the unanswered round, latest first
         self._resume_copies_at_s = 0.0
+        removes_workers = len(assignment.get_slots()) < len(current.assignment.get_slots())
+        self._lag_per_store_s = (MAX_ADDED_LAG_S if removes_workers else _RELIEF_LAG_S) / max(1, len(self._receiving))
         new_owners = {address for handover in self.handovers.values() for address in handover.moved}
         node_worker_count = sum(slot.node_id == environment.slot.node_id for slot in addresses)
         self._min_read_concurrency = _MIN_NODE_READ_CONCURRENCY / node_worker_count
@@ -119,7 +124,8 @@ class NextGeneration:
                 segments = [each for each in command.segments if each.info.operator == self.plan.operators[index].name]
                 share = estimate_read_cost(segments) / command.cost_per_concurrent_read
                 read_concurrency = max(share, self._min_read_concurrency)
-                self._environment.stores[index].prefetch(handover.added, command.epoch, segments, read_concurrency)
+                store = self._environment.stores[index]
+                store.prefetch(handover.added, command.epoch, segments, read_concurrency, self._lag_per_store_s)
             return
         self._incoming_copies = {
             index: _IncomingCopies(each.old_owner_count) for index, each in self._receiving.items()
@@ -131,9 +137,8 @@ class NextGeneration:
         if self._incoming_copies and received_copies:
             self._load_copies([copy for copy in received_copies if copy.generation == self.generation])
             received_copies[:] = [copy for copy in received_copies if copy.generation > self.generation]
-        if self._get_next_copy_time_s() <= (start_s := time.monotonic()):
-            self._send_copy(self._unsent_copies.pop())
-            self._resume_copies_at_s = start_s + (time.monotonic() - start_s) / _MAX_COPY_TIME_FRACTION
+        if self._unanswered and self._unanswered.peer_copy:
+            self._run_copies()
         if self._unanswered and self._links_opened.done() and not (self._incoming_copies or self._unsent_copies):
             self._answer_if_loaded(self._unanswered)
         return self._get_next_copy_time_s()
@@ -149,6 +154,17 @@ class NextGeneration:
 
     def _get_next_copy_time_s(self) -> float:
         return max(self._unsent_copies[-1].due_s, self._resume_copies_at_s) if self._unsent_copies else math.inf
+
+    def _run_copies(self) -> None:
+        """Send the parts that are due, and apply the received ones."""
+        stores = [self._environment.stores[index] for index in self._receiving]
+        self._resume_copies_at_s = max(self._resume_copies_at_s, time.monotonic() - _COPY_WINDOW_S)
+        while self._resume_copies_at_s <= (start_s := time.monotonic()):
+            if self._get_next_copy_time_s() <= start_s:
+                self._send_copy(self._unsent_copies.pop())
+            elif not any(store.poll() for store in stores):
+                return
+            self._resume_copies_at_s += (time.monotonic() - start_s) / MAX_TRANSFER_FRACTION
 
     def _plan_handover(self, current: WorkerPlan, index: int, has_content: KeyGroupMask) -> HandoverPlan:
         graph = self._environment.graph
@@ -193,7 +209,8 @@ class NextGeneration:
                 del self._incoming_copies[index]
             if is_complete or sum(map(len, incoming.chunks)) >= COPY_PART_BYTES:
                 epoch = command.epoch if is_complete else command.peer_copy.since_epoch
-                self._environment.stores[index].prefetch_chunks(self._receiving[index].added, epoch, incoming.chunks)
+                store, added = self._environment.stores[index], self._receiving[index].added
+                store.prefetch_chunks(added, epoch, incoming.chunks, self._lag_per_store_s)
                 incoming.chunks = []
 
     def _answer_if_loaded(self, command: Prefetch) -> None:
