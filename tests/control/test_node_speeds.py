@@ -106,6 +106,24 @@ def test_processors_of_nodes_with_one_worker_are_compared_but_none_is_declared_s
     assert all(job.run_for(1)["a"] >= SLOW_NODE_SPEED for _ in range(100))
 
 
+@pytest.mark.parametrize("groups", [WIDE, ONE_WORKER_PER_NODE])
+@pytest.mark.parametrize("speed", [0.8, 0.88, 1.15])
+def test_persistent_small_difference_is_followed(groups, speed):
+    job = ScriptedJob(groups)
+    job.set_node_speed("a", speed)
+    assert job.run_for(120) == {"a": pytest.approx(speed, rel=0.06)}
+
+
+@pytest.mark.parametrize("groups", [WIDE, ONE_WORKER_PER_NODE])
+def test_node_that_alternates_between_speeds_keeps_one_estimate(groups):
+    job, estimates = start_job(groups), []
+    for speed in 12 * [0.72, 0.87, 0.72, 1.0]:
+        job.set_node_speed("a", speed)
+        estimates.append(job.run_for(15).get("a", 1.0))
+    assert len(set(estimates[12:])) <= 2
+    assert 0.72 < estimates[-1] < 0.95
+
+
 def test_policy_sees_the_cost_at_normal_speed_from_the_first_slow_sample():
     job = start_job(DEEP)
     job.set_node_speed("a", 0.5)

@@ -8,16 +8,13 @@ from typing import NamedTuple
 import msgspec
 
 from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.samples import MIN_INTERVAL_S
 from streamscale.autoscaler.work import GroupWork
 from streamscale.graph.assignment import Slot, get_slot_shares
 from streamscale.graph.spec import JobGraph
-from streamscale.scheduler.demand import WeightedPlacement
+from streamscale.scheduler.demand import FIXED_LOAD_FRACTION, WeightedPlacement
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
-MIN_INTERVAL_S = 0.5
-# The busy fraction that a subtask is assumed to spend per epoch, not per record. Counting it as a cost per record
-# would make a worker look slower as it sheds load.
-FIXED_LOAD = 0.02
 # A worker that is less busy than this says more about its fixed cost than about its node.
 MIN_OBSERVED_LOAD = 0.15
 # A subtask whose CPU time is less than this fraction of its expected time waits for something other than its node.
@@ -29,11 +26,8 @@ SATURATED_LOAD = 0.9
 MAX_OVERHEAD_FRACTION = 0.1
 # A group's usual cost is the median of this many samples, so the few that precede a detection do not change it.
 COST_HISTORY_LENGTH = 21
-# Processors differ by less than this, so a worker that has its core and is slower has costly keys.
-_MIN_PROCESSOR_SPEED = 0.5
-# One core's speed varies by 20% within a minute. Moving state for that costs more than it gains.
-_SOLE_WORKER_SAMPLE_COUNTS = range(45, 181)
-_SOLE_WORKER_VARIATION = 1.2
+# Relative to the median. A worker that has its core and is slower than this has costly keys.
+PROCESSOR_SPEED_RANGE = (0.5, 1.5)
 
 
 class _Interval(NamedTuple):
@@ -47,9 +41,6 @@ class _Interval(NamedTuple):
     work_s: float  # busy_s, and the waits for a core that the scheduler's own placement does not explain
     has_hot_key: bool
     overhead_s: float  # see MAX_OVERHEAD_FRACTION
-
-    def get_fixed_s(self, speed: float) -> float:
-        return min(FIXED_LOAD * self.elapsed_s, self.work_s * speed / 2)
 
 
 class _Comparison(NamedTuple):
@@ -79,10 +70,13 @@ def _compute_ratios(samples: Mapping[tuple[str, int | str], list[_Comparison]]) 
     """Return expected over actual time by node ID, for the samples that are busy enough."""
     ratios = defaultdict(list)
     for (node_id, _), parts in samples.items():
-        work_s = sum(part.interval.work_s for part in parts)
-        if work_s >= MIN_OBSERVED_LOAD * parts[0].interval.elapsed_s:
-            ratios[node_id].append(sum(part.expected_s for part in parts) / work_s)
+        if sum([part.interval.work_s for part in parts]) >= MIN_OBSERVED_LOAD * parts[0].interval.elapsed_s:
+            ratios[node_id].append(_get_ratio(parts))
     return ratios
+
+
+def _get_ratio(parts: list[_Comparison]) -> float:
+    return sum([part.expected_s for part in parts]) / sum([part.interval.work_s for part in parts])
 
 
 def _get_core_fraction(parts: list[_Comparison]) -> float:
@@ -97,8 +91,6 @@ class WorkComparison:
         self._intervals: dict[str, list[_Interval]] = {}  # by forward group, of the last sample
         self._fired_counts: dict[str, int] = {}  # by operator
         self._firing_groups: set[str] = set()
-        self._transferring_ids: Container[str] = ()
-        self._sole_worker_speeds: dict[str, deque[float]] = {}  # by node ID
         self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
         self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
 
@@ -108,7 +100,7 @@ class WorkComparison:
         """transferring_ids are the nodes that send or receive the state of a rescale."""
         if (execution := (metrics.attempt, metrics.generation)) != self._execution:
             self._execution, self._counters = execution, {}
-        self._intervals, self._transferring_ids = defaultdict(list), transferring_ids
+        self._intervals = defaultdict(list)
         for work in metrics.work:
             previous = self._counters.setdefault((work.slot, work.group), work)
             if (elapsed_s := work.elapsed_s - previous.elapsed_s) >= MIN_INTERVAL_S:
@@ -144,9 +136,7 @@ class WorkComparison:
             has_peers = len({interval.slot.node_id for interval in intervals}) > 1
             if not intervals or (group in self._firing_groups and not has_peers):
                 continue
-            cost_s = self._update_cost(group, intervals, speeds)
-            for each in intervals:
-                expected_s = cost_s * each.record_count + each.get_fixed_s(speeds.get(each.slot.node_id, 1.0))
+            for each, expected_s in zip(intervals, self._estimate_work_s(group, intervals, speeds), strict=True):
                 if each.cpu_s >= SATURATED_LOAD * each.work_s:
                     self._throttled_nodes.pop(group, None)
                 if each.cpu_s >= MIN_CPU_FRACTION * min(expected_s, each.work_s):
@@ -164,17 +154,20 @@ class WorkComparison:
             for values in (*computing.values(), *waiting.values()):
                 values[:] = [value / common_change for value in values]
             worker_counts = Counter(slot.node_id for slot in {slot for slot, _ in self._counters})
-            for node_id in self._sole_worker_speeds.keys() - worker_counts.keys():
-                del self._sole_worker_speeds[node_id]
             for (node_id, _), parts in samples.items():
-                if (core_fraction := self._observe_throttling(node_id, parts)) is not None:
-                    computing[node_id].append(core_fraction / min(common_change, 1.0))
+                values, core_fraction = computing[node_id], _get_core_fraction(parts)
+                if self._is_throttled(node_id, parts):
+                    # No costly key takes a worker off its core, so this needs no second observation.
+                    values.remove(_get_ratio(parts) / common_change)
+                    values += 2 * [core_fraction / min(common_change, 1.0)]
                 elif (
                     worker_counts[node_id] == 1
+                    and core_fraction >= SLOW_NODE_SPEED
+                    and min(values, default=0.0) >= PROCESSOR_SPEED_RANGE[0]
                     and all(part.has_peers for part in parts)
-                    and _get_core_fraction(parts) >= SLOW_NODE_SPEED
                 ):
-                    computing[node_id][:] = self._judge_sole_worker(node_id, computing[node_id], node_id not in speeds)
+                    # Costly keys look like a slow core here. A smaller share relieves both, but no replacement.
+                    values[:] = 2 * [max(values[0], SLOW_NODE_SPEED)]
         return observations
 
     def normalize_metrics(
@@ -206,41 +199,24 @@ class WorkComparison:
                 operators[key] = msgspec.structs.replace(operators[key], max_busy_fraction=max_busy_fraction)
         return msgspec.structs.replace(metrics, operators=operators, load_factors=load_factors)
 
-    def _judge_sole_worker(self, node_id: str, values: list[float], is_normal: bool) -> list[float]:
-        """Return the long-term speed twice, since one observation cannot move a speed away from 1.
-
-        Costly keys look like a slow core here. A smaller share relieves both, but the node must not be replaced.
-        """
-        history = self._sole_worker_speeds.setdefault(node_id, deque(maxlen=_SOLE_WORKER_SAMPLE_COUNTS[-1]))
-        if not values or values[0] < _MIN_PROCESSOR_SPEED:
-            return values
-        if node_id not in self._transferring_ids:
-            history.extend(values)
-        if len(history) not in _SOLE_WORKER_SAMPLE_COUNTS:
-            return values
-        speed = len(history) / sum([1 / each for each in history])
-        if is_normal and 1 / _SOLE_WORKER_VARIATION < speed < _SOLE_WORKER_VARIATION:
-            return values
-        return 2 * [max(speed, SLOW_NODE_SPEED)]
-
-    def _observe_throttling(self, node_id: str, parts: list[_Comparison]) -> float | None:
-        """Return the fraction of its time that a saturated worker has a core, if low. No costly key causes that."""
+    def _is_throttled(self, node_id: str, parts: list[_Comparison]) -> bool:
+        """Return whether a saturated worker has a core for too little of its time."""
         work_s = sum(part.interval.work_s for part in parts)
         elapsed_s = sum({part.interval.slot: part.interval.elapsed_s for part in parts}.values())
-        core_fraction = _get_core_fraction(parts)
-        if work_s < SATURATED_LOAD * elapsed_s or core_fraction >= SLOW_NODE_SPEED:
-            return None
+        if work_s < SATURATED_LOAD * elapsed_s or _get_core_fraction(parts) >= SLOW_NODE_SPEED:
+            return False
         largest = max(parts, key=lambda part: part.interval.work_s)
         # A group that seems throttled on a second node too has begun to wait for something else.
-        is_repeated = not largest.has_peers and self._throttled_nodes.setdefault(largest.group, node_id) != node_id
-        return None if is_repeated else core_fraction
+        return largest.has_peers or self._throttled_nodes.setdefault(largest.group, node_id) == node_id
 
-    def _update_cost(self, group: str, intervals: list[_Interval], speeds: Mapping[str, float]) -> float:
-        """Return the group's seconds per record at normal speed: the median of its nodes and its usual cost."""
+    def _estimate_work_s(self, group: str, intervals: list[_Interval], speeds: Mapping[str, float]) -> list[float]:
+        """Return each interval's work_s at normal speed. The cost is the median of the nodes and the usual cost."""
+        # Without the fixed load, a worker would look slower as it sheds load.
+        mean_count = sum([each.record_count for each in intervals]) / len(intervals)
+        counts = [each.record_count + FIXED_LOAD_FRACTION * (mean_count - each.record_count) for each in intervals]
         node_costs: dict[str, list[float]] = defaultdict(list)
-        for each in intervals:
-            speed = speeds.get(each.slot.node_id, 1.0)
-            node_costs[each.slot.node_id].append((each.work_s * speed - each.get_fixed_s(speed)) / each.record_count)
+        for each, count in zip(intervals, counts, strict=True):
+            node_costs[each.slot.node_id].append(each.work_s * speeds.get(each.slot.node_id, 1.0) / count)
         costs = [sum(values) / len(values) for values in node_costs.values()]
         history = self._cost_histories.setdefault(group, deque(maxlen=COST_HISTORY_LENGTH))
         usual_s = statistics.median_low(history or costs)
@@ -249,4 +225,4 @@ class WorkComparison:
             history.append(cost_s)
         elif not history or speeds.get(intervals[0].slot.node_id, 1.0) >= SLOW_NODE_SPEED:
             history.append(costs[0])
-        return cost_s
+        return [cost_s * count for count in counts]
