@@ -20,7 +20,7 @@ from streamscale.engine.grouping import group_identities, invert_permutation, sc
 from streamscale.engine.lazy_column import LazyColumn
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.spec import MAX_SOURCE_COUNT
-from streamscale.graph.watermark import compute_firing_order
+from streamscale.graph.watermark import FIRING_HASH_BITS, TICKS_PER_MS, compute_firing_order, compute_tick
 
 _OFFSET_BITS = 45
 _SOURCE_SHIFT = 59
@@ -30,13 +30,16 @@ _FIRED_POSITION_BASE = np.uint64((MAX_SOURCE_COUNT << _SOURCE_SHIFT) + 2 ** (_SO
 _LEVELS_PER_OPERATOR = 3
 # A merge key has this many bits for the rank among the records of one series that have equal merge times.
 MERGE_RANK_BITS = 17
-_SOURCE_BITS = 64 - _SOURCE_SHIFT
+SOURCE_BITS = 64 - _SOURCE_SHIFT
 # The most significant levels. They have the partition index and the offset of a merged record.
 _LOCATION_LEVEL = -(2**15)
 _HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
-# The least significant level, which never decides the order: by how much a record's reached time trails its position.
+_READ_LOCATION = 2**63  # set for a merged source record, but not for a result that a time merge has positioned
+# The least significant levels, which never decide the order: by how much a record's reached time trails its position,
 _LAG_LEVEL = 2**15
+# and the tick and the firing order of a result that a time merge will receive.
+_TICK_LEVEL, _FIRING_LEVEL = _LAG_LEVEL + 1, _LAG_LEVEL + 2
 
 
 @dataclass(slots=True)
@@ -62,14 +65,24 @@ class OrderedBatch:
         batch = Batch(scatter(self.batch.keys), scatter(self.batch.times_ms), columns)
         return OrderedBatch(batch, scatter(self.positions), paths)
 
-    def sort_records(self) -> "OrderedBatch":
-        if _is_increasing(self.positions):
-            return self
+    def take_records(self, selection: Array) -> "OrderedBatch":
+        """Return the records at the given indexes, or those where a boolean mask is true."""
+        batch = Batch(self.batch.keys, self.batch.times_ms, self.batch.lazy_columns).take(selection)
+        assert batch.input_indexes is not None
+        return self._attach_order(batch, batch.input_indexes)
+
+    def compute_order(self) -> Array:
+        """Return the indexes that sort the records."""
         # The stable algorithm merges the sorted runs that senders deliver.
         order = np.argsort(self.positions, kind="stable")
         if self.paths and not _is_increasing(self.positions.take(order)):
             order = np.lexsort([*(self.paths[level] for level in sorted(self.paths, reverse=True)), self.positions])
-        batch = self.batch
+        return order
+
+    def sort_records(self) -> "OrderedBatch":
+        if _is_increasing(self.positions):
+            return self
+        batch, order = self.batch, self.compute_order()
         columns = {
             name: column.take_rows(order)
             if isinstance(column, LazyColumn)
@@ -101,33 +114,77 @@ class OrderedBatch:
         paths = {**self.paths, -operator_index: np.full(len(self), input_index, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
 
+    def get_input_indexes(self, operator_index: int) -> Array:
+        return self._get_level(-operator_index).view(np.int64)
+
+    def remove_input_mark(self, operator_index: int) -> "OrderedBatch":
+        paths = {level: column for level, column in self.paths.items() if level != -operator_index}
+        return OrderedBatch(self.batch, self.positions, paths)
+
+    def mark_results(self, selection: Array | slice, operator_index: int, max_delay_ms: int) -> None:
+        """Give the selected records, which the operator's windows or timers have just emitted, their ticks."""
+        ticks, firing_order = self._get_level(_TICK_LEVEL).copy(), self._get_level(_FIRING_LEVEL).copy()
+        ticks[selection] = compute_tick(np.maximum(0, self.batch.times_ms[selection] + max_delay_ms), operator_index)
+        firing_order[selection] = compute_firing_order(hash_keys(self.batch.keys[selection])[0])
+        self.paths = self.paths | {_TICK_LEVEL: ticks, _FIRING_LEVEL: firing_order}
+
+    def get_result_ticks(self) -> Array:
+        """Return the ticks of mark_results, and 0 for other records."""
+        return self._get_level(_TICK_LEVEL).view(np.int64)
+
+    def get_firing_hashes(self) -> Array:
+        return self._get_level(_FIRING_LEVEL) >> np.uint64(64 - FIRING_HASH_BITS)
+
+    def position_results(self) -> "OrderedBatch":
+        """Put the marked results among the merged source records, whether the watermark or a record has fired them."""
+        times_ms, operator_indexes = np.divmod(self.get_result_ticks(), TICKS_PER_MS)
+        is_result, paths = operator_indexes > 0, {}
+        for level, column in self.paths.items():
+            is_upstream = (-operator_indexes <= level) & (level < operator_indexes * _LEVELS_PER_OPERATOR + 2)
+            paths[level] = column * ~(is_result & (is_upstream | (level == _HIGH_INDEX_LEVEL)))
+        for index in np.unique(operator_indexes[is_result]).tolist():
+            level = index * _LEVELS_PER_OPERATOR
+            paths[level] = np.where(operator_indexes == index, paths[_FIRING_LEVEL], paths.get(level, 0))
+        if _TICK_LEVEL in paths:
+            locations = operator_indexes.view(np.uint64) << np.uint64(FIRING_HASH_BITS) | self.get_firing_hashes()
+            paths[_LOCATION_LEVEL] = np.where(is_result, locations, paths.get(_LOCATION_LEVEL, 0))
+            paths[_LAG_LEVEL] = np.where(is_result, np.uint64(1), paths.get(_LAG_LEVEL, 0))
+        result_positions = times_ms.view(np.uint64) << np.uint64(SOURCE_BITS + MERGE_RANK_BITS)
+        return OrderedBatch(self.batch, np.where(is_result, result_positions, self.positions), paths)
+
     def locate_record(self, index: int) -> tuple[int, int, int] | None:
         """Return a record's (source index, partition index, offset), or None if it derives from a window or timer."""
         position = int(self.positions[index])
         if (source_index := position >> _SOURCE_SHIFT) == MAX_SOURCE_COUNT:
             return None
         if _LOCATION_LEVEL in self.paths and (location := int(self.paths[_LOCATION_LEVEL][index])):
+            if location < _READ_LOCATION:
+                return None
             low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
             high_bits = int(self.paths[_HIGH_INDEX_LEVEL][index]) if _HIGH_INDEX_LEVEL in self.paths else 0
-            return position % 2**_SOURCE_BITS, high_bits << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
+            return position % 2**SOURCE_BITS, high_bits << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
         return source_index, (position >> _OFFSET_BITS) % MAX_PARTITION_COUNT, position & MAX_OFFSET
 
     def get_reached_times_ms(self) -> Array:
         """Return the event time that the input had reached at each record. No record of an unmerged source has one."""
         is_fired = self.positions >> np.uint64(_SOURCE_SHIFT) == MAX_SOURCE_COUNT
-        merge_times_ms = self.positions >> np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)
-        times_ms: Array = np.where(is_fired, self.positions - _FIRED_POSITION_BASE, merge_times_ms)
+        merge_times_ms = self.positions >> np.uint64(SOURCE_BITS + MERGE_RANK_BITS)
+        fired_times_ms = (self.positions - _FIRED_POSITION_BASE).view(np.int64) // TICKS_PER_MS
+        times_ms: Array = np.where(is_fired, fired_times_ms.view(np.uint64), merge_times_ms)
         return (times_ms - self.paths[_LAG_LEVEL] if _LAG_LEVEL in self.paths else times_ms).view(np.int64)
 
     def get_watermarks_ms(self, max_delay_ms: int) -> Array:
-        """Return the watermark at each record. A window's or timer's result is not delayed."""
+        """Return the watermark at each record. At a result, others of the same time may still follow."""
         is_read = self.positions >> np.uint64(_SOURCE_SHIFT) != MAX_SOURCE_COUNT
-        return np.asarray(self.get_reached_times_ms() - is_read * max_delay_ms)
+        return np.asarray(self.get_reached_times_ms() - np.where(is_read, max_delay_ms, 1))
 
     def set_reached_times(self, times_ms: Array) -> None:
         """Set the results of get_reached_times_ms, without changing the order."""
         if np.count_nonzero(lags_ms := (self.get_reached_times_ms() - times_ms).view(np.uint64)):
             self.paths = self.paths | {_LAG_LEVEL: self.paths.get(_LAG_LEVEL, 0) + lags_ms}
+
+    def _get_level(self, level: int) -> Array:
+        return self.paths[level] if level in self.paths else np.zeros(len(self), np.uint64)
 
     def _attach_order(self, batch: Batch, indexes: Array) -> "OrderedBatch":
         paths = {level: column.take(indexes) for level, column in self.paths.items()}
@@ -154,19 +211,19 @@ def order_merged_records(
 ) -> OrderedBatch:
     """Like order_source_records, but by (merge key, source, partition, offset), for any number of partitions."""
     indexes = np.array(partition_indexes, np.uint64).repeat(np.asarray(record_counts, np.intp))
-    positions = merge_keys.view(np.uint64) << _SOURCE_BITS | source_index
-    # The top bit tells it from the 0 of a record without this level.
-    paths = {_LOCATION_LEVEL: indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | 1 << 63}
+    positions = merge_keys.view(np.uint64) << SOURCE_BITS | source_index
+    paths = {_LOCATION_LEVEL: indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | _READ_LOCATION}
     if max(partition_indexes) >> _LOCATION_INDEX_BITS:
         paths[_HIGH_INDEX_LEVEL] = indexes >> _LOCATION_INDEX_BITS
     return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, paths)
 
 
-def order_fired_records(batch: Batch, operator_index: int) -> OrderedBatch:
+def order_fired_records(batch: Batch, operator_index: int, are_timers: bool = False) -> OrderedBatch:
     """Order window results or timers, whose (time, key) pairs are distinct, as a Watermark covers them."""
     hashes, tags = hash_keys(batch.keys)
     level = operator_index * _LEVELS_PER_OPERATOR
-    positions = batch.times_ms.astype(np.uint64) + _FIRED_POSITION_BASE
+    # A timer follows what its operator has derived from results of the same time.
+    positions = compute_tick(batch.times_ms, operator_index * are_timers).astype(np.uint64) + _FIRED_POSITION_BASE
     return OrderedBatch(batch, positions, {level: compute_firing_order(hashes), level + 1: tags})
 
 
@@ -174,7 +231,8 @@ def count_source_records(records: OrderedBatch, source_index: int) -> int:
     """Return how many of records derive from the source."""
     source_indexes = records.positions >> np.uint64(_SOURCE_SHIFT)
     if _LOCATION_LEVEL in records.paths:
-        merged_indexes = records.positions & np.uint64(2**_SOURCE_BITS - 1)
+        merged_indexes = records.positions & np.uint64(2**SOURCE_BITS - 1)
+        merged_indexes[records.paths[_LOCATION_LEVEL] < _READ_LOCATION] = MAX_SOURCE_COUNT
         source_indexes = np.where(records.paths[_LOCATION_LEVEL], merged_indexes, source_indexes)
     return int(np.count_nonzero(source_indexes == source_index))
 

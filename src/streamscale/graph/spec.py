@@ -45,6 +45,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     state_schema: str = ""
     # True for a sink that publishes committed output to an external system.
     publishes: bool = False
+    is_time_merge: bool = False  # the engine has inserted it: see add_time_merges
     # Of a stateful operator: each source upstream, and how its records get their key. Empty before release 0.3.
     key_signatures: tuple[tuple[str, str], ...] = ()
     # Likewise, how earlier operators compute the fields of the key. Empty before release 0.4.
@@ -56,7 +57,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ForwardGroup(msgspec.Struct, frozen=True):
-    """Operators connected by forward edges. They share subtasks; the first operator names the group."""
+    """Operators connected by forward edges. They share subtasks; the job's first one names the group."""
 
     name: str
     operators: tuple[str, ...]
@@ -100,7 +101,9 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
             first = min(joined, default=index)
             labels = {name: first if label in joined else label for name, label in labels.items()}
             labels[operator.name] = first
-        return {name: self.operators[label].name for name, label in labels.items()}
+        candidates = sorted(self.operators, key=lambda operator: operator.is_time_merge)
+        names = {labels[operator.name]: operator.name for operator in reversed(candidates)}
+        return {name: names[label] for name, label in labels.items()}
 
     @cached_property
     def groups(self) -> dict[str, ForwardGroup]:

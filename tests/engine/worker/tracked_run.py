@@ -21,10 +21,21 @@ class TrackedRun:
         self.commit_checkpoint()
         while min(self.cuts[-1].watermarks.values()) < watermark:
             assert self.harness.epoch < 2000, "the watermarks stopped advancing"
-            self.inject_event()
-            for _ in range(self.random.randint(1, 5)):
-                self.start_epoch()
+            self.run_round()
+
+    def run_round(self):
+        self.inject_event()
+        for _ in range(self.random.randint(1, 5)):
+            self.start_epoch()
+        self.commit_checkpoint()
+
+    def run_until_unchanged(self):
+        """Run without faults until the sources are read and the watermarks are final."""
+        unchanged_count = 0
+        while unchanged_count < 3:
+            cut_count = len(self.cuts)
             self.commit_checkpoint()
+            unchanged_count = (unchanged_count + 1) * (len(self.cuts) == cut_count)
 
     def has_partial_firing(self):
         return any(each.complete_time_ms < each.time_ms for cut in self.cuts for each in cut.watermarks.values())

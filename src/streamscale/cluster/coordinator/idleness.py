@@ -23,6 +23,7 @@ class SourceActivity:
         self.report = SourceTime(0.0, NO_WATERMARK_MS)  # the latest; during an outage its active_ms is its outage_ms
         self.rule = IdleRule()  # for its partitions
         self.is_idle = False  # as a whole, for the operators that also have other sources
+        self.is_silent = False  # it is idle, or has had no input for its idle timeout
         self._active_epochs = deque[tuple[int, float]]()  # each with its start, from rule.first_active_epoch
         self._silences = deque[tuple[int, float]]()  # (the next active epoch, duration_s), without shorter earlier ones
         self._active_at_s: float | None = None
@@ -59,3 +60,4 @@ class SourceActivity:
         if silence_s > timeout_s and not report.has_steady_lag:
             latest_ms = max(each.report.latest_ms for each in related)
             self.is_idle |= report.latest_ms < latest_ms - _MAX_STOP_SKEW_MS
+        self.is_silent = self.is_idle or start_s - (self._active_at_s or 0.0) > timeout_s

@@ -111,6 +111,10 @@ class SeriesTimes:
         time_ms = int(self._merge_times_ms[min(self._confirm_records(), self._taken_count + 1)])
         return min([time_ms, *self._times_ms[self._taken_count : self._taken_count + _NEXT_RECORD_COUNT].tolist()])
 
+    def get_taken_time_ms(self) -> int:
+        """Return the merge time of the last record that is both confirmed and taken, as of get_confirmed_time_ms."""
+        return int(self._merge_times_ms[min(self._confirmed_count, self._taken_count)])
+
     def export_state(self) -> SeriesState:
         index = min(self._confirm_records(), self._taken_count)
         count = min(index, LOOKAHEAD_COUNT)

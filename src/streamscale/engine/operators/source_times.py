@@ -168,6 +168,9 @@ class EventTimeTracker:
     def build_report(self, partitions: list[Partition]) -> SourceTime:
         watermarks_ms = self.measure_watermarks_ms(partitions)
         report = SourceTime(self._source.idle_timeout_s, max(watermarks_ms, default=NO_WATERMARK_MS))
+        if self._source.merges_by_event_time:
+            report.max_delay_ms = self._delay_ms
+            report.merged_ms = max([each.get_taken_time_ms() for each in self.series_times.values()], default=0)
         if not self.has_append_times:
             # During an outage, the watermark of a producer whose clock is ahead would leave the others behind.
             report.latest_ms = min(report.latest_ms, self._read_at_ms - self._delay_ms)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -19,7 +20,8 @@ from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_confirmation, decode_proposal
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
-from streamscale.engine.operators.timed import TimedOperator
+from streamscale.engine.operators.time_merge import TimeMergeOperator
+from streamscale.engine.operators.timed import FiringOperator
 from streamscale.engine.ordering import (
     OrderedBatch,
     concatenate_ordered,
@@ -71,7 +73,7 @@ class Executor:
         self._publisher = publisher
         self._timer = timer
         self._report_progress = report_progress
-        self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
+        self._counted_generations: dict[int, int] = {}  # by operator index: see FiringOperator.reset_counts
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -123,7 +125,7 @@ class Executor:
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
         step, records = self._create_step(index, epoch), None if index in self._readers else self._take_input(task)
-        step.timer_delay_ms = plan.timer_delay_ms
+        step.timer_delay_ms, step.result_delay_ms = plan.timer_delay_ms, plan.result_delay_ms
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
         check_fan_out = None
@@ -149,7 +151,7 @@ class Executor:
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
         budget = self._environment.memory_budget
-        if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
+        if isinstance(operator, FiringOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
             epoch.record_memory_load(estimate_batch_bytes(fired.batch) / budget.epoch_bytes, {plan.name: 1.0})
             output = concatenate_ordered([output, fired])
         self._send_output(output, epoch, step)
@@ -186,15 +188,17 @@ class Executor:
 
     def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:
         watermark = epoch.command.watermarks.get(epoch.plan.operators[index].name, EpochWatermark())
-        return OperatorStep(index, watermark, self._locate_record, self._report_progress)
+        return OperatorStep(index, watermark, self._locate_record, self._report_progress, epoch=epoch.command.epoch)
 
     def _locate_record(self, records: OrderedBatch, index: int) -> SourceLocation | None:
         if (position := records.locate_record(index)) is None:
             return None
         source_index, partition_index, offset = position
-        source = self._environment.graph.sources[source_index]
-        reader = list(self._readers.values())[source_index]
-        return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
+        with suppress(IndexError):  # A time merge may hold a record of a source that new code has removed.
+            source = self._environment.graph.sources[source_index]
+            reader = list(self._readers.values())[source_index]
+            return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
+        return None
 
     def _prepare_cut(self, task: ProcessTask) -> CombinedCut | None:
         """Return the cut of the related sources. A source without one starts to read only now."""
@@ -232,7 +236,7 @@ class Executor:
             if epoch.command.epoch == FIRST_EPOCH:
                 for _ in operator.load_initial_state(epoch.plan.operators[index].owned):
                     self._report_progress()
-        if isinstance(operator, TimedOperator) and self._counted_generations.get(index) != generation:
+        if isinstance(operator, FiringOperator) and self._counted_generations.get(index) != generation:
             self._counted_generations[index] = generation
             operator.reset_counts()
         if not records:
@@ -252,7 +256,7 @@ class Executor:
             counters.records_in = previous_count + step.loop_start_count + count
 
         step.count_calls = count_records
-        if isinstance(operator, StatefulOperator):
+        if isinstance(operator, StatefulOperator) and not isinstance(operator, TimeMergeOperator):
             output = self._process_in_parts(operator, records, epoch, step)
         else:
             output = operator.process_records(records, step)
