@@ -20,7 +20,8 @@ def measure_lag(utilization, is_paced, descriptor):
         consume_cpu(PART_CPU_S)
         background.pace_copies(descriptor, PART_BYTES, 0.0, download_cpu_s=0.0 if is_paced else None)
 
-    start_s = due_s = time.monotonic()
+    with idle_signal:
+        start_s = due_s = time.monotonic()
     downloads, max_lag_s = [background.submit_download(download_part) for _ in range(PART_COUNT)], 0.0
     while not downloads[-1].done():
         if (idle_s := due_s - time.monotonic()) > 0:

@@ -65,7 +65,8 @@ def limit_reads(object_store, reads_per_s):
 
 def run_epochs(job, record_rate, has_lookahead):
     """Process epochs until the download has ended, and return the lag that each has in addition to its work."""
-    store, queued, lags_s, start_s = job.store, deque(), [], time.monotonic()
+    with core_pacer.idle_signal:
+        store, queued, lags_s, start_s = job.store, deque(), [], time.monotonic()
     store.restore(job.epoch - 1, ALL_KEY_GROUPS, job.catalog.list_segments(), True)
     store.begin_epoch(job.epoch)
     store.read_bytes("payload", np.zeros(0, np.int64))  # a survivor has read this column before
