@@ -1,8 +1,8 @@
-from streamscale.control.horizons import MAX_BACK_OFFS_PER_CYCLE, Horizons
+from streamscale.control.horizons import MAX_FAILED_SEARCH_COUNT, Horizons
 
 
 def test_failed_searches_are_limited_in_each_cycle_and_reach_every_subject_in_turn():
-    horizons, subjects = Horizons(), [str(index) for index in range(10 * MAX_BACK_OFFS_PER_CYCLE)]
+    horizons, subjects = Horizons(), [str(index) for index in range(10 * MAX_FAILED_SEARCH_COUNT)]
     searched = []
     for now_s in range(1, 11):
         for subject in subjects:
@@ -10,5 +10,5 @@ def test_failed_searches_are_limited_in_each_cycle_and_reach_every_subject_in_tu
                 searched.append(subject)
                 horizons.back_off(subject)
         horizons.remove_ended_conditions(now_s)
-        assert len(searched) == now_s * MAX_BACK_OFFS_PER_CYCLE
+        assert len(searched) == now_s * MAX_FAILED_SEARCH_COUNT
     assert searched == subjects

@@ -401,7 +401,7 @@ def test_only_a_slowdown_that_its_own_transfer_does_not_explain_withdraws_a_resc
 ):
     cluster = start_cluster({"job": (12, 11.4)})
     cluster.set_decision("job", 10, 9.5, state_bytes=600)
-    monkeypatch.setattr("streamscale.control.transfers.MIN_TRANSFER_BYTES_PER_SLOT", 1)
+    monkeypatch.setattr("streamscale.control.transfers.SMALL_STATE_BYTES", 1)
     slots, withdrawn_jobs = cluster.get_slots("job"), []
     for now_s in range(100, 115):
         work = [

@@ -3,14 +3,13 @@
 from weakref import WeakKeyDictionary
 
 from streamscale.control.cycle import Cycle, Move
-from streamscale.control.horizons import Horizons
+from streamscale.control.horizons import MAX_FAILED_SEARCH_COUNT, Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import LIFETIME_RANGE_S, reconcile_moves
 from streamscale.scheduler.demand import get_total_slots
 from streamscale.scheduler.ledger import LedgerNode
 from streamscale.scheduler.objective import price_rescale
 
-MAX_FAILURES_PER_CYCLE = 8
 # A job with several workers is consolidated up to this load, so that noise does not spread it again.
 MAX_CONSOLIDATED_LOAD = 0.97
 
@@ -56,7 +55,7 @@ class SurplusObserver:
             else:
                 failure_count += 1
                 self._retry_at_s[jobs[0]] = cycle.now_s + jobs_horizon_s / 4
-            if emptied_count == max_count or failure_count == MAX_FAILURES_PER_CYCLE:
+            if emptied_count == max_count or failure_count == MAX_FAILED_SEARCH_COUNT:
                 break
         return emptied_count > 0
 

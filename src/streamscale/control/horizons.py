@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
-# A condition for which no move paid is examined again after an eighth of its horizon, but at least this often.
-MAX_RETRY_INTERVAL_S = 30.0
+# A move that did not pay, fit or complete is tried again at least this often.
+MAX_RETRY_INTERVAL_S = 60.0
 # On a large, full cluster thousands of searches would fail. A cycle stops after this many of one kind.
-MAX_BACK_OFFS_PER_CYCLE = 32
+MAX_FAILED_SEARCH_COUNT = 16
 
 
 @dataclass(slots=True)
@@ -31,7 +31,7 @@ class Horizons:
         episode.cost += severity * (now_s - episode.observed_at_s)
         episode.observed_at_s, episode.severity = now_s, severity
         is_due, is_first = severity > 0 and episode.cost >= episode.retry_cost, subject in self._postponed
-        if is_due and self._back_off_count >= MAX_BACK_OFFS_PER_CYCLE:
+        if is_due and self._back_off_count >= MAX_FAILED_SEARCH_COUNT:
             if is_first or not self._is_resuming:
                 self._postponed.add(subject)
             return 0.0
@@ -41,7 +41,7 @@ class Horizons:
         return episode.cost / severity if is_due and may_search else 0.0
 
     def back_off(self, subject: str) -> None:
-        """The back-off ends sooner if the condition gets worse."""
+        """The back-off lasts an eighth of the horizon, and ends sooner if the condition gets worse."""
         episode, self._back_off_count = self._episodes[subject], self._back_off_count + 1
         episode.retry_cost = episode.cost + min(episode.cost / 8, episode.severity * MAX_RETRY_INTERVAL_S)
 

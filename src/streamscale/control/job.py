@@ -11,6 +11,7 @@ from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.backoff import compute_backoff_s
 from streamscale.control.actions import PlacementAction
+from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import get_node_ids, get_parallelism, has_repeated_slot
@@ -26,12 +27,10 @@ from streamscale.scheduler.demand import (
 )
 from streamscale.scheduler.levelling import SMALL_STATE_BYTES
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, get_moved_bytes
+from streamscale.scheduler.shares import LOAD_TOLERANCE
 
 # Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
 SMALL_JOB_SLOTS = 0.2
-# A smaller relative change of load or state leaves the job's footprints as they are.
-DEMAND_RESOLUTION = 0.01
-MAX_RETRY_DELAY_S = 60.0
 
 
 class ManagedJob:
@@ -157,7 +156,7 @@ class ManagedJob:
         if previous.pending_placement and not view.pending_placement:
             is_applied = view.generation != previous.generation and view.placement == previous.pending_placement
             self._failure_count = 0 if is_applied or self._is_move_withdrawn else self._failure_count + 1
-            self._retry_at_s = now_s + compute_backoff_s(self._failure_count, 1.0, MAX_RETRY_DELAY_S)
+            self._retry_at_s = now_s + compute_backoff_s(self._failure_count, 1.0, MAX_RETRY_INTERVAL_S)
         if not view.placement:
             self.demand = self._estimate_demand()
         if all(getattr(view, name) == getattr(previous, name) for name in ("placement", "shares", "pending_placement")):
@@ -225,7 +224,7 @@ class ManagedJob:
             is_changed |= not (
                 _are_slots_close(slots, previous.reserved_slots)
                 and demand[name].is_divisible == previous.is_divisible
-                and math.isclose(group.state_bytes, previous.state_bytes, rel_tol=DEMAND_RESOLUTION)
+                and math.isclose(group.state_bytes, previous.state_bytes, rel_tol=LOAD_TOLERANCE)
             )
         if is_changed:
             self.demand, self.is_measured = demand, True
@@ -295,4 +294,4 @@ class ManagedJob:
 
 
 def _are_slots_close(first: float, second: float) -> bool:
-    return math.isclose(first, second, rel_tol=DEMAND_RESOLUTION, abs_tol=0.002)
+    return math.isclose(first, second, rel_tol=LOAD_TOLERANCE, abs_tol=0.002)

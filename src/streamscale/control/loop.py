@@ -21,9 +21,6 @@ from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, Ledger
 
-# Assumed for a job in the restart mode until one of its rescales has been measured.
-RESTART_PAUSE_S = 3.0
-
 
 class ControlLoop:
     """Call update_job and evaluate_job for the jobs that have news, then plan_cycle, and apply the plan.
@@ -185,8 +182,8 @@ class ControlLoop:
             slots_per_node=capacity.slot_count,
             disk_per_node_bytes=capacity.disk_bytes,
         )
-        if view.restarts_to_rescale:
-            return msgspec.structs.replace(environment, rescale_pause_s=RESTART_PAUSE_S)
+        if view.restarts_to_rescale:  # it pauses for the whole rescale
+            return msgspec.structs.replace(environment, rescale_pause_s=environment.rescale_duration_s)
         return environment
 
     def _update_ledger(self, nodes: Sequence[NodeView], now_s: float) -> None:
@@ -201,7 +198,7 @@ class ControlLoop:
                 node = ledger.add_node(view.node_id, view.capacity)
                 self._changed_jobs |= self._jobs_on_unknown_nodes
                 if not view.is_ready:
-                    self.provisioner.retain_node(view.node_id, self.settings, view.requested_at_s)
+                    self.provisioner.retain_node(view.node_id, now_s)
             ledger.update_node(node, view.capacity, view.is_ready, view.is_draining or view.is_terminating)
         for node_id in absent_ids:
             self._jobs_on_unknown_nodes.update(ledger.nodes[node_id].footprints)

@@ -15,8 +15,7 @@ from streamscale.control.views import ClusterSettings, NodeView
 # A node request that is still pending after this many start-ups, plus the margin, is replaced.
 REQUEST_TIMEOUT_STARTUPS = 3.0
 REQUEST_TIMEOUT_MARGIN_S = 60.0
-RETENTION_STARTUPS = 0.25
-MIN_RETENTION_S = 2.0
+MIN_RETENTION_S = 2.0  # about two evaluations of a job
 
 
 class SpareStatus(msgspec.Struct, frozen=True):
@@ -53,11 +52,9 @@ class Provisioner:
         self.spare_pool.remove_job(name)
         self._urgent_jobs.discard(name)
 
-    def retain_node(self, node_id: str, settings: ClusterSettings, needed_at_s: float) -> None:
+    def retain_node(self, node_id: str, needed_at_s: float, duration_s: float = 0.0) -> None:
         """Keep an empty node for a while, so that a decision that briefly lapses does not restart it."""
-        self._retained_until_s[node_id] = needed_at_s + max(
-            RETENTION_STARTUPS * settings.node_startup_s, MIN_RETENTION_S
-        )
+        self._retained_until_s[node_id] = needed_at_s + max(duration_s, MIN_RETENTION_S)
 
     def plan_nodes(self, cycle: Cycle, releasable_node_ids: Collection[str], plan: CyclePlan) -> None:
         """Add node requests and releases to plan, and remove the cycle's pending moves from the ledger."""
@@ -90,7 +87,7 @@ class Provisioner:
             # node is retained beyond that.
             other_slots = spare_slots[True] + spare_slots[False] * (not node.is_ready) - node.spare_slots
             if node.spare_slots and max(other_slots, 0) < pool.target_slots:
-                self._retained_until_s[node_id] = now_s + max(settings.node_startup_s, MIN_RETENTION_S)
+                self.retain_node(node_id, now_s, settings.node_startup_s)
             is_surplus = surplus_count > 0 and node_id in releasable_node_ids and node_id not in self._retained_until_s
             if is_surplus or not node.accepts_subtasks:
                 plan.released_node_ids.append(node_id)
@@ -117,5 +114,5 @@ class Provisioner:
             {*needed_node_ids, *new_node_ids}, self._request_limiter.list_growing_jobs()
         )
         for node_id in self._waiting_jobs:
-            self.retain_node(node_id, cycle.settings, now_s)
+            self.retain_node(node_id, now_s)
         self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}

@@ -16,9 +16,6 @@ from streamscale.control.reconciler import has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, get_total_slots
 
-# GroupDecision.steady_parallelism is not damped, so a job this close to it is left alone.
-RECLAIM_TOLERANCE = 0.1
-
 
 def needs_resizing(job: ManagedJob) -> bool:
     """Return whether plan_resize has anything to do for job."""
@@ -148,8 +145,9 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
             demand[name] = GroupDemand(group.steady_parallelism, steady_slots, group.state_bytes, current.is_divisible)
         else:
             demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes, current.is_divisible)
+    # steady_parallelism is not damped, so a difference that would be no overload is left alone.
     if is_reclaimed and all(
-        math.isclose(demand[name].parallelism, count, rel_tol=RECLAIM_TOLERANCE)
+        math.isclose(demand[name].parallelism, count, rel_tol=job.overload_limit - 1)
         for name, count in job.parallelism.items()
     ):
         return None

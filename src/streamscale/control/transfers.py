@@ -4,10 +4,9 @@ import math
 
 from streamscale.control.job import ManagedJob
 from streamscale.scheduler.demand import WeightedPlacement
+from streamscale.scheduler.levelling import SMALL_STATE_BYTES
 from streamscale.scheduler.objective import get_moved_bytes
 
-# Less than this takes a slot's core for under a tenth of a second.
-MIN_TRANSFER_BYTES_PER_SLOT = 4 * 2**20
 # Reads in flight outlast an abort, and the new owners' uploads outlast a commit.
 TRANSFER_TAIL_S = 4.0
 
@@ -24,7 +23,7 @@ class TransferringNodes:
         self._end_times_s = {key: end_s for key, end_s in self._end_times_s.items() if now_s < end_s}
         _, exchanged_bytes = get_moved_bytes(job.current, target, job.demand)
         for slot, size_bytes in exchanged_bytes.items():
-            if size_bytes >= MIN_TRANSFER_BYTES_PER_SLOT:
+            if size_bytes >= SMALL_STATE_BYTES:
                 self._end_times_s[slot.node_id] = now_s + TRANSFER_TAIL_S
 
     def is_transferring(self, node_id: str, now_s: float) -> bool:

@@ -3,6 +3,7 @@
 import bisect
 import heapq
 import itertools
+import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -12,8 +13,6 @@ from streamscale.scheduler.demand import ROUNDING_TOLERANCE, WORKER_MEMORY_BYTES
 
 # A node below this speed gets new subtasks only if no other node can take them, and is replaced if it stays there.
 SLOW_NODE_SPEED = 0.7
-# A new node is planned as if only this fraction of the nodes were slower, until its own speed is measured.
-UNMEASURED_SPEED_QUANTILE = 0.1
 
 
 class _IndexKey(NamedTuple):
@@ -92,7 +91,7 @@ class Ledger:
     def __init__(self) -> None:
         self.nodes: dict[str, LedgerNode] = {}
         self.speeds: dict[str, float] = {}  # by node ID, unless 1
-        self.unmeasured_speed = 1.0  # assumed for an empty node
+        self.unmeasured_speed = 1.0  # assumed for an empty node: one standard deviation below the median
         self._job_footprints: dict[str, dict[str, Footprint]] = {}
         self._sequence_numbers = itertools.count()
         self._indexes: dict[bool, list[_IndexKey]] = {True: [], False: []}  # by LedgerNode.is_ready
@@ -117,8 +116,9 @@ class Ledger:
             self._changed_node_ids.add(node_id)
             jobs.update(self.nodes[node_id].footprints)
         self.speeds = dict(speeds)
-        low_speeds, rank = sorted(speeds.values()), int(UNMEASURED_SPEED_QUANTILE * len(self.nodes)) + 1
-        self.unmeasured_speed = min(max(low_speeds[rank], SLOW_NODE_SPEED), 1.0) if rank < len(low_speeds) else 1.0
+        # Slow nodes are faulty, and say nothing about the next one.
+        deviations = [speed - 1 for speed in speeds.values() if speed >= SLOW_NODE_SPEED]
+        self.unmeasured_speed = 1 - math.hypot(*deviations) / math.sqrt(len(self.nodes) or 1)
         return jobs
 
     def remove_node(self, node_id: str) -> None:

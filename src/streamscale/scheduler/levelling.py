@@ -32,7 +32,6 @@ MAX_SURVIVOR_GROWTH = 0.03
 # Sending and receiving as much state as the average worker has counts as this much excess load.
 _MOVED_STATE_PENALTY = 0.08
 SMALL_STATE_BYTES = 16 * 2**20  # moves in a fraction of a second
-_MAX_MOVE_COUNT = 24
 _TRIAL_COUNT = 6  # of the best-ranked moves, for which shares are computed
 
 
@@ -128,9 +127,7 @@ class _Leveller:
         subtasks = self._add_missing_subtasks(self._keep_subtasks())
         if subtasks is None or not self._fits_on_disks(best := self._solve_shares(subtasks)):
             return None
-        for _ in range(_MAX_MOVE_COUNT):
-            if not self._needs_moves(best):
-                break
+        while self._needs_moves(best):  # each move lowers the cost by a minimum, so the search ends
             trials = map(self._solve_shares, itertools.islice(self._iterate_moves(best), _TRIAL_COUNT))
             gains = (trial for trial in trials if trial.cost < best.cost - LOAD_TOLERANCE / 2)
             if better := next(filter(self._fits_on_disks, gains), None):

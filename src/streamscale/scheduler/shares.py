@@ -14,7 +14,7 @@ Indexes = NDArray[np.int64]
 MIN_RELATIVE_SHARE = 0.15
 _MAX_ITERATION_COUNT = 60
 _STEP_EXPONENT = 1.5  # 2 and above oscillate
-# A load this far above the limit counts as within it.
+# Loads that differ by less than this fraction count as equal.
 LOAD_TOLERANCE = 0.01
 
 
