@@ -95,6 +95,7 @@ def write_private_file(path: Path, content: bytes) -> None:
 @cache
 def _create_server_context(tls: TlsFiles) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.num_tickets = 0  # no client resumes a session
     try:
         context.load_cert_chain(tls.certificate_file, tls.key_file)
     except OSError as error:

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from streamscale.engine.exchange.relay import RelayGrid
+from streamscale.engine.exchange.relay import RelayGrid, build_relay_grid
 
 
 def build_edge(sender_count, receiver_count):
@@ -16,7 +16,7 @@ def list_connections(senders, receivers, grid):
     return first_hops | {(relay, each) for relay in receivers for each in grid.list_relayed_receivers(relay)}
 
 
-@pytest.mark.parametrize(("sender_count", "receiver_count"), [(24, 24), (25, 400), (400, 25), (250, 440)])
+@pytest.mark.parametrize(("sender_count", "receiver_count"), [(8, 8), (5, 400), (400, 5), (25, 400), (250, 440)])
 def test_senders_relays_and_receivers_agree_on_the_messages(sender_count, receiver_count):
     senders, receivers, grid = build_edge(sender_count, receiver_count)
     arrival_counts = Counter(hop.address for sender in senders for hop in grid.list_hops(sender))
@@ -30,3 +30,10 @@ def test_senders_relays_and_receivers_agree_on_the_messages(sender_count, receiv
 def test_rescale_keeps_most_connections():
     before, after = list_connections(*build_edge(250, 400)), list_connections(*build_edge(275, 440))
     assert len(before & after) > 0.85 * len(before)
+
+
+@pytest.mark.parametrize(("sender_count", "receiver_count"), [(8, 8), (20, 5), (53, 12), (17, 23)])
+def test_relays_at_least_halve_the_messages_of_a_medium_edge(sender_count, receiver_count):
+    senders, receivers, _ = build_edge(sender_count, receiver_count)
+    connections = list_connections(senders, receivers, build_relay_grid(senders, receivers))
+    assert len(connections) <= sender_count * receiver_count / 2

@@ -9,8 +9,9 @@ import xxhash
 
 from streamscale.engine.exchange.messages import Forwarded, Relayed
 
-# An edge between at least this many workers on each side takes two hops (journal/exchange.md).
-MIN_RELAYED_WORKER_COUNT = 24
+# An edge takes two hops if the harmonic mean of its numbers of senders and receivers is at least this. From there on
+# even a relay handles fewer messages than on a direct edge, and messages are most of an epoch's fixed cost.
+MIN_RELAYED_WORKER_COUNT = 8
 # Messages and connections fall with the square root of this, and a relay's work grows in proportion to it.
 RECEIVERS_PER_RELAY = 4
 
@@ -74,7 +75,8 @@ def _round_to_power_of_two(value: float) -> int:
 
 def build_relay_grid(senders: list[str], receivers: list[str]) -> RelayGrid | None:
     """Return None if the edge between these addresses is narrow enough to be direct."""
-    return RelayGrid(senders, receivers) if min(len(senders), len(receivers)) >= MIN_RELAYED_WORKER_COUNT else None
+    mean_count = 2 * len(senders) * len(receivers) / (len(senders) + len(receivers))
+    return RelayGrid(senders, receivers) if mean_count >= MIN_RELAYED_WORKER_COUNT else None
 
 
 class Relay:
