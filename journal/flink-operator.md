@@ -18,3 +18,10 @@ can keep the job's ID.
 Summing by job name added two namespaces, and predicted -1.7 slots saved. Filtering by job ID alone would lose the history
 before each upgrade. The query now groups by job ID and common deployment labels, and the series that ended before the
 observed one began are its predecessors. Against a real Prometheus, one deployment and two both give 7.2 slots (simulated).
+
+## Before the operator's autoscaler acts
+
+Waiting for its effects let both autoscalers act once. In the operator's source, the cluster's configuration is the same with the
+autoscaler on or off until its first decision. What Flink does show is the operator itself: `FlinkConfigBuilder` sets
+`$internal.flink.version`, and `FlinkConfigManager` the generation annotation. Such a job, and one whose configuration is empty or
+unreadable, now gets advice only until the user passes `--sole-autoscaler`. The effects are still watched after that.

@@ -54,3 +54,32 @@ that evidence, and at 11 with it. With all packets dropped it was suspect after 
 | Probes every 0.75 s on a node with jobs (chosen); five each | 1.0 to 2.8 s | 1.6 to 2.1 s | 1.5 to 2.5 s, and once 4.6 s |
 
 The cause of the 4.6 s, at a load average of 24, was not isolated. The probes cost as much as 0.11 PUT/s per node.
+
+## Partial throttling: a retry budget
+
+The chosen back-off above had a drift: at 50%, each pair of a rejection and a success lengthened the interval. Now each accepted write
+earns three retries, up to ten, and only rejections beyond that budget delay writes. A reset at every success was not built: against a
+rate limit it allows a whole new series of retries for each write that passes. `read --follow` also waited 2 s after any failed poll,
+and now starts at 0.1 s.
+
+| PUT/s and the longest gap | None | 20% | 50% | 50%, reads too | 80% | 100% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds measured | 10 | 20 | 60 | 60 | 30 | 30 |
+| Retry budget | 2.3; 1.0 s | 2.6; 1.1 s | 5.0; 2.2 s | 5.1; 2.0 s | 2.5; 26 s | 2.1 |
+
+At 50%, twice the requests are the minimum that stores every checkpoint. Beyond 75% the budget runs out, and the store is protected
+at the cost of freshness.
+
+## A coordinator without the store
+
+Output stopped for 6.1 to 8.9 s: up to 1 s until the next log write, 2 to 3 s until it failed, and 3 s of deliberate silence that
+told the peers. A coordinator now probes the store as an agent does, and says in its status that it is isolated. A peer takes over
+after 1.2 s of that, counted only while it is not isolated itself. Four such faults, two silent and two refusing, gave gaps of
+2.4 to 3.3 s. Four outages of 3 to 8 s for all processes caused no takeover. Silence also had a flaw: it was reported once, so a
+peer that could not write at that moment never took over.
+
+## An entry that was briefly missing
+
+One of 13 readers once exited on a missing log entry that the others read, around a pause of MinIO. 330 rounds of three concurrent
+equal writes did not hide an object, so the cause is not known. A reader now confirms a missing entry or output part three times
+within 0.6 s before it reports it.

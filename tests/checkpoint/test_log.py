@@ -110,6 +110,17 @@ def test_successor_writes_the_folds_that_its_predecessor_missed(objects):
     assert read_epochs(create_reader(objects)) == list(range(1, 15))
 
 
+def test_reader_continues_after_a_listed_entry_was_briefly_missing(objects, monkeypatch):
+    commit_epochs(take_over_log(objects), [1, 2])
+    hidden_paths, read_object = [get_entry_path(objects, 0, 2)] * 2, ShardObjects.read_if_exists
+
+    def read_unless_hidden(self, path):
+        return hidden_paths.remove(path) if path in hidden_paths else read_object(self, path)
+
+    monkeypatch.setattr(ShardObjects, "read_if_exists", read_unless_hidden)
+    assert (read_epochs(create_reader(objects)), hidden_paths) == ([1, 2], [])
+
+
 @pytest.mark.parametrize("damage_object", [flip_bit, delete_object])
 @pytest.mark.parametrize(("term_number", "sequence", "last_epoch"), [(0, 3, 1), (0, 4, 2), (1, 5, 3), (1, 7, 4)])
 def test_damaged_entry_is_named_and_repaired(objects, monkeypatch, damage_object, term_number, sequence, last_epoch):

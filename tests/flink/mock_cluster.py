@@ -50,7 +50,7 @@ class MockCluster:
         self.checkpoints_cached_until_s = 0.0
         self.restored_checkpoint_age_s = 0.0
         self.silent_subtask_count = 0
-        self.config = {}
+        self.config = {"rest.port": "8081"}
         self.checkpoint_interval_s = 1
         self.checkpoint_count = 0
         self.put_error = None  # (status, whether the write applies)

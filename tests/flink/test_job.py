@@ -379,10 +379,12 @@ async def test_override_of_another_client_is_neither_undone_nor_withdrawn(attach
     "config",
     [
         {"job.autoscaler.enabled": "true"},
+        {"$internal.flink.version": "v1_20"},
+        {},
         {"pipeline.jobvertex-parallelism-overrides": f"{{{MockVertex('work', 1, 1).id}: '12'}}"},
     ],
 )
-async def test_job_that_the_operator_sizes_is_not_rescaled(attach_job, config):
+async def test_job_that_the_operator_may_size_is_not_rescaled(attach_job, config):
     cluster = build_cluster(parallelism=12)
     cluster.config = config
     async with attach_job(cluster, time_scale=240) as job:
@@ -402,7 +404,7 @@ async def test_operator_autoscaler_is_recognized_by_its_effects_until_it_is_disa
     if not scales_in_place:
         overrides = ",".join(f"{vertex.id}:{vertex.parallelism}" for vertex in cluster.vertices)
         cluster.config["pipeline.jobvertex-parallelism-overrides"] = overrides
-    async with attach_job(cluster, time_scale=240) as job:
+    async with attach_job(cluster, time_scale=240, is_sole_autoscaler=True) as job:
         await job.run_for(20)
         cluster.bounds[work_id] = (1, 12)
         cluster.requests.clear()

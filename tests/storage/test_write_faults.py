@@ -1,6 +1,7 @@
 """Writes to a mock of S3 that fails or throttles them."""
 
 import gc
+import random
 import threading
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
@@ -86,6 +87,15 @@ def test_accepted_writes_end_the_backoff(server, monkeypatch):
     for _ in range(3):
         store.put("a", b"")
     assert not store.is_throttling()
+
+
+@pytest.mark.parametrize(("rejected_share", "min_interval_s", "max_interval_s"), [(0.5, 0, 0.005), (0.95, 1, 2)])
+def test_writes_are_delayed_only_while_most_are_rejected(rejected_share, min_interval_s, max_interval_s):
+    throttle, generator, intervals_s = write_throttle.WriteThrottle(), random.Random(0), []
+    for _ in range(10_000):
+        throttle.record_rejection("SlowDown") if generator.random() < rejected_share else throttle.record_success()
+        intervals_s.append(throttle._get_interval_s())
+    assert min_interval_s <= sum(intervals_s) / len(intervals_s) <= max_interval_s
 
 
 def test_error_of_a_bulk_deletion_names_the_cause_but_not_every_key(server):

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
+from streamscale.backoff import compute_backoff_s
 from streamscale.checkpoint.reader import CommitReader, OutputExpiredError, OutputGapError, read_output
 from streamscale.checkpoint.references import ObjectRange, OutputRef
 from streamscale.checkpoint.versioning import StoredFormatError
@@ -77,7 +78,7 @@ class OutputStream:
         return isinstance(error, OutputGapError) or (self._follow and isinstance(error, StoreUnavailableError))
 
     def _run_producer(self) -> None:
-        takeover_wait_s, mark = 0.0, None
+        takeover_wait_s, mark, failure_count = 0.0, None, 0
         while not self._is_closed:
             next_poll_s = time.monotonic() + POLL_INTERVAL_S
             try:
@@ -91,8 +92,10 @@ class OutputStream:
                 self._queue.put(error)
                 if not self._is_recoverable(error):
                     return
-                time.sleep(RETRY_INTERVAL_S if isinstance(error, StoreUnavailableError) else 0)
+                failure_count = failure_count + 1 if isinstance(error, StoreUnavailableError) else 0
+                time.sleep(compute_backoff_s(failure_count, POLL_INTERVAL_S, RETRY_INTERVAL_S))
                 continue
+            failure_count = 0
             if not self._follow:
                 if not self._reader.awaits_takeover:
                     break
@@ -118,7 +121,7 @@ class OutputStream:
         return self._queue.qsize() >= _READ_AHEAD_COUNT or self._queued_bytes >= _READ_AHEAD_BYTES
 
     def _load_part(self, part: _QueuedPart) -> Iterator[EncodedPart | Exception]:
-        download, info = part.download, part.output.info
+        download, info, failure_count = part.download, part.output.info, 0
         while info.epoch > self._expired_epoch:
             try:
                 yield self._read_part(part.output, download)
@@ -128,7 +131,8 @@ class OutputStream:
                     raise
                 if download is None:  # A download that ran ahead may have failed in an outage that has ended.
                     yield error
-                    time.sleep(RETRY_INTERVAL_S)
+                    failure_count += 1
+                    time.sleep(compute_backoff_s(failure_count, POLL_INTERVAL_S, RETRY_INTERVAL_S))
                 download = None
 
     def _read_part(self, output: OutputRef, download: Future[bytes] | None) -> EncodedPart | OutputGapError:

@@ -1,5 +1,6 @@
 """Read what jobs have committed, from outside the engine. It needs only the checkpoint store, and blocks on it."""
 
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
@@ -19,6 +20,8 @@ from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 # History objects that are read in parallel, for one job and for a whole shard.
 _JOB_BATCH_SIZE = 64
 _SHARD_BATCH_SIZE = 8
+# MinIO has reported a stored object as missing around a pause, so a missing one is read again after these delays.
+CONFIRMATION_DELAYS_S = (0.02, 0.1, 0.5)
 
 
 class OutputGapError(StoredFormatError):
@@ -90,6 +93,7 @@ class CommitReader:
             self._skip_entries(self.initial_job.deleted_sequence)
         if self._position.checksum == UNKNOWN_CHECKSUM:
             yield from self._read_history_batches()
+        delays_s = iter(CONFIRMATION_DELAYS_S)
         while True:
             tail = self._chain.read_tail(self._position)
             entries = self._chain.select_final_entries(tail)
@@ -104,7 +108,10 @@ class CommitReader:
                 self._has_started = True
                 return
             if (history := self._read_next_history()) is None:
-                raise tail.damage
+                if (delay_s := next(delays_s, None)) is None:
+                    raise tail.damage
+                time.sleep(delay_s)
+                continue
             self._check_deletion(self.sequence + 1)
             self._check_expiry()
             yield from self._iterate_history(history)
@@ -183,11 +190,19 @@ class CommitReader:
         self._position = LogPosition(last_sequence, history.term_number, history.get_checksum(0))
 
 
+def _read_range(store: ObjectStore, content: ObjectRange) -> bytes:
+    for delay_s in CONFIRMATION_DELAYS_S:
+        with suppress(ObjectNotFoundError):
+            return store.get_range(content.path, content.offset, content.length)
+        time.sleep(delay_s)
+    return store.get_range(content.path, content.offset, content.length)
+
+
 def read_output(store: ObjectStore, output: OutputRef) -> bytes:
     """Return the encoded batch of a committed output part, after verifying its checksum."""
     content, info = output.content, output.info
     if isinstance(content, ObjectRange):
-        data, location = store.get_range(content.path, content.offset, content.length), content.path
+        data, location = _read_range(store, content), content.path
     else:
         data, location = content, "the manifest log"
     if xxhash.xxh3_64_intdigest(data) != info.checksum:

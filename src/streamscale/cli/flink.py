@@ -18,6 +18,11 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument("urls", nargs="+", metavar="URL", help="a cluster's REST API, such as http://localhost:8081")
     parser.add_argument("--apply", action="store_true", help="rescale the jobs; without it, nothing is changed")
     parser.add_argument(
+        "--sole-autoscaler",
+        action="store_true",
+        help="confirm that the Flink Kubernetes operator's autoscaler is disabled, so that --apply rescales its jobs",
+    )
+    parser.add_argument(
         "--job", action="append", default=[], metavar="NAME_OR_ID", help="repeatable; default: all jobs"
     )
     parser.add_argument("--json", action="store_true", help="print one JSON line per job and cycle")
@@ -69,6 +74,7 @@ def run_flink(arguments: argparse.Namespace) -> int:
         state_directory=arguments.directory / "flink",
         settings=build_settings(arguments),
         apply=arguments.apply,
+        is_sole_autoscaler=arguments.sole_autoscaler,
         job_filters=tuple(arguments.job),
         interval_s=arguments.interval_s,
         rescale_timeout_s=arguments.rescale_timeout_s,

@@ -164,6 +164,7 @@ class PeerStatus(msgspec.Struct):
     coordinator_id: str
     shards: list[str]  # those that it runs, sorted
     large_shards: list[str] = []  # those whose logs a standby follows
+    is_isolated: bool = False  # it reaches no agent, or not the checkpoint store
 
     def select_adopted_shards(self, adopter_id: str, live_ids: set[str]) -> list[str]:
         """Return the shards that adopter_id takes if this peer fails, and the others of live_ids do not."""

@@ -13,7 +13,12 @@ from streamscale.flink.diagnostics import Diagnosis, diagnose_job
 from streamscale.flink.fitting import Limits, fit_decision
 from streamscale.flink.metrics import MetricsConverter
 from streamscale.flink.options import FlinkOptions
-from streamscale.flink.overrides import find_autoscaler_evidence, parse_overrides, pin_overrides
+from streamscale.flink.overrides import (
+    describe_autoscaler_conflict,
+    find_autoscaler_evidence,
+    parse_overrides,
+    pin_overrides,
+)
 from streamscale.flink.snapshot import JobSnapshot
 from streamscale.flink.topology import Topology
 from streamscale.graph.spec import JobGraph
@@ -57,6 +62,7 @@ class JobAdvisor:
         self._converter = MetricsConverter()
         self._time_scale = options.time_scale
         self._is_apply_enabled = options.apply
+        self._is_sole_autoscaler = options.is_sole_autoscaler or not options.apply
         self._disk_per_slot_bytes = options.taskmanager_disk_bytes / slots_per_taskmanager
         environment = build_environment(options.time_scale, options.interval_s, self._disk_per_slot_bytes)
         self.autoscaler = JobAutoscaler(topology.graph, self.settings, environment, saved_state)
@@ -83,7 +89,8 @@ class JobAdvisor:
         self.topology, self.settings, self.backlog = topology, _restrict_settings(settings, topology.graph), None
         self.settings = pin_overrides(self.settings, topology, overrides)
         if snapshot.is_running:
-            self.diagnosis = diagnose_job(snapshot, topology, settings, flink_config, overrides, evidence)
+            conflict = describe_autoscaler_conflict(flink_config, evidence, self._is_sole_autoscaler)
+            self.diagnosis = diagnose_job(snapshot, topology, settings, flink_config, overrides, conflict)
         rules = compress_flink_rules(self.settings.flink_rules, self._time_scale)
         self.autoscaler.update_settings(replace(self.settings, advisory=self.is_advisory, flink_rules=rules))
         if snapshot.is_running:

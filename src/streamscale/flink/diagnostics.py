@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.flink.metrics import BACKPRESSURE_THRESHOLD, lacks_busy_time
-from streamscale.flink.overrides import is_operator_managed
 from streamscale.flink.snapshot import BACKLOG, BACKPRESSURED_TIME, RECORDS_OUT, JobSnapshot
 from streamscale.flink.topology import Topology
 
@@ -27,20 +26,12 @@ def diagnose_job(
     settings: JobSettings,
     config: Mapping[str, str],
     overrides: Mapping[str, int],
-    autoscaler_evidence: str,
+    autoscaler_conflict: str,
 ) -> Diagnosis:
     diagnosis = Diagnosis()
-    if autoscaler_evidence:
+    if autoscaler_conflict:
         diagnosis.is_advisory = True
-        diagnosis.messages.append(
-            f"{ADVICE_ONLY}: the Kubernetes operator's autoscaler appears to size this job, since "
-            f"{autoscaler_evidence}. Set `job.autoscaler.enabled: false`, which also clears its overrides, "
-            "and remove any of your own."
-        )
-    elif is_operator_managed(config):
-        diagnosis.messages.append(
-            "The Kubernetes operator manages this job, and hides its settings: keep `job.autoscaler.enabled: false`."
-        )
+        diagnosis.messages.append(f"{ADVICE_ONLY}: {autoscaler_conflict}")
     if names := [name for name, vertex in topology.vertices.items() if vertex.id in overrides]:
         diagnosis.messages.append(f"Another client overrides the parallelism of {', '.join(names)}, so it is kept.")
     if any(vertex.slot_sharing_group_id is None for vertex in topology.vertices.values()):

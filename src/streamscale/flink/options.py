@@ -12,6 +12,7 @@ class FlinkOptions:
     state_directory: Path
     settings: JobSettings = field(default_factory=JobSettings)
     apply: bool = False
+    is_sole_autoscaler: bool = False  # the user confirms that the Kubernetes operator's autoscaler is disabled
     job_filters: tuple[str, ...] = ()  # Flink job names or IDs; empty selects every job
     interval_s: float = 5.0
     rescale_timeout_s: float = 300.0

@@ -27,6 +27,22 @@ def is_operator_managed(config: Mapping[str, str]) -> bool:
     return "$internal.flink.version" in config or bool(parse_operator_generation(config))
 
 
+def describe_autoscaler_conflict(config: Mapping[str, str], evidence: str, is_sole_autoscaler: bool) -> str:
+    """Return why another autoscaler may size the job and what the user must do, or an empty string."""
+    if evidence:
+        return (
+            f"the Kubernetes operator's autoscaler appears to size this job, since {evidence}. "
+            "Set `job.autoscaler.enabled: false`, which also clears its overrides, and remove any of your own."
+        )
+    if is_sole_autoscaler or (config and not is_operator_managed(config)):
+        return ""
+    cause = "the operator manages this job and hides its settings" if config else "`/jobmanager/config` shows nothing"
+    return (
+        f"the Kubernetes operator's autoscaler may be enabled, since {cause}. "
+        "Set `job.autoscaler.enabled: false`, and confirm that with `--sole-autoscaler`."
+    )
+
+
 def find_autoscaler_evidence(config: Mapping[str, str], topology: Topology, has_foreign_request: bool) -> str:
     """Return what shows that the operator's autoscaler sizes the job, or an empty string.
 

@@ -11,21 +11,25 @@ INITIAL_INTERVAL_S = 0.125
 _MAX_INTERVAL_S = 2.0
 _MAX_REJECTION_COUNT = 5
 _MAX_WAIT_S = 5.0
+_RETRIES_PER_SUCCESS = 3
+_MAX_RETRY_BUDGET = 10
 
 
 class WriteThrottle:
-    """Each rejected write doubles the interval between writes, and two accepted ones halve it, down to zero."""
+    """Accepted writes earn a retry budget. Each rejection beyond it doubles the interval between writes.
+
+    A store that still accepts a quarter of the writes therefore delays none for long. See journal/store-faults.md.
+    """
 
     def __init__(self) -> None:
         self._condition = threading.Condition()
-        self._rejection_count = 0.0
+        self._retry_budget = 0  # negative while writes are delayed
         self._reason = ""  # of the latest rejection
         self._written_at_s = -math.inf
 
     def get_reason(self) -> str:
-        """Return the store's latest rejection while it delays writes, or else an empty string."""
-        is_recent = time.monotonic() - self._written_at_s < _MAX_WAIT_S
-        return self._reason if self._get_interval_s() and is_recent else ""
+        """Return the store's latest rejection until it accepts writes again, or else an empty string."""
+        return self._reason if time.monotonic() - self._written_at_s < _MAX_WAIT_S else ""
 
     def acquire_write(self) -> None:
         """Block until a write may be sent. Raise OSError after _MAX_WAIT_S, so that the caller reports the stall."""
@@ -39,13 +43,15 @@ class WriteThrottle:
 
     def record_rejection(self, reason: str) -> None:
         with self._condition:
-            self._rejection_count, self._reason = min(self._rejection_count + 1, _MAX_REJECTION_COUNT), reason
+            self._retry_budget, self._reason = max(self._retry_budget - 1, -_MAX_REJECTION_COUNT), reason
             self._written_at_s = time.monotonic()
 
     def record_success(self) -> None:
         with self._condition:
-            self._rejection_count = max(self._rejection_count - 0.5, 0)
+            self._retry_budget = min(self._retry_budget + _RETRIES_PER_SUCCESS, _MAX_RETRY_BUDGET)
+            if self._retry_budget >= 0:
+                self._reason = ""
             self._condition.notify_all()
 
     def _get_interval_s(self) -> float:
-        return compute_backoff_s(int(self._rejection_count), INITIAL_INTERVAL_S, _MAX_INTERVAL_S)
+        return compute_backoff_s(max(0, -self._retry_budget), INITIAL_INTERVAL_S, _MAX_INTERVAL_S)

@@ -34,6 +34,24 @@ async def test_silent_peer_fails_before_the_timeout_only_if_its_host_is_unreacha
     on_failure.assert_awaited_with(STATUS, set())
 
 
+async def test_isolated_peer_fails_only_once_this_coordinator_is_not_isolated(tmp_path, monkeypatch):
+    monkeypatch.setattr(peers, "SILENCE_TIMEOUT_S", 3600)
+    credentials, on_failure, connections = create_credentials(tmp_path), mock.AsyncMock(), []
+    monitor = peers.PeerMonitor(credentials, on_failure)
+    with closing(await listen(credentials, lambda each, _: connections.append(each), lambda _: None)) as listener:
+        task = asyncio.create_task(monitor.run(lambda: [listener.address]))
+        await wait_until_async(lambda: connections)
+        for monitor.is_isolated, shard in ((True, "a"), (False, "b")):
+            status = PeerStatus("peer", [shard], [shard], is_isolated=True)
+            for _ in range(peers.ISOLATED_STATUS_COUNT):
+                connections[0].send([msgspec.msgpack.encode(status)])
+            await wait_until_async(lambda shard=shard: monitor.list_standby_shards("own") == {shard})
+            await asyncio.sleep(0.3)
+        await wait_until_async(lambda: on_failure.await_count)
+        task.cancel()
+    on_failure.assert_awaited_once_with(status, set())
+
+
 def test_each_shard_of_a_failed_peer_has_one_adopter():
     assert [STATUS.select_adopted_shards(each, {"peer", "x", "y"}) for each in "xy"] == [["a", "c"], ["b"]]
 

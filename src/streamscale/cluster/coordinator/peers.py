@@ -18,21 +18,27 @@ SILENCE_TIMEOUT_S = 3.0
 _HOST_PROBE_DELAY_S = 0.4
 _DIAL_INTERVAL_S = 0.25
 _CHECK_INTERVAL_S = 0.1
+# Consecutive statuses, 0.1 s apart. Two coordinators notice a common outage within less than that time.
+ISOLATED_STATUS_COUNT = 12
 
 
 class PeerMonitor:
-    """on_failure is called once for each broken connection, with the peer's last status and the other peers' IDs."""
+    """A peer has failed if its connection breaks, or if it is isolated while this coordinator is not.
 
-    def __init__(self, credentials: Credentials, on_failure: Callable[[PeerStatus, set[str]], Awaitable[None]]) -> None:
+    on_failure gets its last status and the working peers' IDs, and returns whether its shards were adopted.
+    """
+
+    def __init__(self, credentials: Credentials, on_failure: Callable[[PeerStatus, set[str]], Awaitable[bool]]) -> None:
+        self.is_isolated = False  # this coordinator's PeerStatus.is_isolated
         self._credentials = credentials
         self._on_failure = on_failure
         self._statuses: dict[str, PeerStatus] = {}  # by address
 
     def is_run_by_peer(self, shard: str) -> bool:
-        return any(shard in status.shards for status in self._statuses.values())
+        return any(shard in status.shards and not status.is_isolated for status in self._statuses.values())
 
     def list_standby_shards(self, own_id: str) -> set[str]:
-        peer_ids = {status.coordinator_id for status in self._statuses.values()}
+        peer_ids = self._list_working_peers()
         return {
             shard
             for status in self._statuses.values()
@@ -43,12 +49,17 @@ class PeerMonitor:
     async def run(self, list_addresses: Callable[[], Iterable[str]]) -> None:
         await keep_connected(list_addresses, self._watch_peer, _DIAL_INTERVAL_S)
 
+    def _list_working_peers(self) -> set[str]:
+        return {status.coordinator_id for status in self._statuses.values() if not status.is_isolated}
+
     async def _watch_peer(self, address: str) -> None:
-        silence_s = 0.0
+        silence_s, isolated_count, is_adopted = 0.0, 0, False
 
         def handle_frame(_connection: Connection, frame: bytearray) -> None:
-            nonlocal silence_s
-            silence_s, self._statuses[address] = 0.0, msgspec.msgpack.decode(frame, type=PeerStatus)
+            nonlocal silence_s, isolated_count, is_adopted
+            status = self._statuses[address] = msgspec.msgpack.decode(frame, type=PeerStatus)
+            silence_s, is_adopted = 0.0, is_adopted and status.is_isolated and bool(status.shards)
+            isolated_count = isolated_count + 1 if status.is_isolated and status.shards and not self.is_isolated else 0
 
         with (
             suppress(OSError),
@@ -63,8 +74,11 @@ class PeerMonitor:
                 silence_s += _CHECK_INTERVAL_S
                 if is_lost and silence_s > _HOST_PROBE_DELAY_S:  # A frame during the probe has reset silence_s.
                     break
+                if isolated_count >= ISOLATED_STATUS_COUNT and not is_adopted:
+                    isolated_count = 0
+                    is_adopted = await self._on_failure(self._statuses[address], self._list_working_peers())
         if status := self._statuses.pop(address, None):
-            await self._on_failure(status, {each.coordinator_id for each in self._statuses.values()})
+            await self._on_failure(status, self._list_working_peers())
 
 
 async def _is_host_lost(address: str) -> bool:

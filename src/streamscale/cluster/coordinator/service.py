@@ -9,6 +9,7 @@ from pathlib import Path
 
 import structlog
 
+from streamscale.cluster.agent.store_monitor import StoreMonitor
 from streamscale.cluster.config import CoordinatorConfig
 from streamscale.cluster.coordinator.clock import SteadyClock
 from streamscale.cluster.coordinator.connections import InboundConnections
@@ -74,6 +75,7 @@ class _Service:
         self._environment = ShardEnvironment(
             config.coordinator_id, self._core, store, self._records, self._get_time_s, self._has_events.set
         )
+        self._store_monitor = StoreMonitor(store)
         self._peers = PeerMonitor(credentials, self._adopt_shards)
         self._leases = ShardLeases(
             metadata,
@@ -120,17 +122,18 @@ class _Service:
         """Its owner collects the garbage of all shards, which share bundles. Two collectors at once are safe."""
         return min(self._core.job_names, default=None) in self._runners
 
-    async def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> None:
+    async def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> bool:
         """If this coordinator cannot write or reaches no agent, the peer is no worse off and keeps its shards."""
         if not failed_peer.shards or not self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()):
-            return
+            return False
         try:
             await asyncio.wait_for(asyncio.to_thread(probe_write, self._environment.store), _STORE_PROBE_TIMEOUT_S)
         except (StoreUnavailableError, TimeoutError):
-            return
+            return False
         logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
         shards = failed_peer.select_adopted_shards(self._config.coordinator_id, live_peer_ids)
         self._leases.adopt_shards(failed_peer.coordinator_id, shards)
+        return True
 
     def _set_shards(self, shards: set[str]) -> None:
         for shard in self._runners.keys() - shards:
@@ -195,6 +198,15 @@ class _Service:
                 self._has_events.set()
             await asyncio.sleep(next_write_s - time.monotonic())
 
+    def _send_status(self) -> None:
+        has_error = bool(self._core.store_errors or self._store_monitor.error)
+        has_store = not has_error or self._environment.store.is_throttling()  # Throttling would affect a peer too.
+        self._peers.is_isolated = not (has_store and self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()))
+        large_shards = [shard for shard, (runner, _) in self._runners.items() if runner.needs_standby]
+        self._connections.send_status(
+            PeerStatus(self._config.coordinator_id, sorted(self._runners), large_shards, self._peers.is_isolated)
+        )
+
     async def _run_ticks(self) -> None:
         next_tick_s = time.monotonic()
         for tick in itertools.count():
@@ -206,12 +218,7 @@ class _Service:
                 self._tasks.create_task(self._probe_agent(node_id, self._connections.agent_addresses[node_id]))
             if tick % round(HEARTBEAT_INTERVAL_S * _TICKS_PER_S) == 0:
                 self._connections.send_keepalives()
-            # Silence makes the other coordinators take over, if they can do better. Throttling would affect them too.
-            has_store = not self._core.store_errors or self._environment.store.is_throttling()
-            if self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()) and has_store:
-                large_shards = [shard for shard, (runner, _) in self._runners.items() if runner.needs_standby]
-                self._connections.send_status(
-                    PeerStatus(self._config.coordinator_id, sorted(self._runners), large_shards)
-                )
+                self._store_monitor.run_tick(is_blocked=bool(self._core.job_names))
+            self._send_status()
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
             self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])
