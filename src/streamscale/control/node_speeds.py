@@ -8,7 +8,7 @@ import msgspec
 
 from streamscale.autoscaler.samples import MIN_INTERVAL_S
 from streamscale.control.speed_estimate import MEMORY_S, SpeedEstimate
-from streamscale.control.work_comparison import PROCESSOR_SPEED_RANGE, NodeObservations, get_median_near_one
+from streamscale.control.work_comparison import NodeObservations, get_median_near_one
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 
@@ -38,7 +38,7 @@ class NodeSpeeds:
     def add_observations(self, job: str, observations: Mapping[str, NodeObservations], now_s: float) -> None:
         for node_id, values in observations.items():
             if (estimate := self._estimates.get(node_id)) is None:
-                estimate = self._estimates[node_id] = SpeedEstimate(now_s - 1)  # metrics arrive once a second
+                estimate = self._estimates[node_id] = SpeedEstimate()
             by_job = self._observations.setdefault(node_id, {})
             previous_s, _ = by_job.get(job, (-math.inf, None))
             by_job[job] = (now_s, values)
@@ -96,4 +96,4 @@ def _pool_observations(observations: list[NodeObservations], estimate: SpeedEsti
         values += [estimate.speed, 1.0]
     elif math.log(statistics.median_high(values) / statistics.median_low(values)) > estimate.variation:
         values.append(estimate.speed)
-    return min(statistics.median(values), PROCESSOR_SPEED_RANGE[1])
+    return min(statistics.median(values), 1 / SLOW_NODE_SPEED)

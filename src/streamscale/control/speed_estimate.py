@@ -17,7 +17,7 @@ _MIN_STEP_SAMPLE_COUNT = 3  # a single stall can span two samples
 class SpeedEstimate:
     """The logarithm of the speed is modelled as a level with rare steps, plus noise whose variance is measured."""
 
-    sampled_at_s: float
+    sampled_at_s: float = -math.inf
     speed: float = 1.0  # follows the level only when they differ by more than the uncertainty
     last_sample: float = 1.0
     _offset: float = 0.0  # the level minus log(speed)
@@ -42,7 +42,7 @@ class SpeedEstimate:
         return self.last_sample if self._step_sum and abs(self._step_sum) > self.uncertainty else self.speed
 
     def add_sample(self, sample: float, now_s: float) -> None:
-        max_count = max(MEMORY_S / abs(now_s - self.sampled_at_s), _MIN_STEP_SAMPLE_COUNT)
+        max_count = MEMORY_S  # metrics arrive once a second
         self.sampled_at_s, self.last_sample = now_s, sample
         deviation, variation = math.log(sample / self.speed) - self._offset, self.variation
         # Steps count too, so a node that alternates between speeds gets their mean.

@@ -17,8 +17,6 @@ from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 # A worker that is less busy than this says more about its fixed cost than about its node.
 MIN_OBSERVED_LOAD = 0.15
-# A subtask whose CPU time is less than this fraction of its expected time waits for something other than its node.
-MIN_CPU_FRACTION = 0.4
 # A quota stops a node at fixed times, which a worker with idle time can miss. One that is this busy cannot.
 SATURATED_LOAD = 0.9
 # A worker waits for a core while I/O threads, the agent and the kernel's network code run. Those waits are part of
@@ -26,8 +24,6 @@ SATURATED_LOAD = 0.9
 MAX_OVERHEAD_FRACTION = 0.1
 # A group's usual cost is the median of this many samples, so the few that precede a detection do not change it.
 COST_HISTORY_LENGTH = 21
-# Relative to the median. A worker that has its core and is slower than this has costly keys.
-PROCESSOR_SPEED_RANGE = (0.5, 1.5)
 
 
 class _Interval(NamedTuple):
@@ -41,6 +37,10 @@ class _Interval(NamedTuple):
     work_s: float  # busy_s, and the waits for a core that the scheduler's own placement does not explain
     has_hot_key: bool
     overhead_s: float  # see MAX_OVERHEAD_FRACTION
+
+    def is_waiting(self, normal_s: float) -> bool:
+        """Return whether the subtask would wait longer than it computes, if its work took normal_s."""
+        return normal_s - self.cpu_s > self.cpu_s
 
 
 class _Comparison(NamedTuple):
@@ -139,7 +139,7 @@ class WorkComparison:
             for each, expected_s in zip(intervals, self._estimate_work_s(group, intervals, speeds), strict=True):
                 if each.cpu_s >= SATURATED_LOAD * each.work_s:
                     self._throttled_nodes.pop(group, None)
-                if each.cpu_s >= MIN_CPU_FRACTION * min(expected_s, each.work_s):
+                if not each.is_waiting(min(expected_s, each.work_s)):
                     key = "" if is_single_node else each.slot.index if has_peers or len(intervals) == 1 else group
                     samples[each.slot.node_id, key].append(_Comparison(group, each, expected_s, has_peers))
                 elif has_peers:
@@ -163,7 +163,7 @@ class WorkComparison:
                 elif (
                     worker_counts[node_id] == 1
                     and core_fraction >= SLOW_NODE_SPEED
-                    and min(values, default=0.0) >= PROCESSOR_SPEED_RANGE[0]
+                    and min(values, default=0.0) >= SLOW_NODE_SPEED**2  # two healthy nodes differ by less
                     and all(part.has_peers for part in parts)
                 ):
                     # Costly keys look like a slow core here. A smaller share relieves both, but no replacement.
@@ -187,8 +187,7 @@ class WorkComparison:
                 load_s = each.busy_s + each.overhead_s
                 normal_s = min(load_s * max(speed, 1.0), each.work_s * speed)
                 # A slow node need not delay a subtask that waits, or one that runs between a quota's stops.
-                is_waiting = each.cpu_s < MIN_CPU_FRACTION * normal_s
-                if is_waiting or speed < SLOW_NODE_SPEED:
+                if each.is_waiting(normal_s) or speed < SLOW_NODE_SPEED:
                     normal_s = min(load_s, max(normal_s, usual_cost_s * each.record_count))
                 total_s += load_s if speed == 1 else normal_s
             load_factors[name] = total_s / busy_s if busy_s else 1.0

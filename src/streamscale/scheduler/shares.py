@@ -12,7 +12,6 @@ Indexes = NDArray[np.int64]
 
 # A subtask keeps about this fraction of an equal share: below it, its fixed cost per epoch outweighs its work.
 MIN_RELATIVE_SHARE = 0.15
-_MAX_ITERATION_COUNT = 60
 _STEP_EXPONENT = 1.5  # 2 and above oscillate
 # Loads that differ by less than this fraction count as equal.
 LOAD_TOLERANCE = 0.01
@@ -60,7 +59,7 @@ def compute_shares(
     equal_shares = 1 / np.bincount(groups)[groups]
     min_shares = MIN_RELATIVE_SHARE * equal_shares
     discounts, loads = np.ones(len(workers)), np.zeros(len(workers))
-    for _ in range(_MAX_ITERATION_COUNT):
+    for _ in range(round(1 / LOAD_TOLERANCE)):  # at worst, the error is the inverse of the iteration count
         shares = np.where(is_weighted, weights * discounts, 1.0)
         shares /= np.bincount(groups, shares)[groups]
         discounts *= np.maximum(1.0, min_shares / shares)
