@@ -14,7 +14,7 @@ from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 # From the loss of a node to the first epoch of the next attempt, until that has been measured.
-DEFAULT_OUTAGE_S = 1.5
+DEFAULT_OUTAGE_S = 3.0
 MEASUREMENT_COUNT = 3  # their median is used, so a single unusual stall changes nothing
 MEASUREMENT_LIFETIME_DAYS = 3
 SETTLING_S = 4 * MIN_MEASURED_S

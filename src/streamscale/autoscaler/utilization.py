@@ -13,9 +13,6 @@ BUDGET_FRACTION = 0.001
 NODE_LOSS_BUDGET_SHARE = 0.25
 ABSORBED_LOAD = 0.02  # the busy fraction that a lost node adds to the workers that take its key groups
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
-# From this mean load, noise averages out over the subtasks. ABSORBED_LOAD keeps the scale-up threshold where it was.
-LARGE_JOB_SLOTS = 1000
-LARGE_JOB_FORECAST_HEADROOM = 0.04
 MAX_GROWTH_PER_DAY = 3.0  # the relative slope of a daily curve's rise
 
 
@@ -50,7 +47,7 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
         reason += f"it loses a node every {1 / losses_per_day:.1f} days, which puts it {peak_s:.1f} s behind."
     else:
         reason += "a lost node is too rare or too brief to need more headroom."
-    forecast_headroom = FORECAST_HEADROOM if history.mean_load.value < LARGE_JOB_SLOTS else LARGE_JOB_FORECAST_HEADROOM
+    forecast_headroom = FORECAST_HEADROOM
     transfer_s = estimate_transfer_s(history.subtask_state_bytes, DEFAULT_TARGET_UTILIZATION)
     if (growth := MAX_GROWTH_PER_DAY * transfer_s / timing.day_s) > max(forecast_headroom, headroom):
         forecast_headroom, reason = (

@@ -8,6 +8,7 @@ REWRITTEN_BYTE_COST_US = 0.011  # for each byte of state_update_bytes
 PIPELINE_LATENCY_S = 0.5
 MAX_EPOCH_S = 1.0
 MIN_EPOCH_S = 0.1
+BACKLOG_EPOCHS_PER_STAGE = 3  # in flight
 EPOCH_S_PER_NODE = 0.00022  # the coordinator's messages lengthen the epochs of the widest jobs
 EXCHANGE_S_PER_SUBTASK = 0.0001  # a sender serves the subtasks of the next stage in turn
 # A job with a backlog shortens its checkpoint interval, to at least this fraction, if that keeps it within its target.
@@ -15,12 +16,18 @@ MIN_INTERVAL_FRACTION = 0.25
 COMMIT_LATENCY_S = 0.05
 # In multiples of store_latency_s: the slowest node's upload, the manifest, and a reader's requests.
 COMMIT_STORE_LATENCIES = 5
-# Gauges such as OperatorMetrics.max_busy_fraction cover about this time.
+# Gauges such as OperatorMetrics.max_busy_fraction and the loads of key groups cover about this time.
 GAUGE_WINDOW_S = 3.0
 
-RESERVE_S = 0.3  # reservations at the agents, and the start of new workers
-SWITCH_PAUSE_S = 0.02
-RESCALE_COMMIT_S = 0.4  # from the switch to the first checkpoint of the new generation
+# The shares of the variance of node speeds, by the time in seconds within which that part changes.
+SPEED_VARIANCE_SHARES = {3600.0: 0.5, 60.0: 0.3, 3.0: 0.2}
+SLOWDOWN_LOGNORMAL_SHAPE = 0.5  # a few nodes are much slower than the mean, and none is much faster
+
+RESERVE_S = 0.3  # reservations at the agents
+WORKER_START_S = 0.06  # a node starts its new workers in turn
+DEPLOY_S_PER_WORKER = 0.0004  # the coordinator builds and sends an assignment
+SWITCH_PAUSE_S_PER_STAGE = 0.02
+MIN_RESCALE_COMMIT_S = 0.4  # from the switch to the first checkpoint of the new generation
 # Prefetch that has not caught up after this multiple of its first round switches with a longer pause.
 MAX_PREFETCH_ROUNDS = 4.0
 RESTART_S = 0.2  # stopping and starting the workers, without loading state

@@ -41,7 +41,9 @@ class Controller:
         self._loop = ControlLoop(settings)
         self._collector = MetricsCollector(dataflow)
         self._work_counters = {view.name: WorkCounters(dataflow) for view in views}
-        self.measures_work = False  # it costs time, and shows nothing unless a node can be slow
+        # Counters by worker cost time, and show nothing on equal nodes whose workers have their cores.
+        cluster, has_slow_node = dataflow.table.cluster, any(each.action == "slow" for each in dataflow.table.events)
+        self._measures_work = has_slow_node or cluster.speed_spread > 0 or cluster.core_wait_fraction > 0
         self.deferred: Counter[str] = Counter()
         self.refused: Counter[str] = Counter()
         self.suspended_until_s = -math.inf
@@ -141,6 +143,6 @@ class Controller:
             metrics = None
             if job.is_running:
                 metrics = self._collector.get_metrics(index, (job.attempt, job.assignment.generation), now_s)
-                if self.measures_work:
+                if self._measures_work:
                     metrics.work = self._work_counters[job.spec.name].list_work(job, metrics)
             self._loop.evaluate_job(job.spec.name, metrics, now_s)

@@ -1,7 +1,7 @@
 """The simulated coordinator: starts jobs, and executes rescales and recoveries with the real balancing code."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import partial
 
@@ -18,6 +18,7 @@ from streamscale.scenario.demand import KEY_OVERHEAD_BYTES
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.measurements import RescaleMeasurement
 from streamscale.scenario.model import ScenarioJob
+from streamscale.scenario.seeds import derive_seed
 from streamscale.scenario.simulator import constants
 from streamscale.scenario.simulator.clock import VirtualClock
 from streamscale.scenario.simulator.dataflow import Dataflow
@@ -66,6 +67,12 @@ class RunningJob:
         return {name: len(self.assignment.placement[group]) for name, group in self.spec.graph.group_names.items()}
 
 
+def _estimate_deploy_s(previous: Assignment, target: Assignment) -> float:
+    slots = set(target.get_slots())
+    start_counts = Counter(slot.node_id for slot in slots.difference(previous.get_slots()))
+    return len(slots) * constants.DEPLOY_S_PER_WORKER + max(start_counts.values(), default=0) * constants.WORKER_START_S
+
+
 class Coordinator:
     def __init__(
         self,
@@ -79,7 +86,8 @@ class Coordinator:
         self._capacity, self._restarts_to_rescale = capacity, restarts_to_rescale
         self._dataflow, self._nodes, self._clock = dataflow, nodes, clock
         self._interval_s = table.checkpoint_interval_s
-        self._bytes_per_s = table.cluster.network_mb_per_s * 2**20
+        self._cluster = table.cluster
+        self._random = np.random.default_rng(derive_seed(table.seed, "key groups"))
         self.jobs: dict[str, RunningJob] = {}
         self.changed_jobs: set[str] = set()  # those whose record the controller has not read yet
         self.rescales: list[RescaleMeasurement] = []
@@ -117,8 +125,12 @@ class Coordinator:
         else:
             is_slow = min(action.node_speeds.values(), default=1.0) < SLOW_NODE_SPEED
             prefetch_s, pause_s = self._start_prefetch(job, transfer, may_copy_from_peers=not is_slow)
-        switch_s = math.ceil((now_s + constants.RESERVE_S + prefetch_s) / self._interval_s) * self._interval_s
-        finished_s = switch_s + pause_s + constants.RESCALE_COMMIT_S
+        ready_s = now_s + constants.RESERVE_S + _estimate_deploy_s(job.assignment, assignment) + prefetch_s
+        # The first checkpoint of the new generation follows the epochs in flight.
+        transit_s = self._dataflow.latency.get_transit_s(job.index, float(self._dataflow.ages_s[job.index]))
+        switch_s = math.ceil(ready_s / self._interval_s) * self._interval_s
+        switch_s += max(transit_s - constants.MIN_RESCALE_COMMIT_S, 0.0)
+        finished_s = switch_s + pause_s + constants.MIN_RESCALE_COMMIT_S
         measurement = RescaleMeasurement(
             name, now_s, finished_s, False, {}, int(sum(loaded_bytes.values())), pause_s, reason=action.reason
         )
@@ -166,15 +178,15 @@ class Coordinator:
         transfer = self._build_transfer(job, job.assignment, assignment)
         key_counts = transfer.sum_by_worker(self._count_keys(job))
         row_bytes = {slot: count * KEY_OVERHEAD_BYTES for slot, count in key_counts.items()}
-        restore_s = estimate_cost(row_bytes, key_counts, {}, self._bytes_per_s).duration_s
+        restore_s = estimate_cost(row_bytes, key_counts, {}, self._cluster).duration_s
         worker_bytes = transfer.sum_by_worker(self._sum_state_bytes(job))
         download = estimate_cost(
             {slot: max(0.0, size_bytes - row_bytes[slot]) for slot, size_bytes in worker_bytes.items()},
             dict.fromkeys(worker_bytes, 0.0),
             self._dataflow.get_busy_fractions(job.index),
-            self._bytes_per_s,
+            self._cluster,
         )
-        resume_s = now_s + delay_s + constants.RECOVERY_S + restore_s
+        resume_s = now_s + delay_s + constants.RECOVERY_S + _estimate_deploy_s(job.assignment, assignment) + restore_s
         self._deploy_assignment(job, assignment)
         self._dataflow.pause_job(job.index, resume_s)
         self._dataflow.start_transfer(job.index, resume_s, download)
@@ -228,9 +240,14 @@ class Coordinator:
     def _get_key_group_stats(self, job: RunningJob) -> dict[str, KeyGroupStats]:
         key_group_count = job.spec.table.key_groups
         state_bytes = self._sum_by_group(job, self._dataflow.state_bytes)
+        rates, indexes = self._dataflow.input_rates, self._dataflow.topology.operator_indexes
         return {
             name: KeyGroupStats(
-                weights.get_shares(self._dataflow.hot_key_shares[job.index]),
+                weights.estimate_shares(
+                    self._dataflow.hot_key_shares[job.index],
+                    rates[indexes[job.spec.name, name]] * constants.GAUGE_WINDOW_S,
+                    self._random,
+                ),
                 np.full(key_group_count, state_bytes[name] / key_group_count),
                 self._capacity.disk_bytes * DISK_FILL_LIMIT,
             )
@@ -251,7 +268,7 @@ class Coordinator:
     ) -> TransferCost:
         worker_bytes = transfer.sum_by_worker(self._sum_state_bytes(job), from_peers)
         key_counts = transfer.sum_by_worker(self._count_keys(job), from_peers)
-        return estimate_cost(worker_bytes, key_counts, busy_fractions, self._bytes_per_s)
+        return estimate_cost(worker_bytes, key_counts, busy_fractions, self._cluster)
 
     def _start_prefetch(
         self, job: RunningJob, transfer: StateTransfer, may_copy_from_peers: bool
@@ -263,14 +280,14 @@ class Coordinator:
         load_s, cpu_s = self._estimate_cost(job, transfer, dataflow.get_busy_fractions(job.index), from_peers)
         change_rates = self._sum_by_group(job, dataflow.input_rates * dataflow.workload.update_bytes)
         node_rates = sum_by_node(transfer.sum_by_worker(change_rates))
-        change_ratio = max(node_rates.values(), default=0.0) / self._bytes_per_s
+        change_ratio = max(node_rates.values(), default=0.0) / (self._cluster.network_mb_per_s * 2**20)
         round_ratio = min(1.0, change_ratio)
         round_count = 1 / max(1 - round_ratio, 1 / constants.MAX_PREFETCH_ROUNDS)
         remaining_s = load_s * max(0.0, 1 - round_count * (1 - round_ratio))
         handover_s = min(load_s, remaining_s + change_ratio * self._interval_s)
         cost = TransferCost(round_count * load_s, {slot: round_count * each_s for slot, each_s in cpu_s.items()})
         dataflow.start_transfer(job.index, self._clock.now_s + constants.RESERVE_S, cost)
-        return cost.duration_s, constants.SWITCH_PAUSE_S + handover_s
+        return cost.duration_s, dataflow.latency.get_switch_pause_s(job.index) + handover_s
 
     def _is_refused(self, job: RunningJob, action: PlacementAction) -> bool:
         """Apply the coordinator's check of the disks, and the agents' checks of their slots."""

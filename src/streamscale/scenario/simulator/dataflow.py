@@ -13,6 +13,7 @@ from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.simulator import constants
 from streamscale.scenario.simulator.latency import LatencyModel
 from streamscale.scenario.simulator.layout import Layout
+from streamscale.scenario.simulator.processors import draw_slowdowns
 from streamscale.scenario.simulator.topology import Topology, sum_by_index
 from streamscale.scenario.simulator.transfers import TransferCost
 from streamscale.scenario.simulator.workload import Workload
@@ -33,16 +34,9 @@ class Dataflow:
     jobs, and the max_rate of its sinks. Arrays are by operator unless their comment says otherwise.
     """
 
-    def __init__(
-        self,
-        table: ScenarioTable,
-        topology: Topology,
-        step_s: float,
-        step_count: int,
-        max_busy_fraction: float = MAX_BUSY_FRACTION,
-    ) -> None:
-        self._max_busy_fraction = max_busy_fraction
-        self._table, self.topology, self.step_s = table, topology, step_s
+    def __init__(self, table: ScenarioTable, topology: Topology, step_s: float, step_count: int) -> None:
+        self._max_busy_fraction = MAX_BUSY_FRACTION / (1 + table.cluster.core_wait_fraction)
+        self.table, self.topology, self.step_s = table, topology, step_s
         self.workload = Workload(topology, step_s)
         self.layout = Layout(topology)
         operator_count, job_count = len(topology.operators), len(topology.jobs)
@@ -55,8 +49,8 @@ class Dataflow:
         self.hot_key_shares = np.zeros(job_count)  # by job
         self.freshness_s = np.zeros(job_count)  # by job, in the last step
         self.paused_until_s = np.zeros(job_count)  # by job
-        self._ages_s = np.zeros(job_count)  # by job: the age of the oldest unread event
-        self._latency = LatencyModel(table, topology, self.layout)
+        self.ages_s = np.zeros(job_count)  # by job: the age of the oldest unread event
+        self.latency = LatencyModel(table, topology, self.layout)
         self._transfers: dict[int, _TransferLoad] = {}  # by job index
         self._retained = np.zeros(operator_count)  # input records whose keys are in state
         self._arrived = np.zeros((len(topology.sources), step_count + 1))  # cumulative, by source and step
@@ -79,11 +73,11 @@ class Dataflow:
         """Return the job's uncommitted events to its sources."""
         sources = self.topology.sources[self.topology.operator_jobs[self.topology.sources] == job_index]
         if self.input_rates[sources].any():
-            uncommitted_s = self._latency.get_uncommitted_s(job_index)
+            uncommitted_s = self.latency.get_uncommitted_s(job_index, self.ages_s[job_index])
             counts = np.minimum(self.input_rates[sources] * uncommitted_s, self._retained[sources])
             self.queued[sources] += counts
             self._retained[sources] -= counts
-            self._ages_s[job_index] += uncommitted_s
+            self.ages_s[job_index] += uncommitted_s
             self.input_rates[sources] = 0
 
     def start_transfer(self, job_index: int, start_s: float, cost: TransferCost) -> None:
@@ -93,8 +87,10 @@ class Dataflow:
             self._transfers[job_index] = _TransferLoad(start_s, start_s + cost.duration_s, cpu_s / cost.duration_s)
 
     def get_busy_fractions(self, job_index: int) -> dict[Slot, float]:
+        """Return each worker's load, on a scale on which it saturates at MAX_BUSY_FRACTION."""
         layout, shares = self.layout, self.get_record_shares()
         loads = layout.sum_by_worker(self.topology.sum_by_group(self.loads), shares)[layout.get_worker_slice(job_index)]
+        loads *= MAX_BUSY_FRACTION / self._max_busy_fraction
         return dict(zip(layout.job_slots[job_index], loads.tolist(), strict=True))
 
     def update_state_bytes(self) -> None:
@@ -117,7 +113,10 @@ class Dataflow:
     def advance_step(self, step: int) -> tuple[Floats, float, float]:
         """Return each job's largest freshness in step, the events that arrived, and the busy slot time."""
         topology, layout, workload, step_s = self.topology, self.layout, self.workload, self.step_s
-        shares = self.get_record_shares() * layout.subtask_slowdowns
+        shares = self.get_record_shares()
+        if self.table.cluster.speed_spread:
+            layout.update_slowdowns(draw_slowdowns(self.table, layout.node_count, step * step_s))
+        shares = shares * layout.subtask_slowdowns
         slowdowns = sum_by_index(layout.subtask_groups, shares, 0)[topology.operator_groups]
         arrivals = workload.arrivals.get_values(step)
         self.queued += arrivals
@@ -127,7 +126,7 @@ class Dataflow:
         costs_s = costs_us * 1e-6
         paused_s = np.minimum(np.maximum(self.paused_until_s - step * step_s, 0), step_s)
         running_s = step_s - paused_s
-        epoch_costs_s = (self._latency.epoch_rates * running_s)[topology.operator_jobs] * self._epoch_costs_s
+        epoch_costs_s = (self.latency.epoch_rates * running_s)[topology.operator_jobs] * self._epoch_costs_s
         worker_work_s = layout.sum_by_worker(topology.sum_by_group(inputs * costs_s), shares)
         overhead_s = layout.sum_by_worker(topology.sum_by_group(epoch_costs_s), 1.0)
         self._add_transfer_times(overhead_s, step * step_s)
@@ -154,12 +153,12 @@ class Dataflow:
             hot_counts = topology.sum_by_job(arrivals * workload.hot_key_shares.get_values(step))
             self.hot_key_shares = hot_counts / np.maximum(topology.sum_by_job(arrivals), _TINY)
 
-        ages_after_pause_s = self._ages_s + paused_s
+        ages_after_pause_s = self.ages_s + paused_s
         self._update_ages(step, arrivals)
-        ages_s = np.maximum(self._ages_s, ages_after_pause_s * (paused_s > 0))
+        ages_s = np.maximum(self.ages_s, ages_after_pause_s * (paused_s > 0))
         worker_busy_s = worker_work_s * fractions[layout.worker_jobs] + overhead_s
-        self._latency.update_latencies(worker_busy_s / step_s, self.input_rates)
-        freshness_s = self._latency.get_freshness_s(ages_s) * (layout.get_job_maximums(worker_work_s) > 0)
+        self.latency.update_latencies(worker_busy_s / step_s, self.input_rates)
+        freshness_s = self.latency.get_freshness_s(ages_s) * (layout.get_job_maximums(worker_work_s) > 0)
         if len(topology.windows):
             freshness_s += self._close_windows(step, costs_s, shares)
         self.freshness_s = freshness_s
@@ -178,7 +177,7 @@ class Dataflow:
         available_s = np.maximum(running_s[layout.worker_jobs] * self._max_busy_fraction - overhead_s, _TINY)
         fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
         node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
-        node_capacity_s = self._table.cluster.slots_per_node * self.step_s
+        node_capacity_s = self.table.cluster.slots_per_node * self.step_s
         # Epochs grow longer before their fixed cost takes most of a node.
         node_overhead_s = np.minimum(sum_by_index(layout.worker_nodes, overhead_s, 0), node_capacity_s / 2)
         overloads = node_work_s / (node_capacity_s - node_overhead_s)
@@ -208,14 +207,14 @@ class Dataflow:
     def _update_ages(self, step: int, arrivals: Floats) -> None:
         sources = self.topology.sources
         self._arrived[:, step + 1] = self._arrived[:, step] + arrivals[sources]
-        self._ages_s = np.zeros(len(self._ages_s))
+        self.ages_s = np.zeros(len(self.ages_s))
         for position in np.flatnonzero(self.queued[sources] >= 0.5).tolist():
             totals = self._arrived[position, : step + 2]
             read_count = max(0.0, totals[-1] - self.queued[sources[position]]) + 0.25
             index = int(totals.searchsorted(read_count))
             arrival_step = index - (totals[index] - read_count) / (totals[index] - totals[index - 1])
             job_index = self.topology.operator_jobs[sources[position]]
-            self._ages_s[job_index] = max(self._ages_s[job_index], (step + 1 - arrival_step) * self.step_s)
+            self.ages_s[job_index] = max(self.ages_s[job_index], (step + 1 - arrival_step) * self.step_s)
 
     def _close_windows(self, step: int, costs_s: Floats, shares: Floats) -> Floats | float:
         """Queue the results of the windows that end in step. Return the delay that they cause within one step."""

@@ -35,7 +35,6 @@ class FaultInjector:
             for event in scenario.events
             if event.table.action in FAULT_ACTIONS
         }
-        controller.measures_work = any(event.table.action == "slow" for event in scenario.events)
         self._stalls: list[tuple[FaultMeasurement, float, list[int]]] = []  # (fault, its time, job indexes)
         self._controller_return_times_s = [0.0]  # when each controller process is next available
         self._waiting_events = [event for event in scenario.events if event.table.during_rescale]

@@ -20,15 +20,30 @@ class LatencyModel:
         self._commit_s = constants.COMMIT_LATENCY_S + constants.COMMIT_STORE_LATENCIES * table.cluster.store_latency_s
         self.epoch_rates = np.full(len(topology.jobs), 1 / self._interval_s)
         self.max_latencies_s = np.full(len(topology.jobs), self._interval_s)  # of an event just after a checkpoint
-        _, self._first_operators = np.unique(topology.operator_groups, return_index=True)  # by forward group
+        # One epoch's time through all stages if none queues, and the part of it in which stages send their output.
+        self.pipeline_s, self._exchange_s = np.zeros((2, len(topology.jobs)))
         stages = [(index, stage) for index, job in enumerate(topology.jobs) for stage in self._list_stages(index)]
         self._stage_order = build_index_array(sorted(range(len(stages)), key=stages.__getitem__))
         unique_stages, self._stage_starts = np.unique(sorted(stages), axis=0, return_index=True)
         self._stage_jobs = unique_stages[:, 0]
+        self._stage_counts = np.bincount(self._stage_jobs)
 
-    def get_uncommitted_s(self, job_index: int) -> float:
-        """Return the mean span of the events that have been read but not committed."""
-        return float(self.max_latencies_s[job_index]) - self._interval_s / 2
+    def get_switch_pause_s(self, job_index: int) -> float:
+        """Return the pause of a rescale without state. Each stage hands over, and connects to its new receivers."""
+        return float(self._stage_counts[job_index] * constants.SWITCH_PAUSE_S_PER_STAGE + self._exchange_s[job_index])
+
+    def get_queued_s(self, job_index: int, age_s: float) -> float:
+        """Return the part of a backlog of age_s that the sources have read, and that waits between the stages."""
+        window_s = self._stage_counts[job_index] * constants.BACKLOG_EPOCHS_PER_STAGE * constants.MIN_EPOCH_S
+        return min(age_s, max(float(window_s - self.pipeline_s[job_index]), 0.0))
+
+    def get_transit_s(self, job_index: int, age_s: float) -> float:
+        """Return the time from the start of a checkpoint to its commit, with a backlog of age_s."""
+        return float(self.pipeline_s[job_index]) + self.get_queued_s(job_index, age_s) + self._commit_s
+
+    def get_uncommitted_s(self, job_index: int, age_s: float) -> float:
+        """Return the mean work that a rollback discards. Queued epochs have passed half of the stages."""
+        return self.get_transit_s(job_index, 0.0) + (self._interval_s + self.get_queued_s(job_index, age_s)) / 2
 
     def get_freshness_s(self, ages_s: Floats) -> Floats:
         """Return the age of the output just before a commit. ages_s are those of the oldest unread events."""
@@ -42,17 +57,20 @@ class LatencyModel:
     def update_latencies(self, worker_loads: Floats, input_rates: Floats) -> None:
         """worker_loads are busy fractions, and input_rates are records per second by operator."""
         topology, layout, interval_s = self._topology, self._layout, self._interval_s
-        record_counts = input_rates[self._first_operators] / layout.parallelism / self.epoch_rates[topology.group_jobs]
+        record_counts = (
+            input_rates[topology.first_operators] / layout.parallelism / self.epoch_rates[topology.group_jobs]
+        )
         # The expected maximum of a Poisson record count over the subtasks, relative to its mean.
         skews = 1 + np.sqrt(2 * np.log(layout.parallelism) / np.maximum(record_counts, 1))
         group_loads = layout.get_group_maximums(worker_loads[layout.subtask_workers]) * skews / MAX_BUSY_FRACTION
         pipeline_loads = self._sum_over_stages(group_loads)
-        exchange_s = self._sum_over_stages(layout.parallelism * constants.EXCHANGE_S_PER_SUBTASK)
+        self._exchange_s = self._sum_over_stages(layout.parallelism * constants.EXCHANGE_S_PER_SUBTASK)
         node_counts = layout.worker_counts / self._slots_per_node
         min_lengths_s = np.maximum(node_counts * constants.EPOCH_S_PER_NODE, constants.MIN_EPOCH_S)
         rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
         self.epoch_rates = np.maximum(np.minimum(rates, 1 / min_lengths_s), 1 / min(interval_s, constants.MAX_EPOCH_S))
-        self.max_latencies_s = interval_s + pipeline_loads / self.epoch_rates + exchange_s + self._commit_s
+        self.pipeline_s = pipeline_loads / self.epoch_rates + self._exchange_s
+        self.max_latencies_s = interval_s + self.pipeline_s + self._commit_s
 
     def _sum_over_stages(self, group_values: Floats) -> Floats:
         """Parallel branches overlap, so a stage takes as long as its slowest forward group."""

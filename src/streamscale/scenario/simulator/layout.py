@@ -26,6 +26,13 @@ class Layout:
         self._node_speeds[node_index] = speed
         self._is_stale = True
 
+    def update_slowdowns(self, node_slowdowns: Floats) -> None:
+        """Set the time that each subtask takes, as a multiple of that on a node of normal speed."""
+        subtask_nodes = self.worker_nodes[self.subtask_workers]
+        self.subtask_slowdowns = node_slowdowns[subtask_nodes]
+        for node_index, speed in self._node_speeds.items():
+            self.subtask_slowdowns[subtask_nodes == node_index] /= speed
+
     def set_assignment(self, job_index: int, assignment: Assignment, node_indexes: Mapping[str, int]) -> None:
         job = self._topology.jobs[job_index]
         workers: dict[Slot, int] = {}
@@ -61,10 +68,8 @@ class Layout:
         self.worker_jobs = np.repeat(np.arange(len(worker_counts)), worker_counts)
         subtask_jobs = self._topology.group_jobs[self.subtask_groups]
         self.subtask_workers = workers.astype(np.int64) + self._job_starts[subtask_jobs]
-        # The time that a subtask takes, as a multiple of that on a node of normal speed.
-        self.subtask_slowdowns = np.ones(len(groups))
-        for node_index, speed in self._node_speeds.items():
-            self.subtask_slowdowns[self.worker_nodes[self.subtask_workers] == node_index] = 1 / speed
+        self.node_count = int(self.worker_nodes.max()) + 1
+        self.update_slowdowns(np.ones(self.node_count))
 
     def sum_by_worker(self, group_values: Floats, subtask_shares: Floats | float) -> Floats:
         values = group_values[self.subtask_groups] * subtask_shares

@@ -7,12 +7,16 @@ import msgspec
 import numpy as np
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.scenario.curve import Floats
 from streamscale.scenario.events import select_events
 from streamscale.scenario.format import METRICS_ACTIONS
 from streamscale.scenario.keys import HOT_KEY
 from streamscale.scenario.model import ScenarioJob
+from streamscale.scenario.seeds import derive_seed
+from streamscale.scenario.simulator.constants import GAUGE_WINDOW_S
 from streamscale.scenario.simulator.dataflow import Dataflow
 from streamscale.scenario.simulator.skew import get_key_group_weights
+from streamscale.scenario.simulator.topology import sum_by_index
 
 # The fields of OperatorMetrics that are sums over the covered subtasks.
 _SUMMED_FIELDS = OperatorMetrics.__struct_fields__[: OperatorMetrics.__struct_fields__.index("max_busy_fraction")]
@@ -21,6 +25,7 @@ _SUMMED_FIELDS = OperatorMetrics.__struct_fields__[: OperatorMetrics.__struct_fi
 class MetricsCollector:
     def __init__(self, dataflow: Dataflow) -> None:
         self._dataflow = dataflow
+        self._random = np.random.default_rng(derive_seed(dataflow.table.seed, "metrics"))
         topology = dataflow.topology
         weights = [group for job in topology.jobs for group in get_key_group_weights(job.table).values()]
         self._max_key_group_shares = np.array(
@@ -37,7 +42,7 @@ class MetricsCollector:
 
     def take_snapshot(self) -> None:
         dataflow, topology = self._dataflow, self._dataflow.topology
-        max_subtask_shares = dataflow.layout.get_group_maximums(dataflow.get_record_shares())
+        max_subtask_shares = self._sample_max_subtask_shares()
         hot_shares = dataflow.hot_key_shares[topology.group_jobs] * self._receives_hot_key
         key_group_shares = self._max_key_group_shares * (1 - hot_shares) + hot_shares
         by_group = np.array([dataflow.layout.parallelism, max_subtask_shares, key_group_shares, hot_shares])
@@ -48,6 +53,7 @@ class MetricsCollector:
                 dataflow.queued,
                 dataflow.count_keys(),
                 dataflow.loads,
+                dataflow.input_rates * dataflow.latency.pipeline_s[topology.operator_jobs],
                 by_group[:, topology.operator_groups],
             )
         ).T
@@ -61,7 +67,8 @@ class MetricsCollector:
             job.graph.operators, self._table[topology.operator_slices[job_index]].tolist(), strict=True
         ):
             elapsed_s, busy_s, backpressured_s, records_in, records_out, records_arrived = row[:6]
-            state_bytes, queued, open_count, load, parallelism, subtask_share, key_group_share, hot_share = row[6:]
+            state_bytes, queued, open_count, load, in_flight_count = row[6:11]
+            parallelism, subtask_share, key_group_share, hot_share = row[11:]
             metrics = OperatorMetrics(
                 subtask_count=int(parallelism),
                 elapsed_s=elapsed_s,
@@ -75,7 +82,8 @@ class MetricsCollector:
             )
             if spec.kind == "source":
                 metrics.backpressured_s, metrics.records_arrived = backpressured_s, int(records_arrived)
-                metrics.backlog, metrics.partition_count = int(queued), job.sources[spec.name].table.partitions
+                metrics.backlog = int(queued + in_flight_count)
+                metrics.partition_count = job.sources[spec.name].table.partitions
                 metrics.max_partition_backlog, metrics.max_backlog_partition = int(queued * key_group_share), "0"
             elif spec.kind == "window":
                 metrics.due_count = int(queued)
@@ -87,6 +95,13 @@ class MetricsCollector:
             elif impaired := self._impair_metrics(job, spec.name, metrics, version, now_s):
                 operators[spec.name] = impaired
         return JobMetrics(now_s, *version, operators, freshness_s=float(self._dataflow.freshness_s[job_index]))
+
+    def _sample_max_subtask_shares(self) -> Floats:
+        """Return the busiest subtask's share of each group's busy time. Record counts have sampling noise."""
+        dataflow, layout, shares = self._dataflow, self._dataflow.layout, self._dataflow.get_record_shares()
+        counts = shares * dataflow.input_rates[dataflow.topology.first_operators][layout.subtask_groups]
+        times = (shares + self._random.poisson(counts * GAUGE_WINDOW_S)) * layout.subtask_slowdowns
+        return layout.get_group_maximums(times) / sum_by_index(layout.subtask_groups, times, 0)
 
     def _impair_metrics(
         self, job: ScenarioJob, operator: str, metrics: OperatorMetrics, version: tuple[int, int], now_s: float

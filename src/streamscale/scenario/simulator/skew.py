@@ -30,6 +30,16 @@ class KeyGroupWeights:
         shares[self.hot_key_group] += hot_key_share
         return shares
 
+    def estimate_shares(self, hot_key_share: float, record_count: float, random: np.random.Generator) -> Floats:
+        """Return the shares as a coordinator estimates them from a sample of record_count records."""
+        shares = self.get_shares(hot_key_share)
+        if record_count < 1 or self.is_round_robin:
+            return shares
+        mean, variance = 1 / np.count_nonzero(shares), shares[shares > 0].var()
+        weight = variance / (variance + mean / record_count)  # it regresses sampling noise to the mean
+        sample = random.poisson(shares * record_count) / record_count
+        return np.asarray(weight * sample + (1 - weight) * mean * (shares > 0))
+
 
 @cache
 def get_key_group_weights(table: JobTable) -> dict[str, KeyGroupWeights]:

@@ -40,6 +40,7 @@ class Topology:
         self.operator_groups = build_index_array(
             self.group_indexes[job.name, job.graph.group_names[spec.name]] for job, spec in self.operators
         )
+        _, self.first_operators = np.unique(self.operator_groups, return_index=True)  # by forward group
         starts = np.searchsorted(self.operator_jobs, np.arange(len(jobs) + 1)).tolist()
         self.operator_slices = [slice(starts[index], starts[index + 1]) for index in range(len(jobs))]
         self.sources, self.windows, self.sinks = (

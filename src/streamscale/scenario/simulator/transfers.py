@@ -1,5 +1,6 @@
 """What each worker sends and receives when key groups change their owners, and how long that takes."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -9,6 +10,7 @@ import numpy as np
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.balancing import find_moved_key_groups
 from streamscale.graph.transfer import estimate_transfer_cpu_s, estimate_transfer_s
+from streamscale.scenario.format import ClusterTable
 
 # For each forward group: (worker, the fraction of the group's key groups).
 _Fractions = dict[str, list[tuple[Slot, float]]]
@@ -56,12 +58,16 @@ def estimate_cost(
     worker_bytes: Mapping[Slot, float],
     key_counts: Mapping[Slot, float],
     busy_fractions: Mapping[Slot, float],
-    link_bytes_per_s: float,
+    cluster: ClusterTable,
 ) -> TransferCost:
+    factor, link_bytes_per_s = cluster.transfer_cpu_factor, cluster.network_mb_per_s * 2**20
     durations_s = [
-        estimate_transfer_s(size_bytes, busy_fractions.get(slot, 0.0), 1, key_counts[slot], link_bytes_per_s)
+        estimate_transfer_s(factor * size_bytes, busy_fractions.get(slot, 0.0), 1, factor * key_counts[slot], math.inf)
         for slot, size_bytes in worker_bytes.items()
     ]
     durations_s += [size_bytes / link_bytes_per_s for size_bytes in sum_by_node(worker_bytes).values()]
-    cpu_s = {slot: estimate_transfer_cpu_s(size_bytes, key_counts[slot]) for slot, size_bytes in worker_bytes.items()}
+    cpu_s = {
+        slot: factor * estimate_transfer_cpu_s(size_bytes, key_counts[slot])
+        for slot, size_bytes in worker_bytes.items()
+    }
     return TransferCost(max(durations_s, default=0.0), cpu_s)

@@ -40,7 +40,8 @@ class WorkCounters:
             elapsed_s = members[0].elapsed_s / len(slots)
             for slot in dict.fromkeys(slots):
                 count, total_busy_s, total_cpu_s = self._worker_counters[slot, name].tolist()
+                wait_s = total_cpu_s * self._dataflow.table.cluster.core_wait_fraction
                 work.append(
-                    GroupWork(slot, name, elapsed_s, int(count), total_busy_s, total_cpu_s, 0.0, slot == hot_slot)
+                    GroupWork(slot, name, elapsed_s, int(count), total_busy_s, total_cpu_s, wait_s, slot == hot_slot)
                 )
         return work
