@@ -196,7 +196,8 @@ def _find_scale_down_delay(
     min_rate = MIN_SOURCE_SHARE * sum([trend.rate for trend in trends])
     # Waiting is worth no more than the lateness of a scale-down that has to be undone.
     confirmation_s = min(config.timing.confirmation_s, compute_budget_s(estimate.get_lead_s(config) + config.slack_s))
-    confirmation_s = MIN_MEASURED_S if config.settings.advisory else confirmation_s
+    surplus_ratio = saving_fraction / (1 - saving_fraction)  # the cost of each second, in the slots that remain
+    confirmation_s = max(confirmation_s / max(surplus_ratio, 1.0) * (not config.settings.advisory), MIN_MEASURED_S)
     if any(trend.duration_s < confirmation_s and trend.rate >= min_rate for trend in trends):
         return "A scale-down waits for the arrival rate to settle."
     # A scale-down that can be undone within seconds risks no more than those seconds.

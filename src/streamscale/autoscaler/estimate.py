@@ -12,6 +12,7 @@ from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
 from streamscale.autoscaler.groups import Gauges, GroupEstimate, Saturation
+from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.samples import MIN_INTERVAL_S, Interval, Observation
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.shortfall import FetchWait, Shortfall
@@ -32,7 +33,8 @@ class Estimate(msgspec.Struct, frozen=True):
     groups: dict[str, GroupEstimate] = {}
     rescale_costs: tuple[tuple[float, float], ...] = ()  # (duration_s, pause_s) of the last few rescales
     shortfalls: dict[str, Shortfall] = {}  # of the sources that are falling behind
-    lagging_s: float = 0.0  # for how long the lag has exceeded the slack
+    # The mean busy fraction of the busiest group since the lag has exceeded the slack: the job's actual saturation.
+    backlog_busy_fraction: RunningMean = RunningMean()
     fetch_waits: dict[str, FetchWait] = {}  # of the sources that fetches have limited
     state_growth: dict[str, StateGrowth] = {}  # by forward group
     subtask_state_bytes: float = 0.0  # the mean of the forward group in which it is largest
@@ -126,18 +128,23 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
     limits = _find_limits(config, estimate, observation, gauges)
     return replace(
         estimate,
-        lagging_s=_measure_lagging_s(config, estimate, observation),
+        backlog_busy_fraction=_update_backlog_busy_fraction(config, estimate, observation, gauges),
         groups=estimate.groups | _update_groups(config, estimate, observation, headroom, gauges, limits),
         fetch_waits=estimate.fetch_waits | _update_fetch_waits(config, estimate, observation, gauges, limits),
     )
 
 
-def _measure_lagging_s(config: JobConfig, estimate: Estimate, observation: Observation) -> float:
+def _update_backlog_busy_fraction(
+    config: JobConfig, estimate: Estimate, observation: Observation, gauges: dict[str, Gauges]
+) -> RunningMean:
     if estimate.get_lag_s() <= config.slack_s:
-        return 0.0
-    durations_s = [each.duration_s for name, each in observation.intervals.items() if name in estimate.sources]
+        return RunningMean()
+    mean, busiest_group = estimate.backlog_busy_fraction, max(gauges, key=gauges.__getitem__)
+    if (interval := observation.intervals.get(busiest_group)) is None or interval.starts_generation:
+        return mean
     # The lag can have begun at the end of a long interval.
-    return estimate.lagging_s + min(max(durations_s, default=0.0), estimate.lagging_s + MIN_INTERVAL_S)
+    duration_s = interval.duration_s if mean.duration_s else MIN_INTERVAL_S
+    return mean.add_value(gauges[busiest_group].mean, duration_s, 2 * MIN_MEASURED_S)
 
 
 def _update_shortfalls(estimate: Estimate, observation: Observation) -> dict[str, Shortfall]:

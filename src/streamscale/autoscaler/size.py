@@ -3,7 +3,7 @@
 import msgspec
 
 from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, build_capacity
-from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.demand import forecast_demand, get_request_lead_s
 from streamscale.autoscaler.estimate import Estimate
@@ -11,9 +11,10 @@ from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
 from streamscale.autoscaler.risk import Risk
 from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.timing import MIN_MEASURED_S
 from streamscale.graph.fitting import count_subtasks_for_state
 
-# A backlog should be gone this many times the slack, or the pause of a rescale, after its capacity is ready.
+# A drain is planned to last at least this many pauses of a rescale, and otherwise at most this many times the slack.
 DRAIN_FACTOR = 10.0
 # For that, a group gets at most this multiple of its steady size, or of two subtasks.
 MAX_DRAIN_RATIO = 2.5
@@ -68,6 +69,9 @@ def size_job(
     )
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
     drain_loads, late_share = _compute_drain_loads(config, estimate, observation, capacities, current)
+    saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
+    if measured.duration_s >= MIN_MEASURED_S:
+        saturation = min(max(measured.value, target), saturation)
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
     groups, lead_s = {}, estimate.get_lead_s(config)
     for name, capacity in capacities.items():
@@ -77,10 +81,10 @@ def size_job(
         count = steady_count = capacity.find_parallelism(planned_load)
         drain_load = 0.0
         if drain_loads and drain_loads[name]:
-            # Catching up uses the headroom too.
-            drain_load = max((current[name] + drain_loads[name]) * target / headroom.saturation - planned_load, 0.0)
+            # Catching up uses the headroom too, as far as the job has any.
+            drain_load = max((current[name] + drain_loads[name]) * target / saturation - planned_load, 0.0)
             late_load = current[name] + late_share * drain_loads[name]
-            required_load = max(required_load, late_load * headroom.max_utilization / headroom.saturation)
+            required_load = max(required_load, late_load * headroom.max_utilization / saturation)
             count = capacity.find_parallelism(planned_load + drain_load)
             constraint = "backlog" if count > steady_count else constraint
         if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:
@@ -144,11 +148,11 @@ def _compute_drain_loads(
     is_stalled = bool(observation.intervals) and not any(each.records_in for each in observation.intervals.values())
     if is_stalled or any(capacity.estimate.detector.limit for capacity in capacities.values()):
         return dict.fromkeys(loads, 0.0) if is_stalled else None, 0.0
-    planned_s = DRAIN_FACTOR * max(config.slack_s, estimate.get_rescale_cost(config)[1])
-    # The deadline is twice that after the lag began, so a drain that is slower than predicted gets more capacity.
-    min_planned_s = min(planned_s, estimate.get_lead_s(config) + config.slack_s)
-    planned_s = drain_s = max(planned_s - estimate.lagging_s / 2, min_planned_s)
-    rates = {name: source.trend.rate + source.backlog / planned_s for name, source in estimate.sources.items()}
+    # Added capacity idles for about one lead time, so a shorter drain would cost more than it shortens the lateness.
+    planned_s = min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
+    planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
+    unread_share = 1 - STEADY_LAG_S / lag_s
+    rates = {name: each.trend.rate + unread_share * each.backlog / planned_s for name, each in estimate.sources.items()}
     work_s = {
         name: max(load - loads[name], 0.0) * planned_s
         for name, load in compute_loads(config.graph, estimate, rates).items()
