@@ -31,7 +31,7 @@ def build_wide_steady():
     table = tomllib.loads((SCENARIO_DIRECTORY / "deep/wide-steady.toml").read_text())
     table["cluster"] |= TWO_CORE_VMS
     return table | {
-        "events": [{"at_s": 65, "action": "slow", "target": "node", "value": 0.5}, NODE_LOSS | {"at_s": 250}]
+        "events": [{"at_s": 65, "action": "slow", "target": "node", "value": 0.42}, NODE_LOSS | {"at_s": 250}]
     }
 
 

@@ -31,10 +31,15 @@ class GroupCapacity(msgspec.Struct, frozen=True):
     # Rounding up wastes half a slot for each group, unless slots are shared. A stated utilization is never exceeded.
     rounds_to_nearest: bool = False
 
+    @property
+    def _measured_parallelism(self) -> int:
+        """The one that loads refer to. While caches warm up after a rescale, that is still the previous one."""
+        return self.estimate.contention.parallelism or self.estimate.parallelism or 1
+
     def predict_busy_slots(self, load: float, parallelism: int) -> float:
         estimate = self.estimate
         if exponent := estimate.contention.exponent:
-            load *= (parallelism / (estimate.parallelism or parallelism)) ** exponent
+            load *= (parallelism / self._measured_parallelism) ** exponent
         return load / estimate.saturation.busy_fraction + self.fixed_load * parallelism
 
     def predict_utilization(self, load: float, parallelism: int) -> float:
@@ -54,7 +59,7 @@ class GroupCapacity(msgspec.Struct, frozen=True):
 
     def find_parallelism(self, load: float) -> int:
         """Return the fewest subtasks that stay within the target utilization. It exceeds maximum if that is too few."""
-        limit, measured = self.headroom.target_utilization + ROUNDING_TOLERANCE, self.estimate.parallelism or 1
+        limit, measured = self.headroom.target_utilization + ROUNDING_TOLERANCE, self._measured_parallelism
         if self.predict_utilization(load, 1) <= limit:
             return 1
         divisible_load = load - max(load * self.estimate.hot_share - limit, 0.0)

@@ -1,6 +1,7 @@
 """The second step of the policy: the size that each forward group needs, whatever it has now."""
 
 import msgspec
+from msgspec.structs import replace
 
 from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, build_capacity
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
@@ -17,7 +18,7 @@ from streamscale.graph.fitting import count_subtasks_for_state
 # A drain is planned to last at least this many pauses of a rescale, and otherwise at most this many times the slack.
 DRAIN_FACTOR = 10.0
 # For that, a group gets at most this multiple of its steady size, or of two subtasks.
-MAX_DRAIN_RATIO = 2.5
+MAX_DRAIN_RATIO = 3.0
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -68,7 +69,8 @@ def size_job(
         )
     )
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
-    drain_loads, late_share = _compute_drain_loads(config, estimate, observation, capacities, current)
+    drain_loads = _compute_drain_loads(config, estimate, observation, capacities, current)
+    late_share = _compute_late_share(config, estimate, risk) if drain_loads else 0.0
     saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
     if measured.duration_s >= MIN_MEASURED_S:
         saturation = min(max(measured.value, target), saturation)
@@ -133,29 +135,39 @@ def _compute_burst_loads(
     return compute_loads(config.graph, estimate, {}, rates) if rates else {}
 
 
+def _compute_late_share(config: JobConfig, estimate: Estimate, risk: Risk) -> float:
+    """Return the share of the drain loads with which the job is over its target for twice the planned time."""
+    trends = [source.trend for source in estimate.sources.values() if source.trend.samples]
+    if any(trend.samples[0][2] > MAX_DRAIN_RATIO * trend.rate for trend in trends):
+        return 0.0  # a rescale for this backlog would delay the one for a step that is not confirmed yet
+    allowed_lag_s = max(config.settings.freshness_target_s - risk.freshness.steady_freshness_s.value, config.slack_s)
+    return max(estimate.get_lag_s() - allowed_lag_s, 0.0) / (estimate.get_lag_s() - STEADY_LAG_S) / 2
+
+
 def _compute_drain_loads(
     config: JobConfig,
     estimate: Estimate,
     observation: Observation,
     capacities: dict[str, GroupCapacity],
     loads: GroupLoads,
-) -> tuple[GroupLoads | None, float]:
-    """Return the loads that drain the backlog, or None if none can, and the share of them that is worth a rescale."""
+) -> GroupLoads | None:
+    """Return the loads that drain the backlog, or None if none can."""
     lag_s = estimate.get_lag_s()
     if lag_s <= config.slack_s:
-        return None, 0.0
+        return None
     # A source reads nothing while a later operator works on a long epoch.
     is_stalled = bool(observation.intervals) and not any(each.records_in for each in observation.intervals.values())
     if is_stalled or any(capacity.estimate.detector.limit for capacity in capacities.values()):
-        return dict.fromkeys(loads, 0.0) if is_stalled else None, 0.0
+        return dict.fromkeys(loads, 0.0) if is_stalled else None
     # Added capacity idles for about one lead time, so a shorter drain would cost more than it shortens the lateness.
     planned_s = min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
     planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
     unread_share = 1 - STEADY_LAG_S / lag_s
     rates = {name: each.trend.rate + unread_share * each.backlog / planned_s for name, each in estimate.sources.items()}
+    # Fetches can be slow for a reason that more readers do not remove, so their waits are not multiplied.
     work_s = {
         name: max(load - loads[name], 0.0) * planned_s
-        for name, load in compute_loads(config.graph, estimate, rates).items()
+        for name, load in compute_loads(config.graph, replace(estimate, fetch_waits={}), rates).items()
     }
     for name, capacity in capacities.items():
         max_load = min(
@@ -163,6 +175,6 @@ def _compute_drain_loads(
         )
         spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
         if work_s[name] and spare_load <= 0:
-            return None, 0.0
+            return None
         drain_s = max(drain_s, work_s[name] / spare_load if work_s[name] else 0.0)
-    return {name: each_s / drain_s for name, each_s in work_s.items()}, (1 - config.slack_s / lag_s) / 2
+    return {name: each_s / drain_s for name, each_s in work_s.items()}
