@@ -8,7 +8,7 @@ from streamscale.autoscaler.holds import compute_budget_s
 from streamscale.control.job import ManagedJob
 from streamscale.control.views import ClusterSettings
 
-# A job gets the nodes for this multiple of its size at once. It exceeds MAX_DRAIN_RATIO: a backlog is certain.
+# A job gets the nodes for this multiple of its size at once. It covers MAX_DRAIN_RATIO: a backlog is certain.
 INITIAL_GROWTH_RATIO = 3.0
 
 
