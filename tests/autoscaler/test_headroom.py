@@ -24,7 +24,7 @@ def test_stated_utilization_is_kept():
 def test_each_incident_spends_budget():
     job = FluidJob().run_for(300)
     assert job.decision.headroom.over_target_s == 0
-    job.backlogs = {"events": 300_000}
+    job.backlogs = {"events": 450_000}
     headroom = job.run_for(60).decision.headroom
     assert headroom.over_target_s > 10 * headroom.budget_s
     assert headroom.target_utilization == 0.9

@@ -245,6 +245,8 @@ def _update_groups(
         if name == limits.bottleneck and limits.has_hidden_waits:
             busy_fraction = max(busiest, detector.current.busiest_fraction)
             saturation = saturation.add_finding(config, time_s, busy_fraction, count, lead_s)
+        elif interval.starts_generation and saturation.parallelism == count:
+            saturation = Saturation()  # the migration may have removed the cause, such as a slow node
         else:
             saturation = saturation.add_busy_fraction(time_s, busiest)
         is_reassigned = observation.is_new_execution or interval.starts_generation or measured_s == duration_s

@@ -18,7 +18,7 @@ from streamscale.graph.fitting import count_subtasks_for_state
 # A drain is planned to last at least this many pauses of a rescale, and otherwise at most this many times the slack.
 DRAIN_FACTOR = 10.0
 # For that, a group gets at most this multiple of its steady size, or of two subtasks.
-MAX_DRAIN_RATIO = 3.0
+MAX_DRAIN_RATIO = 2.5
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -72,7 +72,7 @@ def size_job(
     drain_loads = _compute_drain_loads(config, estimate, observation, capacities, current)
     late_share = _compute_late_share(config, estimate, risk) if drain_loads else 0.0
     saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
-    if measured.duration_s >= MIN_MEASURED_S:
+    if late_share and measured.duration_s >= MIN_MEASURED_S:
         saturation = min(max(measured.value, target), saturation)
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
     groups, lead_s = {}, estimate.get_lead_s(config)
