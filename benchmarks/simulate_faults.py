@@ -35,6 +35,13 @@ def build_wide_steady():
     }
 
 
+def build_wide_day():
+    table = tomllib.loads((SCENARIO_DIRECTORY / "deep/wide-day.toml").read_text())
+    table["cluster"] |= TWO_CORE_VMS
+    table["jobs"][0]["sources"][0]["curve"] = str(SCENARIO_DIRECTORY.resolve() / "curves/video-evening.csv")
+    return table
+
+
 def build_many_keys():
     table = tomllib.loads((SCENARIO_DIRECTORY / "many-keys.toml").read_text())
     table["cluster"] |= ONE_CORE_VMS
@@ -64,6 +71,7 @@ def build_day(rate):
 
 RUNS = {
     "wide-steady": build_wide_steady,
+    "wide-day": build_wide_day,
     "many-keys": build_many_keys,
     "day": partial(build_day, 190_000),
     "third-day": partial(build_day, 56_000),
@@ -86,7 +94,7 @@ def simulate_run(arguments, seed):
     lines.append(
         f"{arguments.run}, seed {seed}: over the target {[each['over_target_s'] for each in report['faults']]} s, "
         f"{report['freshness']['within_target']:.1%} fresh, median {np.median(run.freshness_s):.1f} s, "
-        f"maximum {run.freshness_s.max():.1f} s, {len(run.rescales)} rescales, up to {report['peak_node_count']} nodes, "
+        f"maximum {run.freshness_s.max():.1f} s, {len(run.rescales)} rescales, {report['peak_node_count']} nodes, "
         f"saving {report['machine_saving']:.1%} of {report['ideal_saving']:.1%}"
     )
     return "\n".join(lines)

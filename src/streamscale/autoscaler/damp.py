@@ -63,7 +63,7 @@ def damp_sizes(
         ]
     target, pending, saving_s, is_urgent = current, {}, damping.saving_s, False
     if not all(estimate.groups[name].is_measured_at(count) for name, count in current.items()):
-        reason = "The cost per record is being measured."
+        pending, reason = damping.pending, "The cost per record is being measured."
     elif small:
         pending = _plan_scale_up(size, damping.pending, current, blocked)
         target = pending | _shrink_oversized_groups(size, current)
@@ -110,7 +110,10 @@ def _track_changes(
     is_undone &= not size.is_catching_up and all(
         size.groups[name].constraint not in ("window_burst", "returning_load") for name in changes
     )
-    return Damping(damping.changes | changes, time_s=now_s, undone_count=damping.undone_count + is_undone)
+    # The part of a scale-up that fitted the ready nodes leaves the rest in force.
+    is_partial = size.is_catching_up and any(current.get(name, 0) < count for name, count in damping.pending.items())
+    pending = damping.pending if is_partial else {}
+    return Damping(damping.changes | changes, pending, now_s, undone_count=damping.undone_count + is_undone)
 
 
 def _is_urgent(group: GroupSize, parallelism: int) -> bool:
