@@ -34,8 +34,15 @@ class Dataflow:
     jobs, and the max_rate of its sinks. Arrays are by operator unless their comment says otherwise.
     """
 
-    def __init__(self, table: ScenarioTable, topology: Topology, step_s: float, step_count: int) -> None:
-        self._max_busy_fraction = MAX_BUSY_FRACTION / (1 + table.cluster.core_wait_fraction)
+    def __init__(
+        self,
+        table: ScenarioTable,
+        topology: Topology,
+        step_s: float,
+        step_count: int,
+        max_busy_fraction: float = MAX_BUSY_FRACTION,
+    ) -> None:
+        self._max_busy_fraction = max_busy_fraction / (1 + table.cluster.core_wait_fraction)
         self.table, self.topology, self.step_s = table, topology, step_s
         self.workload = Workload(topology, step_s)
         self.layout = Layout(topology)
