@@ -69,9 +69,15 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
     )
     latest_ms, has_input = max(first.latest_ms, second.latest_ms), first.has_input or second.has_input
     outage_ms = min([each.outage_ms for each in (first, second) if each.outage_ms is not None], default=None)
+    oldest_epoch = min(filter(None, [first.oldest_active_epoch, second.oldest_active_epoch]), default=0)
     merged_ms = None if first.merged_ms is None else max(first.merged_ms, second.merged_ms or 0)
     return msgspec.structs.replace(
-        lowest, latest_ms=latest_ms, has_input=has_input, outage_ms=outage_ms, merged_ms=merged_ms
+        lowest,
+        latest_ms=latest_ms,
+        has_input=has_input,
+        outage_ms=outage_ms,
+        merged_ms=merged_ms,
+        oldest_active_epoch=oldest_epoch,
     )
 
 

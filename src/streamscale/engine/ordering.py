@@ -31,7 +31,10 @@ _LEVELS_PER_OPERATOR = 3
 # A merge key has this many bits for the rank among the records of one series that have equal merge times.
 MERGE_RANK_BITS = 17
 SOURCE_BITS = 64 - _SOURCE_SHIFT
-# The most significant levels. They have the partition index and the offset of a merged record.
+MERGE_TIME_SHIFT = SOURCE_BITS + MERGE_RANK_BITS
+# Below it, two levels for each time merge keep the order of arrival among the records whose positions it has lowered.
+_ARRIVAL_LEVEL = -(2**16)
+# The next levels have the partition index and the offset of a merged record.
 _LOCATION_LEVEL = -(2**15)
 _HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
@@ -40,6 +43,7 @@ _READ_LOCATION = 2**63  # set for a merged source record, but not for a result t
 _LAG_LEVEL = 2**15
 # and the tick and the firing order of a result that a time merge will receive.
 _TICK_LEVEL, _FIRING_LEVEL = _LAG_LEVEL + 1, _LAG_LEVEL + 2
+_LIMIT_LEVEL = _LAG_LEVEL + 3  # in a time merge: the complement of the record's highest position
 
 
 @dataclass(slots=True)
@@ -114,13 +118,6 @@ class OrderedBatch:
         paths = {**self.paths, -operator_index: np.full(len(self), input_index, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
 
-    def get_input_indexes(self, operator_index: int) -> Array:
-        return self._get_level(-operator_index).view(np.int64)
-
-    def remove_input_mark(self, operator_index: int) -> "OrderedBatch":
-        paths = {level: column for level, column in self.paths.items() if level != -operator_index}
-        return OrderedBatch(self.batch, self.positions, paths)
-
     def mark_results(self, selection: Array | slice, operator_index: int, max_delay_ms: int) -> None:
         """Give the selected records, which the operator's windows or timers have just emitted, their ticks."""
         ticks, firing_order = self._get_level(_TICK_LEVEL).copy(), self._get_level(_FIRING_LEVEL).copy()
@@ -132,25 +129,35 @@ class OrderedBatch:
         """Return the ticks of mark_results, and 0 for other records."""
         return self._get_level(_TICK_LEVEL).view(np.int64)
 
-    def get_firing_hashes(self) -> Array:
-        return self._get_level(_FIRING_LEVEL) >> np.uint64(64 - FIRING_HASH_BITS)
+    def get_due_keys(self) -> tuple[Array, Array]:
+        """Return the tick and the firing hash of each record, after position_for_merge."""
+        ticks, merge_times_ms = self.get_result_ticks(), (self.positions >> MERGE_TIME_SHIFT).view(np.int64)
+        return np.where(ticks > 0, ticks, compute_tick(merge_times_ms)), self._get_firing_hashes() * (ticks > 0)
 
-    def position_results(self) -> "OrderedBatch":
-        """Put the marked results among the merged source records, whether the watermark or a record has fired them."""
+    def limit_positions(self, max_positions: Array) -> "OrderedBatch":
+        """Set upper bounds for position_for_merge."""
+        if not np.count_nonzero(complements := np.maximum(self._get_level(_LIMIT_LEVEL), ~max_positions)):
+            return self
+        return OrderedBatch(self.batch, self.positions, self.paths | {_LIMIT_LEVEL: complements})
+
+    def position_for_merge(self, epoch: int, operator_index: int) -> "OrderedBatch":
+        """Return the records, which a time merge received in epoch, in the order of its output.
+
+        A marked result moves to its tick. A record at its upper bound becomes like a source record there.
+        """
         times_ms, operator_indexes = np.divmod(self.get_result_ticks(), TICKS_PER_MS)
-        is_result, paths = operator_indexes > 0, {}
-        for level, column in self.paths.items():
-            is_upstream = (-operator_indexes <= level) & (level < operator_indexes * _LEVELS_PER_OPERATOR + 2)
-            paths[level] = column * ~(is_result & (is_upstream | (level == _HIGH_INDEX_LEVEL)))
-        for index in np.unique(operator_indexes[is_result]).tolist():
-            level = index * _LEVELS_PER_OPERATOR
-            paths[level] = np.where(operator_indexes == index, paths[_FIRING_LEVEL], paths.get(level, 0))
-        if _TICK_LEVEL in paths:
-            locations = operator_indexes.view(np.uint64) << np.uint64(FIRING_HASH_BITS) | self.get_firing_hashes()
-            paths[_LOCATION_LEVEL] = np.where(is_result, locations, paths.get(_LOCATION_LEVEL, 0))
-            paths[_LAG_LEVEL] = np.where(is_result, np.uint64(1), paths.get(_LAG_LEVEL, 0))
-        result_positions = times_ms.view(np.uint64) << np.uint64(SOURCE_BITS + MERGE_RANK_BITS)
-        return OrderedBatch(self.batch, np.where(is_result, result_positions, self.positions), paths)
+        is_result, max_positions = operator_indexes > 0, ~self._get_level(_LIMIT_LEVEL)
+        positions = np.where(is_result, times_ms.view(np.uint64) << MERGE_TIME_SHIFT, self.positions)
+        reached_times_ms = np.where(is_result, times_ms - 1, self.get_reached_times_ms())
+        is_lowered = positions >= max_positions
+        paths = self._build_result_paths(operator_indexes * ~is_lowered)
+        if paths.pop(_LIMIT_LEVEL, None) is not None:
+            paths[_TICK_LEVEL] = self._get_level(_TICK_LEVEL) * ~is_lowered
+            paths[_ARRIVAL_LEVEL - 2 * operator_index - 1] = is_lowered * np.uint64(epoch)
+            paths[_ARRIVAL_LEVEL - 2 * operator_index] = is_lowered * self.positions
+        merged = OrderedBatch(self.batch, np.minimum(positions, max_positions), paths)
+        merged.set_reached_times(np.minimum(reached_times_ms, (max_positions >> MERGE_TIME_SHIFT).view(np.int64)))
+        return merged
 
     def locate_record(self, index: int) -> tuple[int, int, int] | None:
         """Return a record's (source index, partition index, offset), or None if it derives from a window or timer."""
@@ -168,7 +175,7 @@ class OrderedBatch:
     def get_reached_times_ms(self) -> Array:
         """Return the event time that the input had reached at each record. No record of an unmerged source has one."""
         is_fired = self.positions >> np.uint64(_SOURCE_SHIFT) == MAX_SOURCE_COUNT
-        merge_times_ms = self.positions >> np.uint64(SOURCE_BITS + MERGE_RANK_BITS)
+        merge_times_ms = self.positions >> np.uint64(MERGE_TIME_SHIFT)
         fired_times_ms = (self.positions - _FIRED_POSITION_BASE).view(np.int64) // TICKS_PER_MS
         times_ms: Array = np.where(is_fired, fired_times_ms.view(np.uint64), merge_times_ms)
         return (times_ms - self.paths[_LAG_LEVEL] if _LAG_LEVEL in self.paths else times_ms).view(np.int64)
@@ -182,6 +189,23 @@ class OrderedBatch:
         """Set the results of get_reached_times_ms, without changing the order."""
         if np.count_nonzero(lags_ms := (self.get_reached_times_ms() - times_ms).view(np.uint64)):
             self.paths = self.paths | {_LAG_LEVEL: self.paths.get(_LAG_LEVEL, 0) + lags_ms}
+
+    def _build_result_paths(self, operator_indexes: Array) -> dict[int, Array]:
+        """Return paths that are the same whether the watermark or a record has fired a result. 0 marks no result."""
+        is_result, paths = operator_indexes > 0, {}
+        for level, column in self.paths.items():
+            is_upstream = (-operator_indexes <= level) & (level < operator_indexes * _LEVELS_PER_OPERATOR + 2)
+            paths[level] = column * ~(is_result & (is_upstream | (level < _LOCATION_LEVEL)))
+        for index in np.unique(operator_indexes[is_result]).tolist():
+            level = index * _LEVELS_PER_OPERATOR
+            paths[level] = np.where(operator_indexes == index, paths[_FIRING_LEVEL], paths.get(level, 0))
+        locations = operator_indexes.view(np.uint64) << FIRING_HASH_BITS | self._get_firing_hashes()
+        return paths | {
+            _LOCATION_LEVEL: np.where(is_result, locations, np.maximum(self._get_level(_LOCATION_LEVEL), 1))
+        }
+
+    def _get_firing_hashes(self) -> Array:
+        return self._get_level(_FIRING_LEVEL) >> np.uint64(64 - FIRING_HASH_BITS)
 
     def _get_level(self, level: int) -> Array:
         return self.paths[level] if level in self.paths else np.zeros(len(self), np.uint64)

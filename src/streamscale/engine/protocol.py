@@ -211,6 +211,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     partition: str = ""
     has_steady_lag: bool = False
     outage_ms: int | None = None  # like active_ms, but without the partitions that IdleRule.trailing_ms excludes
+    oldest_active_epoch: int = 0  # the earliest of the last epochs with input of the partitions that are not idle
     max_delay_ms: int = 0
     merged_ms: int | None = None  # the latest confirmed merge time that was read, if the source merges by event time
 

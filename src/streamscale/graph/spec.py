@@ -93,6 +93,16 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
         return tuple(operator.name for operator in self.operators if operator.kind == "source")
 
     @cached_property
+    def upstream_sources(self) -> dict[str, set[str]]:
+        """The sources whose records reach each operator. A source is its own."""
+        sources: dict[str, set[str]] = {}
+        for operator in self.operators:
+            sources[operator.name] = {each for edge in operator.inputs for each in sources[edge.upstream]} or {
+                operator.name
+            }
+        return sources
+
+    @cached_property
     def group_names(self) -> dict[str, str]:
         """The name of each operator's forward group."""
         labels: dict[str, int] = {}

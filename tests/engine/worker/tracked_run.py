@@ -13,7 +13,7 @@ class TrackedRun:
     """Connects a WorkerHarness to an EpochTracker. cuts are those that it has committed."""
 
     def __init__(self, harness, record_limits):
-        self._record_limits = record_limits
+        self._record_limits, self.time_s = record_limits, 0.0
         self.harness, self.random, self.cuts = harness, harness.random, []
         self._start_attempt()
 
@@ -43,11 +43,11 @@ class TrackedRun:
     def start_epoch(self, **fields):
         # Background threads vary the draws of a seed, so random limits alone would not always split a firing.
         firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
-        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), 0.0)
+        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), self.time_s)
         start = self.harness.start_epoch(
             watermarks=watermarks, record_limit=self.random.choice(self._record_limits), **fields
         )
-        self._tracker.open_epoch(start, map(str, range(len(self.harness.assignment.get_slots()))), 0.0)
+        self._tracker.open_epoch(start, map(str, range(len(self.harness.assignment.get_slots()))), self.time_s)
         self.harness.run_steps(self.random.choice([0, 20, 150]))
         self._collect_reports()
 

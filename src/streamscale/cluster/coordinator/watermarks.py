@@ -11,6 +11,7 @@ from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, Ori
 from streamscale.graph.spec import JobGraph
 from streamscale.graph.watermark import NO_WATERMARK_MS, TICKS_PER_MS, Watermark, Watermarks, compute_tick
 
+ACTIVITY_INDEX = -1  # under which a source's partition states have its SourceActivity
 _MIN_REPORTED_DELAY_S = 5.0
 _NO_PROGRESS = InputProgress(0, 0, False)
 
@@ -45,15 +46,15 @@ class WatermarkTracker:
         if not restored and committed.watermark_ms is not None:
             # Format version 1 has one watermark for the whole job.
             restored = dict.fromkeys(graph.operators_by_name, Watermark(committed.watermark_ms))
-        self._upstream_sources: dict[str, set[str]] = {}
-        for operator in graph.operators:
-            upstream = {source for edge in operator.inputs for source in self._upstream_sources[edge.upstream]}
-            self._upstream_sources[operator.name] = upstream or {operator.name}
+        self._upstream_sources = graph.upstream_sources
         # As of the latest epoch passed to close_epoch, and as of the latest passed to add_report, which can be later.
         self._closed = {name: _SourceWatermark(restored.get(name, Watermark()).time_ms) for name in graph.sources}
         self._latest = {name: _SourceWatermark(each.time_ms) for name, each in self._closed.items()}
         self._source_times = {name: _OutputTime(each.time_ms, False) for name, each in self._closed.items()}
         self._activities = {name: SourceActivity() for name in graph.sources}
+        for name, activity in self._activities.items():
+            if state := committed.partition_states.get(name, {}).get(ACTIVITY_INDEX):
+                activity.restore_state(state, committed.epoch)
         self._backlogged_origins: set[str] = set()
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
@@ -125,6 +126,12 @@ class WatermarkTracker:
     def get_idle_rules(self) -> dict[str, IdleRule]:
         """Return StartEpoch.idle_rules."""
         return {name: activity.rule for name, activity in self._activities.items() if self._schedules}
+
+    def encode_activities(self) -> dict[str, bytes]:
+        """Return the state of each source whose event times reach windows or timers."""
+        sources = {source for name in self._schedules for source in self._upstream_sources[name]}
+        activities = {source: self._activities[source] for source in sources}
+        return {source: each.encode_state() for source, each in activities.items() if each.report.merged_ms is not None}
 
     def describe_delays(self) -> list[str]:
         """Return a sentence for each source that has nothing to read, and holds a watermark behind other input."""

@@ -13,11 +13,20 @@ from streamscale.engine.batch import Batch, fan_out_check
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
+from streamscale.engine.exchange.routing import Shuffle
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_confirmation, decode_proposal
+from streamscale.engine.operators.source_cut import (
+    CombinedCut,
+    combine_disorders,
+    combine_proposals,
+    decode_confirmation,
+    decode_disorder,
+    decode_proposal,
+    find_disorder,
+)
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.time_merge import TimeMergeOperator
@@ -106,19 +115,13 @@ class Executor:
 
     def confirm_cut(self, task: ConfirmCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
-        reader, chunks = (
-            self._readers[index],
-            self._tasks.inboxes.pop((command.epoch, get_proposal_index(index))).chunks,
-        )
-        cut = combine_proposals([decode_proposal(chunk.layout) for chunk in chunks])
+        reader, inbox = self._readers[index], self._tasks.inboxes.pop((command.epoch, get_proposal_index(index)))
+        cut = combine_proposals(list(map(decode_proposal, inbox.broadcasts)))
         self._tasks.inboxes[command.epoch, index].cut = cut
         reader.record_proposals(cut)
         if cut.needs_confirmation:
             discover_partitions(reader, task.epoch, index)
-            content = encode_message(reader.get_discovery_horizon())
-            for edge in task.epoch.plan.operators[index].proposal_edges:
-                messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
-                self._send_messages(messages, task.epoch)
+            self._broadcast(reader.get_discovery_horizon(), task.epoch.plan.operators[index].proposal_edges, task.epoch)
 
     def process_task(self, task: ProcessTask) -> OperatorStep:
         epoch, index = task.epoch, task.operator_index
@@ -146,7 +149,9 @@ class Executor:
             finally:
                 fan_out_check.reset(token)
         else:
-            output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
+            output = read_source(self._readers[index], epoch, step, cut := self._prepare_cut(task))
+            if cut and plan.merge_edges:
+                self._broadcast(find_disorder(output, cut) if output else None, plan.merge_edges, epoch)
             counters.records_in += len(output or ())
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
@@ -204,13 +209,15 @@ class Executor:
         """Return the cut of the related sources. A source without one starts to read only now."""
         inbox = self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index))
         if inbox.cut:
-            return inbox.cut.apply_confirmations([decode_confirmation(chunk.layout) for chunk in inbox.chunks])
+            return inbox.cut.apply_confirmations(list(map(decode_confirmation, inbox.broadcasts)))
         start_reading(self._readers, task.epoch, task.operator_index)
         return None
 
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
         epoch, index, graph = task.epoch, task.operator_index, self._environment.graph
         plan, inbox = epoch.plan.operators[index], self._tasks.inboxes.pop((epoch.command.epoch, index))
+        if isinstance(operator := self._environment.job.vertices[index].implementation, TimeMergeOperator):
+            operator.disorder = combine_disorders(list(map(decode_disorder, inbox.broadcasts)))
         records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks, index)])
         if records and plan.is_routed_by_key:
             epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
@@ -307,6 +314,13 @@ class Executor:
                 continue
             messages += edge.shuffle.build_messages(epoch.command.attempt, epoch.command.epoch, records)
         self._send_messages(messages, epoch)
+
+    def _broadcast(self, value: object, edges: list[Shuffle], epoch: Epoch) -> None:
+        command, content = epoch.command, encode_message(value)
+        for edge in edges:
+            self._send_messages(
+                edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content), epoch
+            )
 
     def _send_messages(self, messages: Iterable[tuple[str, PeerMessage]], epoch: Epoch) -> None:
         own_address = epoch.plan.addresses[self._environment.slot]

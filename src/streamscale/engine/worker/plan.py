@@ -35,6 +35,7 @@ class OperatorPlan:
     outputs: list[OutputEdge] = field(default_factory=list)
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
+    merge_edges: list[Shuffle] = field(default_factory=list)  # where its Disorder goes: the time merges below it
     timer_delay_ms: int | None = None  # see OperatorStep
     result_delay_ms: int | None = None
     is_routed_evenly: bool = False
@@ -85,6 +86,12 @@ class WorkerPlan:
             for input_index, sender in enumerate(related_sources.get(name, ())):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
                     plans[sender].proposal_edges.append(shuffle)
+            if (spec := graph.operators[index]).is_time_merge:
+                for input_index, sender in enumerate(sorted(graph.upstream_sources[name]), len(spec.inputs)):
+                    if shuffle := self._add_edge(
+                        graph.group_names[sender], graph.group_names[name], index, input_index
+                    ):
+                        plans[sender].merge_edges.append(shuffle)
         for plan in plans.values():
             # A function may modify its input, so only a sole consumer can get the batch without a copy.
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
@@ -109,7 +116,7 @@ class WorkerPlan:
     def get_peer_addresses(self) -> set[str]:
         """Return the workers to which this one sends or relays a message in every epoch."""
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
-        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges]
+        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges + plan.merge_edges]
         return {address for shuffle in shuffles for address in shuffle.get_first_hops()} | self._relay_receivers
 
     def _mark_leading_operators(self, graph: JobGraph) -> None:
