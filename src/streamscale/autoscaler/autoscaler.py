@@ -78,6 +78,8 @@ class JobAutoscaler:
         self._steady_decision = None
         if observation := observe_sample(config, self._observation, metrics, parallelism):
             self._observation = observation
+            if previous and metrics.attempt != previous.attempt:  # a pending size ignores the rollback's backlog
+                self._damping = replace(self._damping, pending={})
             estimate = update_estimate(config, self._estimate, observation, self._headroom)
             self._risk = update_risk(config, self._risk, self._estimate, estimate, metrics, self._headroom)
             self._estimate = estimate

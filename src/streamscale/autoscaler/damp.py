@@ -53,8 +53,9 @@ def damp_sizes(
     blocked = {
         name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s, budget_s) for name in current
     }
+    is_measured = all(estimate.groups[name].is_measured_at(count) for name, count in current.items())
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
-    if not small:
+    if not (small and is_measured):
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
         small = [
             name
@@ -62,11 +63,11 @@ def damp_sizes(
             if count < min(damping.pending.get(name, 0), groups[name].parallelism)
         ]
     target, pending, saving_s, is_urgent = current, {}, damping.saving_s, False
-    if not all(estimate.groups[name].is_measured_at(count) for name, count in current.items()):
-        pending, reason = damping.pending, "The cost per record is being measured."
+    if not (small or is_measured):
+        reason = "The cost per record is being measured."
     elif small:
-        pending = _plan_scale_up(size, damping.pending, current, blocked)
-        target = pending | _shrink_oversized_groups(size, current)
+        pending = _plan_scale_up(size, damping.pending, current, blocked, is_measured)
+        target = pending | (_shrink_oversized_groups(size, current) if is_measured else {})
         reason = _describe_scale_up(small[0], groups[small[0]], current[small[0]])
         is_urgent = size.is_catching_up or any(_is_urgent(groups[name], current[name]) for name in small)
     else:
@@ -101,8 +102,10 @@ def _track_changes(
             changes[name] = GroupChange(count)
         elif count != change.parallelism:
             direction = 1 if count > change.parallelism else -1
-            is_undone |= direction > 0 > change.direction and now_s - change.time_s < undo_window_s
             group = size.groups[name]
+            # Subtasks that are added for skew while the load falls further do not show that it fell only briefly.
+            has_returned = now_s - change.time_s < undo_window_s and group.known_load >= change.load
+            is_undone |= direction > 0 > change.direction and has_returned
             changes[name] = GroupChange(count, direction, now_s, group.known_load + group.drain_load * (direction > 0))
     if not changes:
         return damping
@@ -138,9 +141,13 @@ def _get_blocked_direction(
     return -change.direction if is_recent and is_similar and not _is_urgent(group, change.parallelism) else 0
 
 
-def _plan_scale_up(size: JobSize, pending: Parallelism, current: Parallelism, blocked: dict[str, int]) -> Parallelism:
+def _plan_scale_up(
+    size: JobSize, pending: Parallelism, current: Parallelism, blocked: dict[str, int], is_measured: bool
+) -> Parallelism:
     # A size that followed a rising forecast would never be applied: it would always wait for its newest nodes.
-    if pending.keys() == current.keys() and not any(size.groups[name].is_too_small(pending[name]) for name in pending):
+    if pending.keys() == current.keys() and not (
+        is_measured and any(size.groups[name].is_too_small(pending[name]) for name in pending)
+    ):
         return {name: max(min(pending[name], size.groups[name].parallelism), count) for name, count in current.items()}
     target, subtask_count = dict(current), sum(current.values())
     for name, group in size.groups.items():

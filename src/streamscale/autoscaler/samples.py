@@ -37,6 +37,7 @@ class Observation(msgspec.Struct, frozen=True):
     intervals: dict[str, Interval] = {}  # of the operators whose metrics are complete, recent and have advanced
     baselines: dict[str, OperatorMetrics] = {}  # the counters at the start of each operator's next interval
     deferral: Deferral | None = ("incomplete_metrics", "no subtask has reported")
+    freshness_s: float = 0.0
 
     def find_deferral(self, now_s: float, max_age_s: float) -> Deferral | None:
         if self.execution and now_s - self.time_s > max_age_s:
@@ -78,7 +79,9 @@ def observe_sample(
                     sample, baseline, previous.latest[name], duration_s, metrics.load_factors.get(group, 1.0)
                 )
     is_new = execution != previous.execution
-    return Observation(latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral)
+    return Observation(
+        latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral, metrics.freshness_s
+    )
 
 
 def _subtract_counters(

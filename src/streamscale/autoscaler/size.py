@@ -70,7 +70,7 @@ def size_job(
     )
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
     drain_loads = _compute_drain_loads(config, estimate, observation, capacities, current)
-    late_share = _compute_late_share(config, estimate, risk) if drain_loads else 0.0
+    late_share = _compute_late_share(config, estimate, observation) if drain_loads else 0.0
     saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
     if late_share and measured.duration_s >= MIN_MEASURED_S:
         saturation = min(max(measured.value, target), saturation)
@@ -84,7 +84,8 @@ def size_job(
         drain_load = 0.0
         if drain_loads and drain_loads[name]:
             # Catching up uses the headroom too, as far as the job has any.
-            drain_load = max((current[name] + drain_loads[name]) * target / saturation - planned_load, 0.0)
+            arrival_load = max(current[name], min(required[name], planned[name]))
+            drain_load = max((arrival_load + drain_loads[name]) * target / saturation - planned_load, 0.0)
             late_load = current[name] + late_share * drain_loads[name]
             required_load = max(required_load, late_load * headroom.max_utilization / saturation)
             count = capacity.find_parallelism(planned_load + drain_load)
@@ -135,13 +136,15 @@ def _compute_burst_loads(
     return compute_loads(config.graph, estimate, {}, rates) if rates else {}
 
 
-def _compute_late_share(config: JobConfig, estimate: Estimate, risk: Risk) -> float:
+def _compute_late_share(config: JobConfig, estimate: Estimate, observation: Observation) -> float:
     """Return the share of the drain loads with which the job is over its target for twice the planned time."""
     trends = [source.trend for source in estimate.sources.values() if source.trend.samples]
     if any(trend.samples[0][2] > MAX_DRAIN_RATIO * trend.rate for trend in trends):
         return 0.0  # a rescale for this backlog would delay the one for a step that is not confirmed yet
-    allowed_lag_s = max(config.settings.freshness_target_s - risk.freshness.steady_freshness_s.value, config.slack_s)
-    return max(estimate.get_lag_s() - allowed_lag_s, 0.0) / (estimate.get_lag_s() - STEADY_LAG_S) / 2
+    # The backlog omits a part of the work in flight. A job that stays close to its target is late now and then.
+    freshness_s = max(observation.freshness_s + STEADY_LAG_S / 2, estimate.get_lag_s())
+    excess_s = max(freshness_s - config.settings.freshness_target_s, 0.0)
+    return min(excess_s / (estimate.get_lag_s() - STEADY_LAG_S), 1.0) / 2
 
 
 def _compute_drain_loads(
