@@ -20,10 +20,10 @@ from streamscale.scenario.report import build_report
 from streamscale.scenario.simulator.run import Simulation
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
-ONE_CORE_VMS = {"speed_spread": 0.06, "core_wait_fraction": 0.13, "transfer_cpu_factor": 3}
-TWO_CORE_VMS = {"speed_spread": 0.04, "core_wait_fraction": 0.11, "transfer_cpu_factor": 3}
+ONE_CORE_VMS = {"speed_spread": 0.06, "core_wait_fraction": 0.13, "transfer_cpu_factor": 2}
+TWO_CORE_VMS = {"speed_spread": 0.05, "core_wait_fraction": 0.12, "transfer_cpu_factor": 2}
 # Workers that sleep instead of computing depend less on their host.
-SLEEPING_WORKER_VMS = {"speed_spread": 0.015, "core_wait_fraction": 0.01, "transfer_cpu_factor": 3}
+SLEEPING_WORKER_VMS = {"speed_spread": 0.015, "core_wait_fraction": 0.01, "transfer_cpu_factor": 2}
 NODE_LOSS = {"action": "pause", "target": "node"}
 
 

@@ -26,11 +26,12 @@ class LatencyModel:
         self._stage_order = build_index_array(sorted(range(len(stages)), key=stages.__getitem__))
         unique_stages, self._stage_starts = np.unique(sorted(stages), axis=0, return_index=True)
         self._stage_jobs = unique_stages[:, 0]
+        self._handover_s = constants.SWITCH_PAUSE_S_PER_STAGE * table.cluster.transfer_cpu_factor
         self._stage_counts = np.bincount(self._stage_jobs)
 
     def get_switch_pause_s(self, job_index: int) -> float:
         """Return the pause of a rescale without state. Each stage hands over, and connects to its new receivers."""
-        return float(self._stage_counts[job_index] * constants.SWITCH_PAUSE_S_PER_STAGE + self._exchange_s[job_index])
+        return float(self._stage_counts[job_index] * self._handover_s + self._exchange_s[job_index])
 
     def get_queued_s(self, job_index: int, age_s: float) -> float:
         """Return the part of a backlog of age_s that the sources have read, and that waits between the stages."""
