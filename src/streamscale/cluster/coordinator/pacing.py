@@ -16,7 +16,6 @@ from streamscale.engine.protocol import EpochDone
 INITIAL_RECORD_LIMIT = 64
 _MAX_EPOCH_LENGTH_S = 1.0
 _MIN_EPOCH_LENGTH_S = 0.1
-_OVERLOAD_EPOCH_LENGTH_S = 0.2  # the minimum under a persistent backlog
 _MIN_WIDE_WORKER_COUNT = 40
 _MIN_SHUFFLE_READER_COUNT = 8
 # In a wide job, each subtask of a worker exchanges many messages per epoch.
@@ -24,6 +23,8 @@ _EPOCH_LENGTH_PER_SUBTASK_S = 0.05
 _SHARED_WORKER_EPOCH_LENGTH_S = 0.25
 # An epoch takes about 0.15 ms of the coordinator's core for each node.
 EPOCH_LENGTH_PER_NODE_S = 0.00022
+# A checkpoint takes about 0.045 ms of that core for each worker, so a catch-up has no more than one in this time.
+_CATCH_UP_INTERVAL_PER_WORKER_S = 0.00016
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
 # In epoch lengths. Epochs that queue at the sources delay the news of a backlog's end.
@@ -63,6 +64,10 @@ class _Parameters(NamedTuple):
     window_epochs_per_stage: float
     # In flight under backlog. A small epoch waits behind a large one, so one per stage would leave stages idle.
     backlog_epochs_per_stage: float
+    # For all but small measuring epochs. Above 1, only the window limits the rate, and a noisy estimate idles nobody.
+    min_work_factor: float
+    # The minimum epoch length under a persistent backlog. In a wide job, longer epochs add seconds of latency.
+    overload_length_s: float
     # Fewer late sources than this fraction catch up by themselves. Early epochs would be nearly empty.
     min_backlog_fraction: float
     # How much a scale-down may raise the records per worker, until the new rate is measured.
@@ -77,6 +82,8 @@ class _Parameters(NamedTuple):
 _NARROW = _Parameters(
     window_epochs_per_stage=1.5,
     backlog_epochs_per_stage=1.25,
+    min_work_factor=0.0,
+    overload_length_s=0.2,
     min_backlog_fraction=0.0,
     scale_down_tolerance=1.5,
     has_even_checkpoints=False,
@@ -84,9 +91,12 @@ _NARROW = _Parameters(
 )
 # Two stages between many workers. With fewer epochs in flight, each waits for the slowest: journal/source-run-ahead.md.
 _SINGLE_SHUFFLE = _NARROW._replace(backlog_epochs_per_stage=3.0)
+# See journal/wide-pacing.md.
 _WIDE = _Parameters(
-    window_epochs_per_stage=3.0,
+    window_epochs_per_stage=1.25,
     backlog_epochs_per_stage=3.0,
+    min_work_factor=1.25,
+    overload_length_s=0.0,
     min_backlog_fraction=0.25,
     scale_down_tolerance=1.0,
     has_even_checkpoints=True,
@@ -286,13 +296,16 @@ class EpochPacer:
 
     @property
     def _min_length_s(self) -> float:
-        return max(self._deployment_length_s, _OVERLOAD_EPOCH_LENGTH_S * self._backlog_trend.is_persistent)
+        return max(self._deployment_length_s, self._parameters.overload_length_s * self._backlog_trend.is_persistent)
 
     def _is_measured(self) -> bool:
         return any(cost.is_measured for cost in self._costs.values())
 
     def _get_interval_s(self) -> float:
-        return self.catch_up.get_interval_s(self._interval_s) if self.is_backlogged else self._interval_s
+        min_interval_s = _CATCH_UP_INTERVAL_PER_WORKER_S * self._worker_count if self.is_backlogged else math.inf
+        if min_interval_s >= self._interval_s:
+            return self._interval_s
+        return max(min_interval_s, self.catch_up.get_interval_s(self._interval_s))
 
     def _get_max_epoch_count(self) -> int:
         transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
@@ -306,7 +319,8 @@ class EpochPacer:
         if self._is_first_epoch:
             return _FIRST_EPOCH_WORK_FACTOR
         spacing = max(1.0, self.epoch_length_s / self._get_work_length_s(cost))
-        steady_factor = min(_MAX_STEADY_WORK_FACTOR, _STEADY_WORK_FACTOR * spacing)
+        min_factor = self._parameters.min_work_factor
+        steady_factor = max(min_factor, min(_MAX_STEADY_WORK_FACTOR, _STEADY_WORK_FACTOR * spacing))
         if not cost.is_limited and any(other.is_limited for other in self._costs.values()):
             return steady_factor
         share = self._backlog_share if cost.is_limited else 1.0
@@ -314,10 +328,10 @@ class EpochPacer:
             # Small epochs prolong a backlog, so they are rare while the fixed cost is known not to matter.
             is_negligible = cost.is_fixed_cost_below(_MAX_FIXED_COST_FRACTION * self._min_length_s)
             if is_negligible and epoch % _RARE_MEASUREMENT_INTERVAL:
-                return share * _OVERLOAD_WORK_FACTOR
+                return share * max(min_factor, _OVERLOAD_WORK_FACTOR)
             return share * _BACKLOG_WORK_FACTORS[epoch % len(_BACKLOG_WORK_FACTORS)]
         if self._queued_work_s > self.epoch_length_s / 2:
-            return share * (_OVERLOAD_WORK_FACTOR if self.is_backlogged else 1.0)
+            return share * max(min_factor, _OVERLOAD_WORK_FACTOR if self.is_backlogged else 1.0)
         return share * steady_factor
 
     def _get_min_length_s(self, *other_costs: OriginCost) -> float:
