@@ -5,10 +5,12 @@ from streamscale.cluster.coordinator.pacing import EpochPacer
 from tests.cluster.coordinator.pipeline_model import build_report
 
 
-def count_checkpoints(unread_s, has_backlog=True, checkpoint_s=0.005, undurable_count=0, interval_s=1.0):
+def count_checkpoints(
+    unread_s, has_backlog=True, checkpoint_s=0.005, undurable_count=0, interval_s=1.0, worker_count=20
+):
     """Return the checkpoints in 12 s of a job whose commits follow their cuts by 1 s, with a target of 5 s."""
     pacer = EpochPacer()
-    pacer.configure(interval_s, 8, {"events": 1}, 20)
+    pacer.configure(interval_s, 8, {"events": 1}, worker_count)
     pacer.start_epoch(0.0)
     pacer.start_epoch(600.0)
     pacer.record_backlog(has_backlog, 0)
@@ -66,3 +68,7 @@ def test_busy_job_starts_epochs_early_only_for_more_than_an_epoch_of_input(unrea
     assert 300 < pacer.get_record_limits(2)["events"] < 3000
     pacer.record_backlog(1, unread_count)
     assert pacer.get_next_start_s(1) == pytest.approx(expected_start_s)
+
+
+def test_catch_up_of_thousands_of_workers_leaves_their_coordinator_time():
+    assert count_checkpoints(4.4, worker_count=3000) == 24

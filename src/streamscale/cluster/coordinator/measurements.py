@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
 from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.cluster.coordinator.key_group_loads import KeyGroupLoadEstimate
 from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, PartitionNames, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats
@@ -18,10 +19,6 @@ from streamscale.graph.spec import JobGraph
 _IDLE_PARTITION_LOAD = 1e-3
 LOAD_REPORT_INTERVAL_S = 3.0
 _METRICS_ROUND_S = 0.5
-# Applied at each report, so loads average about the last 20 s, across rescales too.
-_LOAD_DECAY = 0.85
-# Below this share of the variance, noise is ignored, so that key groups without keys keep a load of 0.
-_MIN_NOISE_SHARE = 0.1
 
 
 class JobMeasurements:
@@ -32,8 +29,7 @@ class JobMeasurements:
         self._new_report_times_s: dict[Slot, float] = {}  # oldest first
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
-        self._key_groups: dict[str, KeyGroupStats] = {}
-        self._noise_variances: dict[str, float] = {}  # by forward group: of a key group's load, for Poisson arrivals
+        self._key_groups: dict[str, KeyGroupLoadEstimate] = {}  # by forward group
         self._rate_sample: JobMetrics | None = None
         # By (attempt, generation), then by origin: the records of the epochs that every worker has reported.
         self._processed_counts: dict[tuple[int, int], Counter[str]] = {}
@@ -62,16 +58,9 @@ class JobMeasurements:
     def add_loads(self, reports: dict[str, KeyGroupLoad], key_group_count: int) -> None:
         """Add EpochDone.loads, merged over all workers."""
         for group, report in reports.items():
-            previous = self._key_groups.get(group)
-            loads = previous.loads * _LOAD_DECAY if previous else np.zeros(key_group_count, np.float32)
-            key_groups = np.frombuffer(report.key_groups, "<u2")
-            loads[key_groups] += (record_counts := np.frombuffer(report.record_counts, "<f4"))
-            decayed_variance = self._noise_variances.get(group, 0.0) * _LOAD_DECAY**2
-            self._noise_variances[group] = decayed_variance + float(record_counts.sum()) / key_group_count
-            sizes = np.zeros(key_group_count, np.int64)
-            sizes[key_groups] = np.frombuffer(report.state_bytes, "<i8")
-            self._key_groups[group] = KeyGroupStats(loads, sizes)
-            self.state_bytes = {**self.state_bytes, group: int(sizes.sum())}
+            estimate = self._key_groups[group] = self._key_groups.get(group) or KeyGroupLoadEstimate(key_group_count)
+            estimate.add_report(report)
+            self.state_bytes = {**self.state_bytes, group: int(estimate.state_bytes.sum())}
 
     def get_key_group_stats(self, graph: JobGraph, partitions: PartitionNames) -> dict[str, KeyGroupStats]:
         """A forward group that has not been reported is assumed to be uniform."""
@@ -83,13 +72,9 @@ class JobMeasurements:
                 for index in range(len(partitions.get(operator, ()))):
                     loads[get_partition_key_group(index, count)] += _IDLE_PARTITION_LOAD
             sizes: NDArray[Any] = np.full(count, self.state_bytes.get(name, 0) // count)
-            if name in self._key_groups:
-                counts, sizes = self._key_groups[name].loads, self._key_groups[name].state_bytes
-                loads = (
-                    loads + counts
-                    if loads.any()
-                    else _remove_sampling_noise(counts, sizes, self._noise_variances[name])
-                )
+            if estimate := self._key_groups.get(name):
+                loads = loads + estimate.get_recent_counts() if loads.any() else estimate.estimate_loads()
+                sizes = estimate.state_bytes
             result[name] = KeyGroupStats(loads, sizes)
         return result
 
@@ -134,17 +119,3 @@ class JobMeasurements:
 
     def record_store_prefetch(self, size_bytes: int, duration_s: float) -> None:
         self.store_bytes_per_s = size_bytes / duration_s if duration_s else None
-
-
-def _remove_sampling_noise(record_counts: NDArray[Any], sizes: NDArray[Any], noise_variance: float) -> NDArray[Any]:
-    """Shrink record_counts towards their regression on sizes, as far as chance explains the difference.
-
-    Raw counts of few records leave subtasks unequal. So does their mean, since moves select key groups by size.
-    """
-    if not (mean := float(record_counts.mean())):
-        return record_counts
-    deviations = sizes / (sizes.mean() or 1) - bool(sizes.any())
-    slope = np.clip(record_counts @ deviations / (deviations @ deviations or 1), 0, mean)
-    residuals = record_counts - mean - slope * deviations
-    noise_share = noise_variance / max(float(residuals.var()), noise_variance, 1e-30)
-    return record_counts if noise_share < _MIN_NOISE_SHARE else np.maximum(record_counts - noise_share * residuals, 0)
