@@ -6,6 +6,7 @@ from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Decision
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.samples import subtract_counters
 from streamscale.autoscaler.trend import OUTLIER_DEVIATIONS
 
 RATE_TOLERANCE = 0.2  # the relative change of the arrivals that can wait
@@ -25,17 +26,16 @@ def can_skip_sample(
         return False
     load = 0.0
     for name, sample in metrics.operators.items():
-        earlier = previous.operators[name]
-        duration_s = sample.elapsed_s - earlier.elapsed_s
         if sample.subtask_count != 1 or sample.due_count or sample.age_s > config.environment.max_metrics_age_s:
             return False
-        if duration_s <= 0 or estimate.operators[name].measured_s < config.timing.smoothing_s:
+        interval = subtract_counters(sample, previous.operators[name])
+        if interval.duration_s <= 0 or estimate.operators[name].measured_s < config.timing.smoothing_s:
             return False
-        load += (sample.busy_s - earlier.busy_s) / duration_s
+        load += interval.busy_s / interval.duration_s
         if source := estimate.sources.get(name):
-            expected_count = source.trend.rate * duration_s
+            expected_count = source.trend.rate * interval.duration_s
             tolerance = RATE_TOLERANCE * expected_count + OUTLIER_DEVIATIONS * math.sqrt(expected_count)
-            error = sample.records_arrived - earlier.records_arrived - expected_count
+            error = interval.records_arrived - expected_count
             if abs(error) > tolerance or sample.backlog > config.slack_s * source.trend.rate:
                 return False
     return load < decision.headroom.target_utilization / 2

@@ -70,26 +70,24 @@ def observe_sample(
             deferral = ("stale_metrics", f"the metrics of {name} are over {max_age_s:g} s old")
         else:
             latest[name], baseline = sample, baselines.setdefault(name, sample)
-            duration_s = (sample.elapsed_s - baseline.elapsed_s) / subtask_count
-            if duration_s < 0 or sample.records_in < baseline.records_in:
+            if baseline is _ZERO_COUNTERS:  # what was due before a rescale has not become due since
+                baseline = OperatorMetrics(due_count=previous.latest[name].due_count)
+            interval = subtract_counters(sample, baseline, metrics.load_factors.get(group, 1.0))
+            if interval.duration_s < 0 or interval.records_in < 0:
                 baselines[name] = sample
-            elif duration_s >= MIN_INTERVAL_S:
-                baselines[name] = sample
-                intervals[name] = _subtract_counters(
-                    sample, baseline, previous.latest[name], duration_s, metrics.load_factors.get(group, 1.0)
-                )
+            elif interval.duration_s >= MIN_INTERVAL_S:
+                baselines[name], intervals[name] = sample, interval
     is_new = execution != previous.execution
     return Observation(
         latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral, metrics.freshness_s
     )
 
 
-def _subtract_counters(
-    sample: OperatorMetrics, baseline: OperatorMetrics, previous: OperatorMetrics, duration_s: float, load_factor: float
-) -> Interval:
-    starts_generation, fired_count = baseline is _ZERO_COUNTERS, sample.fired_count - baseline.fired_count
+def subtract_counters(sample: OperatorMetrics, baseline: OperatorMetrics, load_factor: float = 1.0) -> Interval:
+    """baseline covers the same subtasks as sample, or none if it stands for the start of the generation."""
+    fired_count = sample.fired_count - baseline.fired_count
     return Interval(
-        duration_s,
+        (sample.elapsed_s - baseline.elapsed_s) / sample.subtask_count,
         max(sample.busy_s - baseline.busy_s, 0.0) * load_factor,
         sample.records_in - baseline.records_in,
         sample.records_out - baseline.records_out,
@@ -97,6 +95,6 @@ def _subtract_counters(
         sample.backpressured_s - baseline.backpressured_s,
         fired_count,
         (sample.firing_busy_s - baseline.firing_busy_s) * load_factor,
-        max(fired_count + sample.due_count - (previous if starts_generation else baseline).due_count, 0),
-        starts_generation,
+        max(fired_count + sample.due_count - baseline.due_count, 0),
+        not baseline.subtask_count,
     )

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import PolicyName
+from streamscale.autoscaler.utilization import BUDGET_FRACTION
 from streamscale.errors import InvalidInputError
 from streamscale.flink.diagnostics import ADVICE_ONLY
 from streamscale.flink.options import FlinkOptions
@@ -21,7 +22,6 @@ from streamscale.flink_report.traffic import FileTraffic, PrometheusTraffic, for
 from streamscale.scenario.reader import read_scenario
 from streamscale.web.pages import render_page
 
-MIN_WITHIN_TARGET = 0.999
 _SHORT_HISTORY = "Its traffic history is too short."
 
 
@@ -81,9 +81,9 @@ def _replay_file(path: Path, policy: PolicyName) -> JobPrediction:
 
 
 def _exclude_late_job(job: JobPrediction) -> JobPrediction:
-    if job.within_target >= MIN_WITHIN_TARGET:
+    if job.within_target >= 1 - BUDGET_FRACTION:
         return job
-    reason = f"It would meet its freshness target {job.within_target:.2%} of the time, not {MIN_WITHIN_TARGET:.1%}."
+    reason = f"It would meet its freshness target {job.within_target:.2%} of the time, not {1 - BUDGET_FRACTION:.1%}."
     return replace(job, exclusion_reasons=[*job.exclusion_reasons, reason])
 
 

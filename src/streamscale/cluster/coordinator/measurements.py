@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
+from streamscale.autoscaler.samples import subtract_counters
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.key_group_loads import KeyGroupLoadEstimate
 from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, PartitionNames, StartEpoch
@@ -107,7 +108,8 @@ class JobMeasurements:
                 busy_fractions.pop(group, None)
                 continue
             if group in busy_fractions:
-                busy_fractions[group] += (new.busy_s - old.busy_s) / (new.elapsed_s - old.elapsed_s)
+                interval = subtract_counters(new, old)
+                busy_fractions[group] += interval.busy_s / (interval.duration_s * new.subtask_count)
         self.busy_slots |= {group: fraction * parallelism[group] for group, fraction in busy_fractions.items()}
         return {
             group: SubtaskLoad(busy_fraction, self.state_bytes.get(group, 0) // parallelism[group])

@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing
 
 from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.autoscaler.samples import subtract_counters
 from streamscale.cluster.controller.election import LEADER_KEY, LeaderRecord
 from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.metadata.base import MetadataStore
@@ -111,5 +112,6 @@ class ClusterObserver:
         is_comparable = previous.subtask_count == metrics.subtask_count and metrics.elapsed_s > previous.elapsed_s
         if is_comparable and table.warmup_s < self._get_time_s() <= table.duration_s:
             parallelism = len(summary.placement[self._jobs[summary.name].graph.group_names[operator]])
-            self._covered_s[key] += (metrics.elapsed_s - previous.elapsed_s) / metrics.subtask_count
-            self._busy_s[key] += (metrics.busy_s - previous.busy_s) * parallelism / metrics.subtask_count
+            interval = subtract_counters(metrics, previous)
+            self._covered_s[key] += interval.duration_s
+            self._busy_s[key] += interval.busy_s * parallelism / metrics.subtask_count
