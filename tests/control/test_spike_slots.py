@@ -6,9 +6,11 @@ import pytest
 from streamscale.autoscaler.decision import Decision, GroupDecision, Headroom, Spike
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.spares import SpareSizer
+from streamscale.control.cycle import Cycle
 from streamscale.control.spares import SparePool
 from streamscale.control.views import ClusterSettings
 from streamscale.scheduler.demand import NodeCapacity
+from streamscale.scheduler.ledger import Ledger
 
 
 class Fleet:
@@ -31,7 +33,7 @@ class Fleet:
             self.pool.record_decision(name, decision)
         for _ in range(duration_s // 30):
             self.time_s += 30
-            self.pool.update_target(jobs, self.settings, self.time_s)
+            self.pool.update_target(Cycle(self.settings, Ledger(), jobs, {}, self.time_s, 0), needs_spare_node=False)
         self.pool.sizer = msgspec.msgpack.decode(msgspec.msgpack.encode(self.pool.sizer), type=SpareSizer)
         return self.pool.target_slots
 

@@ -73,9 +73,9 @@ class SpareSizer(msgspec.Struct, frozen=True):
         ]
         return max(candidates, key=lambda holds: sum([hold.slots for hold in holds]), default=[])
 
-    def count_failover_slots(self, slots_per_node: int, node_startup_s: float) -> int:
+    def count_failover_slots(self, slots_per_node: int, node_startup_s: float, used_slots: float = 0.0) -> int:
         """Return the slots of as many nodes as the budgets of lost nodes pay for until the next such loss."""
-        mean_slots = self.mean_slots.value
+        mean_slots = max(self.mean_slots.value, used_slots)  # the mean takes a day to follow a new job
         losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * DAY_S)
         budget_slot_s = mean_slots * compute_budget_s(max(node_startup_s, MIN_LOSS_LATENESS_S), MAX_RECURRENCE_COUNT)
         node_count = 0

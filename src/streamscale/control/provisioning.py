@@ -39,7 +39,8 @@ class Provisioner:
         self.spare_status = SpareStatus()
         self._request_limiter = RequestLimiter()
         self._retained_until_s: dict[str, float] = {}  # by node ID
-        self._waiting_jobs: dict[str, list[str]] = {}  # by node ID: the urgent jobs when the node was last needed
+        self._waiting_jobs: dict[str, list[str]] = {}  # by node ID: the jobs that waited when it was last needed
+        self._requesting_jobs: list[str] = []  # those that waited in the last cycle that requested nodes
         self._known_node_ids: set[str] = set()
         self._urgent_jobs: set[str] = set()
 
@@ -64,12 +65,15 @@ class Provisioner:
             spare_slots[node.is_ready] += node.spare_slots if node.footprints or not node.is_hypothetical else 0
         has_spare_node = needs_spare_node(cycle, pool.demand_slots)
         request_count = cycle.estimate_deferred_node_count()
+        pending_jobs = list(cycle.pending)
         needed_node_ids, new_node_count = cycle.release_pending_moves()
         names = [*self._urgent_jobs, *self._request_limiter.list_growing_jobs()]
         growing_jobs = {name: cycle.jobs[name] for name in names if name in cycle.jobs}
         postponed_count = self._request_limiter.count_postponed_nodes(growing_jobs, settings, now_s)
-        self._retain_needed_nodes(cycle, needed_node_ids)
-        pool.update_target(cycle.jobs, settings, now_s, has_spare_node)
+        self._retain_needed_nodes(cycle, needed_node_ids, pending_jobs)
+        if new_node_count:
+            self._requesting_jobs = pending_jobs
+        pool.update_target(cycle, has_spare_node)
 
         request_count += max(new_node_count - postponed_count, 0)
         while len(nodes) + request_count < settings.min_nodes or (
@@ -97,8 +101,8 @@ class Provisioner:
             pool.target_slots, spare_slots[True], spare_slots[False], pool.reason, pool.holds
         )
 
-    def _retain_needed_nodes(self, cycle: Cycle, needed_node_ids: Collection[str]) -> None:
-        """A job asks for no nodes while it applies the first part of a scale-up, but it will need them afterwards."""
+    def _retain_needed_nodes(self, cycle: Cycle, needed_node_ids: Collection[str], pending_jobs: list[str]) -> None:
+        """A job asks for no nodes during a move on the ready ones, but it will need them afterwards."""
         jobs, now_s = cycle.jobs, cycle.now_s
         self._waiting_jobs = {
             node_id: rescaling_names
@@ -110,9 +114,8 @@ class Provisioner:
             key for key in cycle.ledger.nodes.keys() - self._known_node_ids if key in self._retained_until_s
         }
         self._known_node_ids = set(cycle.ledger.nodes)
-        self._waiting_jobs |= dict.fromkeys(
-            {*needed_node_ids, *new_node_ids}, self._request_limiter.list_growing_jobs()
-        )
+        self._waiting_jobs |= dict.fromkeys(new_node_ids, self._requesting_jobs)
+        self._waiting_jobs |= dict.fromkeys(needed_node_ids, pending_jobs)
         for node_id in self._waiting_jobs:
             self.retain_node(node_id, now_s)
         self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}

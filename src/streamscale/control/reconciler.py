@@ -9,7 +9,6 @@ from streamscale.graph.assignment import get_node_ids, has_repeated_slot
 from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, list_candidates
 from streamscale.scheduler.demand import compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.placement import NodeFilter
-from streamscale.scheduler.shares import LOAD_TOLERANCE
 from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_steps
 
 # A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
@@ -100,7 +99,8 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
         return math.inf
     duration_s = objective.estimate_move_s(current, steps[0])
     # A smaller relief of an overload is within the noise of the loads.
-    price = price_second(best._replace(peak_load=best.peak_load + LOAD_TOLERANCE * (best.peak_load > 1)))
+    peak_load = max(best.peak_load, objective.min_peak_load)
+    price = price_second(best._replace(peak_load=peak_load + _get_noise_margin(move) * (peak_load > 1)))
     return horizon_s * (current_price - price) - objective.price_move(duration_s)
 
 

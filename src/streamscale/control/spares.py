@@ -1,11 +1,9 @@
 """Chooses how many spare slots the cluster holds."""
 
-from collections.abc import Mapping
-
 from streamscale.autoscaler.decision import Decision, Hold, Spike
 from streamscale.autoscaler.spares import SpareSizer, uses_spare_slots
-from streamscale.control.job import ManagedJob
-from streamscale.control.views import ClusterSettings
+from streamscale.control.cycle import Cycle
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 
 
 class SparePool:
@@ -29,10 +27,9 @@ class SparePool:
         self._spikes.pop(name, None)
         self.sizer = self.sizer.remove_job(name)
 
-    def update_target(
-        self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float, needs_spare_node: bool = False
-    ) -> None:
+    def update_target(self, cycle: Cycle, needs_spare_node: bool) -> None:
         """Call it in every planning cycle."""
+        jobs, settings, now_s = cycle.jobs, cycle.settings, cycle.now_s
         demand_slots, spikes = sum(self.demand_slots.values()), dict(self._spikes)
         startup_s, timing = settings.node_startup_s, settings.policy_timing
         self.sizer = self.sizer.add_demand(now_s, demand_slots, spikes, startup_s, timing)
@@ -43,8 +40,11 @@ class SparePool:
                 groups = job.decision.groups if job.decision and job.decision.is_measured else job.demand
                 reserved_slots[name] = sum([group.reserved_slots for group in groups.values()])
         self.holds = self.sizer.list_holds(now_s, reserved_slots)
-        failover_slots = self.sizer.count_failover_slots(settings.node_capacity.slot_count, startup_s)
-        failover_slots = max(failover_slots, settings.node_capacity.slot_count * needs_spare_node)
+        node_slots = settings.node_capacity.slot_count
+        # A node that starts within a rescale's fixed duration is as good as a spare one.
+        used_slots = cycle.used_slot_count if startup_s > RESCALE_OVERHEAD_S else 0
+        failover_slots = self.sizer.count_failover_slots(node_slots, startup_s, used_slots)
+        failover_slots = max(failover_slots, node_slots * needs_spare_node)
         # A spike and the loss of a node rarely coincide, so they share the slots.
         targets = (
             (0.0, "No risk is worth the cost of spare slots."),
