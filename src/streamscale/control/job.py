@@ -207,8 +207,8 @@ class ManagedJob:
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
         self._update_limits()
-        if self.view.settings.paused or not self.is_measured:
-            self._held_until_s, self._held_demand = now_s + cluster.timing.reservation_hold_s, self.demand
+        if self.view.settings.paused or not self.is_measured:  # like the policy, await input that has not begun
+            self._held_until_s, self._held_demand = now_s + cluster.policy_timing.reversal_window_s, self.demand
         if not decision.is_measured or is_rescaling:
             return False
         demand, is_changed, self._measured_slots = {}, not self.is_measured, {}

@@ -252,7 +252,7 @@ class ControlLoop:
         self._overloads.relieve_nodes(cycle)
         self._slow_nodes.replace_nodes(cycle, self.node_speeds.speeds)
         resize_jobs(is_catching_up=True)
-        end_s = cycle.now_s + self.settings.timing.shortage_hold_s
+        end_s = cycle.now_s + self.settings.policy_timing.reversal_window_s
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)
         return refusals
 

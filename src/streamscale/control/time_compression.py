@@ -6,7 +6,6 @@ from msgspec.structs import asdict, astuple, replace
 
 from streamscale.autoscaler.settings import FlinkRulesSettings
 from streamscale.autoscaler.timing import Timing
-from streamscale.control.timing import ControlTiming
 
 # Metrics arrive once a second and a rescale takes seconds, however fast the traffic is played.
 MIN_TIMING = Timing(
@@ -21,7 +20,6 @@ MIN_TIMING = Timing(
     evidence_s=20,
     day_s=0,
 )
-_MIN_CONTROL_TIMING = ControlTiming(shortage_hold_s=15, reservation_hold_s=15)
 
 
 def compress_duration(curve_s: float, minimum_s: float, time_scale: float) -> float:
@@ -33,12 +31,6 @@ def compress_duration(curve_s: float, minimum_s: float, time_scale: float) -> fl
 def build_timing(time_scale: float) -> Timing:
     durations_s = zip(astuple(Timing()), astuple(MIN_TIMING), strict=True)
     return Timing(*(compress_duration(curve_s, minimum_s, time_scale) for curve_s, minimum_s in durations_s))
-
-
-@cache
-def build_control_timing(time_scale: float) -> ControlTiming:
-    durations_s = zip(astuple(ControlTiming()), astuple(_MIN_CONTROL_TIMING), strict=True)
-    return ControlTiming(*(compress_duration(curve_s, minimum_s, time_scale) for curve_s, minimum_s in durations_s))
 
 
 def compress_flink_rules(rules: FlinkRulesSettings, time_scale: float) -> FlinkRulesSettings:

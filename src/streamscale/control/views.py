@@ -5,7 +5,6 @@ import msgspec
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.timing import Timing
-from streamscale.control.timing import ControlTiming
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
@@ -17,7 +16,6 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     min_nodes: int = 0
     node_startup_s: float = 0.0
     min_billing_s: float = 0.0
-    timing: ControlTiming = ControlTiming()
     policy_timing: Timing = Timing()
     # True while nodes that have no NodeView, and cannot be released yet, keep the cluster at max_nodes.
     is_growth_blocked: bool = False

@@ -18,7 +18,7 @@ from streamscale.cluster.metadata.base import Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
 from streamscale.cluster.records import NODE_PREFIX, NodeRecord, build_node_capacity, decode_record
-from streamscale.control.time_compression import build_control_timing, build_timing
+from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings, NodeView
 from streamscale.errors import NotFoundError
 from streamscale.scheduler.demand import NodeCapacity
@@ -99,7 +99,6 @@ class NodeManager:
             config.min_nodes,
             config.node_startup_s,
             config.min_billing_s,
-            build_control_timing(config.time_scale),
             build_timing(config.time_scale),
             self._is_growth_blocked,
             config.min_spare_slots,

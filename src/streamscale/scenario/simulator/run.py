@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, PolicyName
-from streamscale.control.time_compression import build_control_timing, build_timing
+from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.scenario.measurements import CAPACITY_INTERVAL_S, RunMeasurements
 from streamscale.scenario.model import Scenario
@@ -61,7 +61,6 @@ class Simulation:
             table.cluster.max_nodes,
             node_startup_s=table.cluster.node_startup_s / table.time_scale,
             min_billing_s=table.cluster.min_billing_s / table.time_scale,
-            timing=build_control_timing(table.time_scale),
             policy_timing=build_timing(table.time_scale),
         )
         restarts = self._rescale_mode == "restart"
