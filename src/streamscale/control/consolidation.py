@@ -18,17 +18,29 @@ class SurplusObserver:
     def __init__(self) -> None:
         self._horizons = Horizons()
         self._retry_at_s = WeakKeyDictionary[ManagedJob, float]()
+        self._node_count = 0  # in use after the last release, while the surplus lasts
 
     def release_nodes(self, cycle: Cycle, releasable_node_ids: set[str], planned_growth_slots: float) -> None:
         """planned_growth_slots is what all jobs are forecast to need beyond their reservations."""
         nodes = [node for node in cycle.ledger.nodes.values() if node.total.final_worker_count and node.is_ready]
         free_slots = sum([node.capacity.slot_count - node.total.final_slots for node in nodes]) - planned_growth_slots
         surplus_count = len(nodes) - max(1, cycle.settings.min_nodes)
-        if surplus_count > 0 and free_slots >= min([node.capacity.slot_count for node in nodes]):
-            horizon_s = min(self._horizons.observe_condition("cluster", 1.0, cycle.now_s), LIFETIME_RANGE_S[1])
+        is_shared = len(cycle.jobs) > len(nodes)
+        if surplus_count > 0 and free_slots >= (node_slots := min([node.capacity.slot_count for node in nodes])):
+            # Of n surplus nodes, the first that is released is missed last: it is expected to stay n times as long.
+            # A job on nodes of its own leaves them all in one move, whose gain counts each.
+            severity = free_slots / node_slots if is_shared else 1.0
+            horizon_s = severity * self._horizons.observe_condition("cluster", severity, cycle.now_s)
             nodes = [node for node in nodes if node.node_id in releasable_node_ids]
-            if horizon_s and not self._empty_nodes(cycle, nodes, surplus_count, free_slots, horizon_s):
-                self._horizons.back_off("cluster")
+            if horizon_s := min(horizon_s, LIFETIME_RANGE_S[1]):
+                if self._empty_nodes(cycle, nodes, surplus_count, free_slots, horizon_s):
+                    self._node_count = sum(node.is_in_use for node in cycle.ledger.nodes.values())
+                else:
+                    self._horizons.back_off("cluster")
+        elif is_shared and len(nodes) <= self._node_count and free_slots > 0:
+            self._horizons.observe_condition("cluster", 1.0, cycle.now_s)  # it lasts until a released node is missed
+        else:
+            self._node_count = 0
         self._horizons.remove_ended_conditions(cycle.now_s)
 
     def _empty_nodes(
@@ -45,7 +57,7 @@ class SurplusObserver:
             if not all(self._can_move(cycle, cycle.jobs[name]) for name in names):
                 continue
             jobs = [cycle.jobs[name] for name in sorted(names, key=lambda name: -node.footprints[name].final_slots)]
-            jobs_horizon_s = min(horizon_s, *[cycle.now_s - job.moved_at_s for job in jobs])
+            jobs_horizon_s = sum([min(horizon_s, cycle.now_s - job.moved_at_s) for job in jobs]) / len(jobs)
             min_cost = cycle.node_request_cost + sum([price_rescale(get_total_slots(job.demand)) for job in jobs])
             if jobs_horizon_s * (free_slots if len(jobs) == 1 else node.capacity.slot_count) <= min_cost:
                 continue
