@@ -15,8 +15,6 @@ from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import FIXED_LOAD_FRACTION, WeightedPlacement
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
-# A worker that is less busy than this says more about its fixed cost than about its node.
-MIN_OBSERVED_LOAD = 0.15
 # A quota stops a node at fixed times, which a worker with idle time can miss. One that is this busy cannot.
 SATURATED_LOAD = 0.9
 # A worker waits for a core while I/O threads, the agent and the kernel's network code run. Those waits are part of
@@ -67,10 +65,11 @@ def get_median_near_one(values: Sequence[float]) -> float:
 
 
 def _compute_ratios(samples: Mapping[tuple[str, int | str], list[_Comparison]]) -> defaultdict[str, list[float]]:
-    """Return expected over actual time by node ID, for the samples that are busy enough."""
+    """Return expected over actual time by node ID, for the samples whose records outweigh their fixed load."""
     ratios = defaultdict(list)
     for (node_id, _), parts in samples.items():
-        if sum([part.interval.work_s for part in parts]) >= MIN_OBSERVED_LOAD * parts[0].interval.elapsed_s:
+        max_fixed_s = FIXED_LOAD_FRACTION * parts[0].interval.elapsed_s
+        if sum([part.interval.work_s for part in parts]) >= 2 * max_fixed_s:
             ratios[node_id].append(_get_ratio(parts))
     return ratios
 
