@@ -49,6 +49,23 @@ def test_deltas_are_merged_early_if_no_more_fit_in_the_budget(delta_bytes, expec
     assert next(counts, None) == expected_count
 
 
+@pytest.mark.parametrize("phase", [0.0, 0.99])
+@pytest.mark.parametrize(
+    ("live_bytes", "delta_bytes", "max_segment_count", "max_upload_ratio"),
+    [(800e6, 650e3, 90, 1), (200e6, 1e6, 30, 1), (4e9, 3e6, 150, 1), (100e6, 5e6, 20, 0)],
+)
+def test_large_deltas_are_merged_once(live_bytes, delta_bytes, max_segment_count, max_upload_ratio, phase):
+    deltas, merged_bytes = [], 0
+    for epoch in range(2, 2 + int(live_bytes / delta_bytes)):
+        deltas.insert(0, (epoch, delta_bytes))
+        if since_epoch := compaction._find_large_merge_epoch(deltas, live_bytes, phase):
+            size_bytes = sum(size for each, size in deltas if each >= since_epoch)
+            deltas = [(since_epoch, size_bytes), *(delta for delta in deltas if delta[0] < since_epoch)]
+            merged_bytes += size_bytes
+        assert len(deltas) <= max_segment_count
+    assert merged_bytes <= max_upload_ratio * live_bytes
+
+
 def test_former_owners_segments_are_superseded_while_a_rescale_is_in_flight(operator, monkeypatch):
     for name in ("MAX_BYTES_RATIO", "MAX_ROWS_RATIO"):
         monkeypatch.setattr(compaction, name, 100)

@@ -1,8 +1,8 @@
 """Decides which key groups each checkpoint rewrites, so that their segment chains stay short. No I/O.
 
 Compaction never reads segments. It exports from the table everything that changed after an earlier epoch,
-which supersedes the segments written since then. A merge covers only recent small deltas. A rewrite covers a key
-group's whole chain, and is paced by the store's own delta rate. See journal/store-bandwidth.md.
+which supersedes the segments written since then. A merge covers only recent deltas. A rewrite covers a key
+group's whole chain, and is paced by the store's own delta rate. See journal/store-bandwidth.md and segment-chain.md.
 """
 
 from collections import deque
@@ -34,6 +34,9 @@ SLACK_ROW_COUNT = 1024
 # A merge covers this many deltas on average over the workers, or fewer if no more fit in MIN_BUDGET_BYTES.
 MERGE_COUNT = 10
 _MIN_FULL_MERGE_COUNT = 8
+# Limits of a merge beyond MIN_BUDGET_BYTES. Above this fraction of the live state, new bases keep the chain short.
+_MAX_MERGE_FRACTION = 0.125
+_MAX_MERGE_BYTES = 64 << 20
 
 # A segment since epoch 1 supersedes every segment except the base, whose since_epoch is 0.
 _SINCE_BASE = 1
@@ -160,6 +163,8 @@ class CompactionPlanner:
         elif missing_bytes < MERGE_COUNT * rate_bytes and not cost.live_sizes[~rewrite.compaction.key_groups].any():
             return None  # the rewrite would soon supersede a merged delta
         since_epoch = _find_merge_epoch(cost.deltas, delta_bytes, MERGE_COUNT * (0.5 + self._phase))
+        if since_epoch is None:
+            since_epoch = _find_large_merge_epoch(cost.deltas, int(cost.live_sizes.sum()), self._phase)
         return None if since_epoch is None else Compaction(since_epoch, cost.live_sizes > 0)
 
     def _get_max_row_count(self) -> float:
@@ -264,5 +269,24 @@ def _find_merge_epoch(deltas: Sequence[tuple[int, float]], delta_bytes: float, m
             break
         is_full = segment_count >= _MIN_FULL_MERGE_COUNT and total_bytes + largest_bytes > MIN_BUDGET_BYTES
         if (segment_count >= min_count or is_full) and 4 * largest_bytes <= total_bytes:
+            merge_epoch = since_epoch
+    return merge_epoch
+
+
+def _find_large_merge_epoch(deltas: Sequence[tuple[int, float]], live_bytes: int, phase: float) -> int | None:
+    """Like _find_merge_epoch, for deltas that are too large for it but small relative to live_bytes.
+
+    New bases are due after n deltas that total live_bytes. Merging k at a time uploads each once more, and leaves
+    k + n / k segments, which is least if k * k is about n.
+    """
+    max_bytes = min(_MAX_MERGE_FRACTION * live_bytes, _MAX_MERGE_BYTES)
+    merge_epoch = None
+    total_bytes = largest_bytes = 0.0
+    for segment_count, (since_epoch, size_bytes) in enumerate(deltas, start=1):
+        total_bytes, largest_bytes = total_bytes + size_bytes, max(largest_bytes, size_bytes)
+        if total_bytes > max_bytes:
+            break
+        min_bytes = (1 + phase) / 4 * min(live_bytes / segment_count, max_bytes)
+        if total_bytes >= max(min_bytes, MIN_BUDGET_BYTES, MERGE_COUNT * largest_bytes):
             merge_epoch = since_epoch
     return merge_epoch

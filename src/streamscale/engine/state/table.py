@@ -29,8 +29,10 @@ class RowTable:
         self.key_group_row_counts = np.zeros(layout.key_group_count, np.int64)
         self.live_row_count = 0
         self._records = RecordArray(layout.dtype, BLOCK_ROW_COUNT, directory / "rows")
-        # Each row's key group plus 1, or 0 if it is free. A selection scans these instead of the rows.
+        # A selection scans these instead of the rows: each row's key group plus 1, or 0 if it is free, and an epoch
+        # of the checkpoint interval in which it last changed.
         self._row_labels = SpillingArray(np.uint16, BLOCK_ROW_COUNT, directory / "key-groups")
+        self._row_epochs = SpillingArray(np.uint32, BLOCK_ROW_COUNT, directory / "epochs")
         self.index = HashIndex(self._records, directory)
         self.value_logs = {
             name: ValueLog(self._records, name, directory / f"values-{index}", background, quota)
@@ -110,6 +112,7 @@ class RowTable:
         for name, value_log in self.value_logs.items():
             value_log.update_references(rows, previous[name], records[name])
         self._records.put(rows, records)
+        self._row_epochs.put(rows, records["epoch"])
         if self._due_index:
             self._due_index.record_change(rows, previous, records)
 
@@ -135,20 +138,25 @@ class RowTable:
         if self._due_index and previous is not None:
             self._due_index.record_change(rows, previous, self.get_records(rows))
 
+    def record_change_epoch(self, rows: Rows, epoch: int) -> None:
+        """Call it for rows whose epoch field is set for the first time after a checkpoint."""
+        self._row_epochs.put(rows, np.full(len(rows), epoch, np.uint32))
+
     def select_rows(self, key_groups: KeyGroupMask, after_epoch: int = 0) -> Rows:
-        """Return the live rows and tombstones of key_groups that changed after after_epoch."""
+        """Return the live rows and tombstones of key_groups that changed after the checkpoint at after_epoch."""
         (selected_labels,) = np.append(False, key_groups & (self.key_group_row_counts > 0)).nonzero()
         if not len(selected_labels):
             return selected_labels
         first_label, last_label = int(selected_labels[0]), int(selected_labels[-1])
         is_selected, parts = key_groups[first_label - 1 : last_label], []
-        for start, labels in self._row_labels.scan_chunks(self._end_row):
+        chunks = (array.scan_chunks(self._end_row) for array in (self._row_labels, self._row_epochs))
+        for (start, labels), (_, epochs) in zip(*chunks, strict=True):
             # A lower label wraps around. The comparison is several times faster than a lookup for each row.
             distances = labels - first_label
-            (indexes,) = (distances < len(is_selected)).nonzero()
+            is_in_range = distances < len(is_selected)
+            (indexes,) = (is_in_range & (epochs > after_epoch) if after_epoch else is_in_range).nonzero()
             parts.append(start + indexes.compress(is_selected.take(distances.take(indexes))))
-        rows: Rows = np.concatenate(parts)
-        return rows.compress(self.read_field("epoch", rows) > after_epoch) if after_epoch else rows
+        return np.concatenate(parts)
 
     def create_value_readers(self) -> dict[str, ValueReader]:
         """Return, by value field, a function with which any thread can read the current values at any later time."""
@@ -178,5 +186,5 @@ class RowTable:
 
     def _grow_records(self, row_count: int) -> None:
         block_count = int(1.125 * row_count) // BLOCK_ROW_COUNT + 1
-        self._records.grow(block_count * BLOCK_ROW_COUNT)
-        self._row_labels.grow(block_count * BLOCK_ROW_COUNT)
+        for array in (self._records, self._row_labels, self._row_epochs):
+            array.grow(block_count * BLOCK_ROW_COUNT)

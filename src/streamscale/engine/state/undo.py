@@ -51,7 +51,9 @@ class UndoLog:
             records = self._table.get_records(rows)
             if unsaved_count < len(rows):
                 records = records.compress(is_unsaved)
-            self._changes.append(_Change(rows.compress(is_unsaved), records["key_group"].copy(), records))
+            unsaved_rows = rows.compress(is_unsaved)
+            self._changes.append(_Change(unsaved_rows, records["key_group"].copy(), records))
+            self._table.record_change_epoch(unsaved_rows, epoch)
             self._table.write_field("epoch", rows, epoch)
 
     def close_interval(self, epoch: int) -> ChangedRows:
