@@ -82,3 +82,5 @@ CPU time, but repeats differed by up to 2 times on both machines.
 
 The last row is a fixed 300,000 instructions per partition and epoch: the second poll, and NumPy calls on short arrays.
 One array for all series would remove much of it.
+
+The question for dedicated machines: do the confirmation of cuts and the time merges hold under the promise check's faults?

@@ -55,7 +55,6 @@ An overloaded machine can fail the following, so they are reported separately, w
 | Catching up | Before that, and after an isolated fault, lag grows by at most 10 s, and then falls by at least 0.25 s per second |
 | Gap in output | No job's output stops for over 10 s after the overlapping faults or an isolated one. For a fault of a node or coordinator, the limit is 6 s |
 | Reported freshness | `status` is never over 1 s below the lag that a client sees, allowing `read` 1.5 s to print. The time at which a checkpoint was submitted separates an understatement from a delay of the reader. Under steady load it calls no fresh job lagging |
-| Order at a new file | Replay equality for the first 2 s of an input file |
 | Aborts | A rescale is aborted only within 10 s of a fault or request |
 
 A job may wait for the following faults, so its gap counts from their end:

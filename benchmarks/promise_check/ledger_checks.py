@@ -13,8 +13,6 @@ from benchmarks.promise_check.recording import decode_records
 BALANCE_COUNT = 400
 FAILURE_INTERVAL = 53
 PRICE_LIFETIME_MS = 700
-# A new file can miss the merge of an epoch whose start is spread over this time by a slow worker.
-DISCOVERY_RACE_MS = 2000
 
 
 def compute_balance_records(events):
@@ -66,18 +64,14 @@ def check_join(recording):
     events, records = recording.events, decode_records(recording, "ledger/join-output")
     yield from check_exactly_once("join", [record["id"] for record in records], range(len(events)))
     yield from check_source_order("join", records, events)
-    expected, file_starts_ms = compute_join_records(events, recording.prices), recording.file_start_times_ms
+    expected = compute_join_records(events, recording.prices)
     count_errors = Counter()  # A wrong expiry_count stays in the key's state, and is reported once.
     for record in records:
         event, correct = events[record["id"]], expected[record["id"]]
         if record != correct | {"expiry_count": correct["expiry_count"] + count_errors[event.item]}:
             count_errors[event.item] = record["expiry_count"] - correct["expiry_count"]
             origin = f"partition {event.partition} at {event.ordered_time_ms / 1000:.3f}"
-            is_new_file = any(0 <= event.ordered_time_ms - time_ms < DISCOVERY_RACE_MS for time_ms in file_starts_ms)
-            yield (
-                "order at a new file" if is_new_file else "replay equality",
-                f"join: {record} from {origin}; expected {correct}",
-            )
+            yield ("replay equality", f"join: {record} from {origin}; expected {correct}")
 
 
 LEDGER_CHECKS = (check_balances, check_join)

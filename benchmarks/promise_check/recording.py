@@ -96,7 +96,6 @@ class Recording(msgspec.Struct):
     events: list[Event] = []  # indexed by ID
     appended_at_s: list[float] = []  # when each event's fsync returned
     prices: list[Price] = []  # in time order
-    file_start_times_ms: list[int] = []  # the ordered_time_ms of each input file's first record
     malformed_lines: list[str] = []
     faults: list[Fault] = []
     requests: list[Request] = []

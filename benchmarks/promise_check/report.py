@@ -19,7 +19,6 @@ TIMING_PROMISES = (
     "freshness understated",
     "freshness overstated",
     "reader delay",
-    "order at a new file",
     "aborted rescale",
 )
 

@@ -191,8 +191,6 @@ class Producer:
     def _append_records(self, file_name, records, suffix=""):
         with self._file_lock, (self._directory / file_name).open("ab") as file:
             self._ordered_time_ms = max(self._ordered_time_ms + 1, round(time.time() * 1000))
-            if not file.tell():
-                self._recording.file_start_times_ms.append(self._ordered_time_ms)
             for record in records:
                 record.ordered_time_ms = self._ordered_time_ms
             content = msgspec.json.Encoder().encode_lines(records) + suffix.encode()
