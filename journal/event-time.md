@@ -24,8 +24,10 @@ four workers (measured once, including the start).
 
 A live run with a rotation every 4 s failed 3 of 3 times. When the second poll found an old file finished, the reader dropped
 what it had proposed for that series. My first guess, a race in discovery, was wrong. After the fix it passed 4 of 4.
-That race does remain: a file that is created between one worker's listing and another's poll is read an epoch late. A
-second exchange would close it, but would make every epoch a hard barrier for the sources' forward groups. Not built.
+That race did exist: a file that was created between one worker's listing and another's poll was read an epoch late, and 169
+rows of a join were wrong. Readers now list again and exchange a confirmation, but only if the cut ends after what one of
+them had seen before its listing. A backlog, a single reader and Kafka skip it. Cutting at that earlier position instead
+would delay records by an epoch beside every sparse source; it was not built.
 
 ## Timers
 
@@ -83,4 +85,18 @@ CPU time, but repeats differed by up to 2 times on both machines.
 The last row is a fixed 300,000 instructions per partition and epoch: the second poll, and NumPy calls on short arrays.
 One array for all series would remove much of it.
 
-The question for dedicated machines: do the confirmation of cuts and the time merges hold under the promise check's faults?
+## Rollbacks
+
+Seed 1009 of the promise check lacked 1,367 window and timer entries, all of the last 3 s of events. Another coordinator
+had taken the job 0.7 s before the final events were read, and the job was cancelled 8.8 s after that. A restored series
+confirmed no jump for 10 s, so they were delayed and not lost.
+
+| What an attempt forgot | Effect | Now stored |
+| --- | --- | --- |
+| When a series' last records were read | A pause was a jump | Four samples of the last 242 records. A jump must also lead the clock by more than any of them |
+| When each partition last had input | Idle timeouts started again, so windows closed up to 30 s late | The epochs, with ages relative to the checkpoint. Downtime counts in no timeout |
+| When the source last had input | During an outage, a fast clock made the other partitions idle | The delay of the last record |
+
+The last was found by running the tests of idleness with a rollback every 7 s.
+
+The question for dedicated machines: do the confirmation of cuts and the [time merges](time-merge.md) hold under the promise check's faults?
