@@ -89,12 +89,36 @@ job could still lose a node.
 - **A node requested for a terminating node was released as it became ready**, because the levelled job waited out the delay for
   overloads. A job that was levelled while its nodes start no longer waits.
 
-## Nodes with one worker
+## One estimate with an uncertainty
 
 On one-core machines, a record's cost differed from 58 to 115 µs between machines and drifted by 20% within a minute
-(measured). Following those estimates migrated state every 12 s, and the job fell 110 s behind. Such a node's speed is therefore
-a mean of 45 to 180 samples, and counts only if it differs from normal by 20%. A machine near that threshold still causes
-repeated migrations: see `many-keys.md`.
+(measured). Following those estimates migrated state every 12 s, and the job fell 110 s behind. Release e44c420 therefore gave such nodes a second
+estimator, which ignored differences under 20%. A machine near that threshold caused ten migrations (`many-keys.md`).
+
+In the recorded runs, the median difference between two samples of a node grows only from 1.6% at 1 s to 2.8% at 100 s on two-core machines, and from 7% to 13% on
+the noisiest one-core ones. So noise belongs to a node, and averaging removes little of it. The old estimator had one noise level for the cluster, and
+set a speed from the last three samples, that is, from the excursion that had triggered it.
+
+`control/speed_estimate.py` keeps a level and a variance for each node. A CUSUM test finds steps beyond that node's variation, and other samples are averaged.
+The planned speed moves only when the level differs by more than its uncertainty. A saturated worker that lacks its core is judged by its
+time on the core alone: record counts of the same second overstated its speed.
+
+Replayed with `benchmarks/speed_replay.py`, e44c420 against 67bab26. The error is the RMS of the logarithm of 30 s means over the planned speed.
+The replay treats every node as transferring during a rescale, and cannot show the moves that a different estimate would cause.
+
+| Recording | Speed changes | Error | Half-speed node, whose workers got about 0.42 |
+| --- | --- | --- | --- |
+| `wide-steady`, 49 machines | 33 to 3 | 0.034 to 0.034 | 0.60 and then 0.50; now 0.51, one sample later |
+| Another one, not used for the design | 18 to 1 | 0.035 to 0.038 | 0.53, and a false 0.69. Now neither: the recorded job left the node after two slow samples |
+| `many-keys`, 20 machines, two runs | 0 to 2; 0 to 0 | 0.045 to 0.043; 0.046 to 0.044 | |
+| A per-record job on 16 noisy machines | 3 to 11 | 0.195 to 0.187 | |
+
+The last row is the price of following differences under 20%. Simulated reports of 34 scenarios were identical before and after the first version.
+
+| What failed | Change |
+| --- | --- |
+| Of two workers, the one nearer to the planned speed always counted. A node at 0.8 stayed at 0.85. | Workers that agree within the node's variation are averaged. |
+| A sample weighed as much as the gap before it. After a transfer, one slow sample doubled the variation and delayed the verdict. | All samples weigh the same. |
 
 ## CPU time
 
@@ -103,6 +127,6 @@ for a planning cycle, and 70 ms for a recovery's placement and assignment.
 
 ## Left open
 
-- The fixed cost is assumed to be 0.02 slots per subtask, not fitted.
+- The fixed cost is assumed to be 8% of an equal share's load, not fitted.
 
 `wide-runs.md` continues on real machines, where several of these simulated gains did not hold.

@@ -80,6 +80,34 @@ which the node manager could not request. Now the job starts on the ready nodes 
 
 A resubmitted job also waited up to 1 s for a summary that no longer said `cancelled`. It is now placed at once.
 
+## Why `small-jobs` saves less on real processes
+
+The simulator reached 95% of the ideal saving, and 32 cores 86%. The guess was that the real control loop packs worse. A log of each cycle on a copy
+with 100 jobs showed that it does not: the measured load is higher. The ideal counts only the operators' stated costs.
+
+| Slots at a utilization of 0.75 | Stated costs | Measured, 8 cores |
+| --- | --- | --- |
+| Peak | 10.85 | 12.15 |
+| Trough | 2.22 | 3.06 |
+
+That is about 5 ms per job and second, plus 5%, and so half a node of six: the whole gap of 7.6 points. A profile of the workers is flat
+(reads of state values, source cuts, key counts, clocks, and the synthetic job's own payloads); `tiny-jobs.md` has the earlier work on it.
+
+What the scheduler could gain was in falling traffic, where it released nodes late. Simulated, with an ideal of 46.9%:
+
+| Change, each against the first row | Saving | Migrations |
+| --- | --- | --- |
+| None | 44.4% | 525 |
+| A: the surplus lasts through a release, until a node is missed | 44.5% | 515 |
+| B: a node's horizon is the mean of its jobs' times since a move, not the least | 45.0% | 599 |
+| A and B | 46.3% | 651 |
+| **A, B, and a horizon in proportion to the surplus** (with a later policy, which gave 45.0% alone) | 46.4% | 676 |
+
+A applies only to shared nodes: it cost `deep-day` 3% and a longer rescale. With A and B, `fleet` went from 47.9% to 48.0%, for 12% more moves.
+
+Measured once each on an 8-core machine, always fresh and with right output: 100 jobs saved 35.6% before, and 36.6% with A and B (ideal 43.2%).
+With all three, 200 jobs saved 37.3% (ideal 45.2%) at a mean utilization of 73%, against a target of 75%. So little is left for placement.
+
 ## Node requests
 
 The first version booked nodes for a separate forecast size from the policy. It never fired, because the policy's
