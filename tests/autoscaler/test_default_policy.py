@@ -46,28 +46,31 @@ def test_fixed_cost_is_separated_from_the_cost_per_record():
     assert len(job.rescales) <= 2
 
 
-def test_mean_utilization_over_a_day_is_near_the_target():
+@pytest.mark.parametrize(("utilization", "mean", "max_rescale_count"), [(0.75, 0.75, 30), (None, 0.87, 60)])
+def test_mean_utilization_over_a_day_is_near_the_target(utilization, mean, max_rescale_count):
     job = FluidJob(
-        settings=JobSettings(target_utilization=0.75),
+        settings=JobSettings(target_utilization=utilization),
         environment=Environment(build_timing(240), node_startup_s=0.5),
         noise=0.03,
     )
     job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(240 * time_s)}
     job.parallelism = {"events": 27, "sessions": 94, "store": 27}
     utilizations = [job.run_for(1).decision.groups["sessions"].utilization for _ in range(365)][5:]
-    assert sum(utilizations) / len(utilizations) == pytest.approx(0.75, abs=0.03)
-    assert len(job.rescales) <= 30
+    assert sum(utilizations) / len(utilizations) == pytest.approx(mean, abs=0.03)
+    assert len(job.rescales) <= max_rescale_count
     assert job.max_lag_s < 0.5
 
 
-def test_trend_starts_nodes_before_they_are_needed():
+# The headroom must last until the rise has been measured and nodes have started.
+@pytest.mark.parametrize(("utilization", "ramp_s", "sizes"), [(0.75, 600, range(18, 22)), (None, 2000, range(15, 19))])
+def test_trend_starts_nodes_before_they_are_needed(utilization, ramp_s, sizes):
     job = FluidJob(
-        settings=JobSettings(target_utilization=0.75), environment=Environment(node_startup_s=180), noise=0.03
+        settings=JobSettings(target_utilization=utilization), environment=Environment(node_startup_s=180), noise=0.03
     )
-    job.rates = {"events": lambda time_s: 10_000 * (1 + min(max(time_s - 600, 0) / 600, 1))}
+    job.rates = {"events": lambda time_s: 10_000 * (1 + min(max(time_s - 600, 0) / ramp_s, 1))}
     job.run_for(3600)
     assert job.max_lag_s < 1
-    assert 18 <= job.parallelism["sessions"] <= 21
+    assert job.parallelism["sessions"] in sizes
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -91,12 +94,10 @@ def test_whole_job_policy_gives_every_group_the_same_size_in_each_rescale():
 
 
 def test_steep_fall_is_followed_within_minutes():
-    job = FluidJob(
-        settings=JobSettings(target_utilization=0.75), environment=Environment(node_startup_s=60), noise=0.03
-    )
+    job = FluidJob(environment=Environment(node_startup_s=60), noise=0.03)
     job.rates = {"events": lambda time_s: 10_000 - 8000 * min(max(time_s - 600, 0) / 300, 1)}
     assert job.run_for(670).decision.reason == "A scale-down waits for the arrival rate to settle."
-    decision = job.run_for(50).decision
+    decision = job.run_for(44).decision
     assert decision.reason.startswith("A scale-down does not outweigh the cost of a rescale yet")
     assert "needs a parallelism of" in decision.groups["sessions"].detail
     assert job.run_for(360).parallelism["sessions"] <= 3
@@ -124,11 +125,10 @@ def test_daily_pattern_is_ignored_on_a_different_day():
     assert history[-1] <= 3
 
 
-def test_small_backlog_drains_without_a_rescale():
-    job = FluidJob(
-        settings=JobSettings(target_utilization=0.75),
-    ).run_for(20)
-    job.backlogs = {"events": 80_000}
+@pytest.mark.parametrize(("utilization", "backlog"), [(0.75, 80_000), (None, 55_000)])
+def test_small_backlog_drains_without_a_rescale(utilization, backlog):
+    job = FluidJob(settings=JobSettings(target_utilization=utilization)).run_for(20)
+    job.backlogs = {"events": backlog}
     job.run_for(60)
     assert (job.rescales, job.backlogs) == ([], {"events": 0})
 
@@ -149,11 +149,27 @@ def test_arrivals_in_regular_batches_are_sized_by_their_mean():
 
 
 def test_pending_scale_up_follows_only_a_large_rise():
-    job, sizes = FluidJob(settings=JobSettings(target_utilization=0.75), is_applying=False).run_for(20), []
-    for rate in (50_000, 52_000, 55_000, 48_000, 70_000):
+    job, sizes = FluidJob(is_applying=False).run_for(20), []
+    for rate in (50_000, 50_500, 51_500, 48_000, 70_000):
         job.rates, job.gauges = {"events": rate}, {"events": {"backlog": 0}}
         sizes.append(job.run_for(60).decision.groups["sessions"].parallelism)
-    assert sizes == [47, 47, 47, 45, 66]
+    assert sizes == [39, 39, 39, 38, 55]
+
+
+def test_backlog_of_a_fault_is_over_the_target_for_about_two_lead_times():
+    job = FluidJob().run_for(20)
+    job.backlogs = {"events": 100_000}
+    assert job.run_for(10).backlogs["events"] < 50_000
+    assert job.run_for(20).parallelism == {"events": 3, "sessions": 8, "store": 3}
+    assert len(job.rescales) == 2
+
+
+@pytest.mark.parametrize(("core_share", "is_rescaled"), [(1.0, False), (0.72, True)])
+def test_backlog_gets_capacity_if_the_stated_headroom_does_not_exist(core_share, is_rescaled):
+    job = FluidJob(settings=JobSettings(target_utilization=0.75), core_shares={"sessions": core_share}).run_for(20)
+    job.backlogs = {"events": 80_000}
+    assert bool(job.run_for(20).rescales) == is_rescaled
+    assert job.backlogs["events"] < 50_000
 
 
 def test_drain_capacity_is_reported_apart_from_the_steady_need():
@@ -242,26 +258,30 @@ def test_arrival_counter_that_is_read_late_is_not_a_step():
     assert job.run_for(600).rescales == []
 
 
-def test_group_that_waits_for_a_core_gets_another_subtask():
+@pytest.mark.parametrize(("utilization", "max_lag_s"), [(0.75, 2), (None, 4)])
+def test_group_that_waits_for_a_core_gets_another_subtask(utilization, max_lag_s):
     job = FluidJob(
-        settings=JobSettings(target_utilization=0.75),
+        settings=JobSettings(target_utilization=utilization),
         rates={"events": 3500},
         parallelism={"events": 1, "sessions": 4, "store": 2},
         core_shares={"events": 0.6},
     )
     assert job.run_for(30).parallelism["events"] == 2
-    assert job.max_lag_s < 2
+    assert job.max_lag_s < max_lag_s
 
 
-def test_wide_group_that_waits_for_cores_grows_by_a_tenth():
-    parallelism = {"events": 100, "sessions": 400, "store": 100}
+@pytest.mark.parametrize(
+    ("utilization", "count", "core_share", "expected_count"), [(0.75, 100, 0.68, 110), (None, 83, 0.83, 86)]
+)
+def test_wide_group_that_waits_for_cores_grows_by_at_most_a_tenth(utilization, count, core_share, expected_count):
+    parallelism = {"events": count, "sessions": 4 * count, "store": count}
     job = FluidJob(
-        settings=JobSettings(target_utilization=0.75),
+        settings=JobSettings(target_utilization=utilization),
         rates={"events": 370_000},
         parallelism=parallelism,
-        core_shares={"events": 0.68},
+        core_shares={"events": core_share},
     ).run_for(40)
-    assert set(job.get_history("events")) - {100, 99} == {110}
+    assert set(job.get_history("events")) - {count, count - 1} == {expected_count}
 
 
 def test_short_shortfalls_of_consecutive_attempts_cause_no_scale_up():

@@ -220,13 +220,16 @@ def test_metrics_of_2000_subtasks_merge_into_one_record():
     assert (total.subtask_count, total.busy_s, total.hot_key) == (2000, 1000, "1999")
 
 
-def test_rescale_cost_limits_the_rescales_per_day():
+@pytest.mark.parametrize(("utilization", "max_count"), [(0.75, 30), (None, 75)])
+def test_rescale_cost_limits_the_rescales_per_day(utilization, max_count):
     def count_rescales(pause_s):
         environment = Environment(rescale_duration_s=pause_s + 3, rescale_pause_s=pause_s)
-        job = FluidJob(settings=JobSettings(target_utilization=0.75), environment=environment, noise=0.03, step_s=20)
+        job = FluidJob(
+            settings=JobSettings(target_utilization=utilization), environment=environment, noise=0.03, step_s=20
+        )
         job.rates = {"events": lambda time_s: 100_000 * get_daily_factor(time_s)}
         job.parallelism = {"events": 27, "sessions": 94, "store": 27}
         return len(job.run_for(86400).rescales)
 
     assert count_rescales(pause_s=180) <= 12
-    assert 16 <= count_rescales(pause_s=0.1) <= 30
+    assert 16 <= count_rescales(pause_s=0.1) <= max_count

@@ -17,8 +17,9 @@ from streamscale.graph.fitting import count_subtasks_for_state
 
 # A drain is planned to last at least this many pauses of a rescale, and otherwise at most this many times the slack.
 DRAIN_FACTOR = 10.0
-# For that, a group gets at most this multiple of its steady size, or of two subtasks.
-MAX_DRAIN_RATIO = 2.5
+# For that, a group gets at most this multiple of its steady size, or of two subtasks. Load above the job's mean can end
+# before its nodes have started, so its multiple is lower by 1.
+MAX_DRAIN_RATIO = 3.0
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -69,7 +70,9 @@ def size_job(
         )
     )
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
-    drain_loads = _compute_drain_loads(config, estimate, observation, capacities, current)
+    drain_loads = _compute_drain_loads(
+        config, estimate, observation, capacities, current, risk.freshness.mean_load.value
+    )
     late_share = _compute_late_share(config, estimate, observation) if drain_loads else 0.0
     saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
     if late_share and measured.duration_s >= MIN_MEASURED_S:
@@ -153,6 +156,7 @@ def _compute_drain_loads(
     observation: Observation,
     capacities: dict[str, GroupCapacity],
     loads: GroupLoads,
+    mean_load: float,
 ) -> GroupLoads | None:
     """Return the loads that drain the backlog, or None if none can."""
     lag_s = estimate.get_lag_s()
@@ -172,10 +176,9 @@ def _compute_drain_loads(
         name: max(load - loads[name], 0.0) * planned_s
         for name, load in compute_loads(config.graph, replace(estimate, fetch_waits={}), rates).items()
     }
+    ratio = MAX_DRAIN_RATIO - max(1 - mean_load / max(sum(loads.values()), 1.0), 0.0)
     for name, capacity in capacities.items():
-        max_load = min(
-            capacity.get_max_load(), MAX_DRAIN_RATIO * max(loads[name] / capacity.headroom.target_utilization, 2)
-        )
+        max_load = min(capacity.get_max_load(), ratio * max(loads[name] / capacity.headroom.target_utilization, 2))
         spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
         if work_s[name] and spare_load <= 0:
             return None

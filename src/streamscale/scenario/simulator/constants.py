@@ -16,8 +16,10 @@ MIN_INTERVAL_FRACTION = 0.25
 COMMIT_LATENCY_S = 0.05
 # In multiples of store_latency_s: the slowest node's upload, the manifest, and a reader's requests.
 COMMIT_STORE_LATENCIES = 5
-# Gauges such as OperatorMetrics.max_busy_fraction and the loads of key groups cover about this time.
+# Gauges such as OperatorMetrics.max_busy_fraction cover about this time.
 GAUGE_WINDOW_S = 3.0
+# The coordinator's decaying counts by key group have the sampling noise of this time.
+KEY_GROUP_SAMPLE_S = 37.0
 
 # The shares of the variance of node speeds, by the time in seconds within which that part changes.
 SPEED_VARIANCE_SHARES = {3600.0: 0.5, 60.0: 0.3, 3.0: 0.2}

@@ -245,7 +245,7 @@ class Coordinator:
             name: KeyGroupStats(
                 weights.estimate_shares(
                     self._dataflow.hot_key_shares[job.index],
-                    rates[indexes[job.spec.name, name]] * constants.GAUGE_WINDOW_S,
+                    rates[indexes[job.spec.name, name]] * constants.KEY_GROUP_SAMPLE_S,
                     self._random,
                 ),
                 np.full(key_group_count, state_bytes[name] / key_group_count),
