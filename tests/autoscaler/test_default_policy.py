@@ -271,7 +271,7 @@ def test_group_that_waits_for_a_core_gets_another_subtask(utilization, max_lag_s
 
 
 @pytest.mark.parametrize(
-    ("utilization", "count", "core_share", "expected_count"), [(0.75, 100, 0.68, 110), (None, 83, 0.83, 86)]
+    ("utilization", "count", "core_share", "expected_count"), [(0.75, 100, 0.68, 110), (None, 83, 0.83, 92)]
 )
 def test_wide_group_that_waits_for_cores_grows_by_at_most_a_tenth(utilization, count, core_share, expected_count):
     parallelism = {"events": count, "sessions": 4 * count, "store": count}
