@@ -71,7 +71,7 @@ class Headroom(msgspec.Struct, frozen=True):
     over_target_s: float = 0.0  # time over the freshness target in about the last day
     budget_s: float = 0.0  # the time over the freshness target that one day allows
     max_busy_fraction: float = MAX_BUSY_FRACTION  # at which the job's workers saturate
-    loss_margin: float = 0.0  # the part of the headroom that is kept for a lost node's load
+    loss_margin: float = 0.0  # the part of the headroom that is kept for a lost node
 
     @property
     def max_utilization(self) -> float:
@@ -83,7 +83,7 @@ class Headroom(msgspec.Struct, frozen=True):
     @property
     def max_busiest_utilization(self) -> float:
         """The same limit for a group's busiest subtask."""
-        return max(self.saturation - (1 - BAND_SHARE) * MIN_HEADROOM, self.max_utilization)
+        return max(self.saturation - (1 - BAND_SHARE) * (MIN_HEADROOM + self.loss_margin), self.max_utilization)
 
     @property
     def saturation(self) -> float:

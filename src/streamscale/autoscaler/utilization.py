@@ -1,5 +1,7 @@
 """Chooses the utilization that a job is sized for. See journal/chosen-utilization.md."""
 
+from typing import NamedTuple
+
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import MIN_HEADROOM, Headroom
 from streamscale.autoscaler.freshness_history import FreshnessHistory
@@ -11,9 +13,15 @@ from streamscale.graph.transfer import estimate_transfer_s
 BUDGET_FRACTION = 0.001
 # The part of that budget for lost nodes. The rest is for spikes and rescales.
 NODE_LOSS_BUDGET_SHARE = 0.25
-ABSORBED_LOAD = 0.02  # the busy fraction that a lost node adds to the workers that take its key groups
+RETAINED_HEADROOM_SHARE = 0.5  # of the headroom for a lost node, which a rise may not use before its scale-up
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
 MAX_GROWTH_PER_DAY = 3.0  # the relative slope of a daily curve's rise
+
+
+class _NodeLoss(NamedTuple):
+    count_per_day: float
+    peak_freshness_s: float
+    headroom: float  # with which losses stay within their share of the budget
 
 
 def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
@@ -27,21 +35,15 @@ def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
         target, reason = DEFAULT_TARGET_UTILIZATION, "Stalls have repeatedly put the job over its freshness target."
     else:
         target, reason = compute_recoverable_utilization(config, history)
-    loss_margin = ABSORBED_LOAD * min(_estimate_losses_per_day(config, history), 1.0)
-    return Headroom(target, reason, history.over_target_s, budget_s, history.get_max_busy_fraction(config), loss_margin)
+    saturation = history.get_max_busy_fraction(config)
+    loss_margin = RETAINED_HEADROOM_SHARE * min(_estimate_node_loss(config, history).headroom, max(saturation - target, 0.0))
+    return Headroom(target, reason, history.over_target_s, budget_s, saturation, loss_margin)
 
 
 def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory) -> tuple[float, str]:
-    """Return the highest utilization at which lost nodes stay within their share of the budget, and its reason.
-
-    A loss puts the job excess_s over its target. At utilization u and with workers that saturate at s, it then stays
-    over the target for excess_s * s / (s - u).
-    """
+    """Return the highest utilization at which lost nodes stay within their share of the budget, and its reason."""
     timing, environment, saturation = config.timing, config.environment, history.get_max_busy_fraction(config)
-    peak_s = history.get_outage_s(config) + 2 * history.steady_freshness_s.value
-    excess_s = max(peak_s - config.settings.freshness_target_s, 0.0)
-    losses_per_day = _estimate_losses_per_day(config, history)
-    headroom = saturation * excess_s * losses_per_day / (NODE_LOSS_BUDGET_SHARE * BUDGET_FRACTION * DAY_S)
+    losses_per_day, peak_s, headroom = _estimate_node_loss(config, history)
     reason = f"Its workers saturate at {saturation:.0%}, and "
     if headroom > MIN_HEADROOM:
         reason += f"it loses a node every {1 / losses_per_day:.1f} days, which puts it {peak_s:.1f} s behind."
@@ -66,6 +68,11 @@ def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory
     return round(target, 2), reason
 
 
-def _estimate_losses_per_day(config: JobConfig, history: FreshnessHistory) -> float:
+def _estimate_node_loss(config: JobConfig, history: FreshnessHistory) -> _NodeLoss:
+    """At utilization u and saturation s, a job that is excess_s over its target is late for excess_s * s / (s - u)."""
     environment = config.environment
-    return history.mean_load.value / environment.max_busy_fraction / environment.slots_per_node / NODE_LIFETIME_DAYS
+    node_count = history.mean_load.value / environment.max_busy_fraction / environment.slots_per_node
+    peak_s = history.get_outage_s(config) + 2 * history.steady_freshness_s.value
+    excess_s, count_per_day = max(peak_s - config.settings.freshness_target_s, 0.0), node_count / NODE_LIFETIME_DAYS
+    budget_s = NODE_LOSS_BUDGET_SHARE * BUDGET_FRACTION * DAY_S
+    return _NodeLoss(count_per_day, peak_s, history.get_max_busy_fraction(config) * excess_s * count_per_day / budget_s)
