@@ -36,7 +36,9 @@ def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
     else:
         target, reason = compute_recoverable_utilization(config, history)
     saturation = history.get_max_busy_fraction(config)
-    loss_margin = RETAINED_HEADROOM_SHARE * min(_estimate_node_loss(config, history).headroom, max(saturation - target, 0.0))
+    loss_margin = RETAINED_HEADROOM_SHARE * min(
+        _estimate_node_loss(config, history).headroom, max(saturation - target, 0.0)
+    )
     return Headroom(target, reason, history.over_target_s, budget_s, saturation, loss_margin)
 
 

@@ -1,0 +1,77 @@
+"""Plans how fast a backlog is drained. See journal/backlog-drain.md."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from streamscale.autoscaler.capacity import GroupCapacity
+from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
+from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.loads import GroupLoads, compute_loads
+from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.timing import MIN_MEASURED_S
+
+# A drain is planned to last at least this many pauses of a rescale, and otherwise at most this many times the slack.
+DRAIN_FACTOR = 10.0
+# For that, a group gets at most this multiple of its steady size, or of two subtasks. Load above the job's mean can end
+# before its nodes have started, so its multiple is lower by 1.
+MAX_DRAIN_RATIO = 3.0
+
+
+class Drain(NamedTuple):
+    loads: GroupLoads  # in addition to those of the arrivals
+    required_share: float  # of loads; a job that cannot process it is worth a rescale
+    saturation: float  # the utilization that the job reaches meanwhile
+
+
+def plan_drain(
+    config: JobConfig,
+    estimate: Estimate,
+    observation: Observation,
+    capacities: dict[str, GroupCapacity],
+    loads: GroupLoads,
+    mean_load: float,
+) -> Drain | None:
+    """Return None if there is no backlog, or no permitted size can drain it. mean_load is the whole job's."""
+    lag_s, headroom = estimate.get_lag_s(), next(iter(capacities.values())).headroom
+    if lag_s <= config.slack_s:
+        return None
+    # A source reads nothing while a later operator works on a long epoch.
+    if observation.intervals and not any(each.records_in for each in observation.intervals.values()):
+        return Drain(dict.fromkeys(loads, 0.0), 0.0, headroom.saturation)
+    if any(capacity.estimate.detector.limit for capacity in capacities.values()):
+        return None
+    # Added capacity idles for about one lead time, so a shorter drain would cost more than it shortens the lateness.
+    planned_s = min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
+    planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
+    unread_share = 1 - STEADY_LAG_S / lag_s
+    rates = {name: each.trend.rate + unread_share * each.backlog / planned_s for name, each in estimate.sources.items()}
+    # Fetches can be slow for a reason that more readers do not remove, so their waits are not multiplied.
+    work_s = {
+        name: max(load - loads[name], 0.0) * planned_s
+        for name, load in compute_loads(config.graph, replace(estimate, fetch_waits={}), rates).items()
+    }
+    ratio = MAX_DRAIN_RATIO - max(1 - mean_load / max(sum(loads.values()), 1.0), 0.0)
+    for name, capacity in capacities.items():
+        max_load = min(capacity.get_max_load(), ratio * max(loads[name] / headroom.target_utilization, 2))
+        spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
+        if work_s[name] and spare_load <= 0:
+            return None
+        drain_s = max(drain_s, work_s[name] / spare_load if work_s[name] else 0.0)
+    # A rescale is worthwhile if the job would otherwise be over its target for planned_s longer than the drain takes.
+    required_share = _compute_late_share(config, estimate, observation) * drain_s / (drain_s + planned_s)
+    saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
+    if required_share and measured.duration_s >= MIN_MEASURED_S:
+        saturation = min(max(measured.value, headroom.target_utilization), saturation)
+    return Drain({name: each_s / drain_s for name, each_s in work_s.items()}, required_share, saturation)
+
+
+def _compute_late_share(config: JobConfig, estimate: Estimate, observation: Observation) -> float:
+    """Return the share of the unread input that puts the job over its freshness target."""
+    trends = [source.trend for source in estimate.sources.values() if source.trend.samples]
+    if any(trend.samples[0][2] > MAX_DRAIN_RATIO * trend.rate for trend in trends):
+        return 0.0  # a rescale for this backlog would delay the one for a step that is not confirmed yet
+    # The backlog omits a part of the work in flight. A job that stays close to its target is late now and then.
+    freshness_s = max(observation.freshness_s + STEADY_LAG_S / 2, estimate.get_lag_s())
+    excess_s = max(freshness_s - config.settings.freshness_target_s, 0.0)
+    return min(excess_s / (estimate.get_lag_s() - STEADY_LAG_S), 1.0)
