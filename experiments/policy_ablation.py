@@ -38,7 +38,7 @@ VARIANTS: dict[str, dict[str, object]] = {
     "no-skew": {"autoscaler.capacity.MAX_SKEW": 1.0, "autoscaler.groups.CONFIRMATION_S": math.inf},
     "no-external-limit": {"autoscaler.external_limit.MIN_GAIN": -math.inf},
     "no-window-bursts": {"autoscaler.size._compute_burst_loads": lambda *_: {}},
-    "no-drain": {"autoscaler.size.DRAIN_FACTOR": 1e9},
+    "no-drain": {"autoscaler.drain.DRAIN_FACTOR": 1e9},
     "no-band": {"autoscaler.decision.BAND_SHARE": 0.0},
     "no-reversal-guard": {"autoscaler.damp._get_blocked_direction": return_zero},
     "no-undone-cost": {"autoscaler.damp.UNDONE_COST_EXPONENT": 0},

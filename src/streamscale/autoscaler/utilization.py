@@ -13,7 +13,7 @@ from streamscale.graph.transfer import estimate_transfer_s
 BUDGET_FRACTION = 0.001
 # The part of that budget for lost nodes. The rest is for spikes and rescales.
 NODE_LOSS_BUDGET_SHARE = 0.25
-RETAINED_HEADROOM_SHARE = 0.5  # of the headroom for a lost node, which a rise may not use before its scale-up
+RETAINED_HEADROOM_SHARE = 0.65  # of the headroom for a lost node, which a rise may not use before its scale-up
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
 MAX_GROWTH_PER_DAY = 3.0  # the relative slope of a daily curve's rise
 
