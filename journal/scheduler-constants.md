@@ -42,5 +42,5 @@ Small changes move marginal scenarios either way. With the reversal window as th
 | Finding | Now |
 | --- | --- |
 | Counters are subtracted in six places | The policy, its coalescing, the coordinator and the benchmark call `subtract_counters`. The speed estimate and the Flink backend each subtract another type once. Flink's rules read intervals, and keep prefix sums of them for their window |
-| Recovery passes busy time as `reserved_slots` | The field is `required_slots`, at the utilization that the caller plans for. Its stored name is unchanged |
+| Recovery passes busy time as `reserved_slots` | Still so, at a utilization of 1. The simulator does the same, so the field needs another name, with its stored name kept |
 | One path to a move | Observers propose moves, and `reconcile_moves` places each. Only the later steps of a move that it has chosen pass it by |
