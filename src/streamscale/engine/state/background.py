@@ -30,6 +30,8 @@ _MAX_BACKOFF_RATIO = 8.0
 _MAX_BACKOFF_S = 0.5
 _DISK_WAIT_HORIZON_S = 2.0
 _UNCACHED_HORIZON_S = 10.0
+# Of 512 bytes: one page for 32 values. Fewer page faults cost less than two system calls for every value.
+_MAX_CACHED_BLOCKS_PER_VALUE = 0.25
 # About the time that a busy job needs to catch up after a rollback.
 _CATCH_UP_HORIZON_S = 20.0
 
@@ -117,12 +119,14 @@ class BackgroundIo:
         self.download_wait_s += time.monotonic() - start_s
 
     @contextmanager
-    def measure_disk_reads(self) -> Iterator[None]:
-        """Record whether the block missed the page cache and, on the compute thread, how long it waited."""
+    def measure_disk_reads(self, value_count: int) -> Iterator[None]:
+        """Record whether value_count reads often missed the page cache and, on the compute thread, their wait."""
         block_count, idle_time_s = _count_read_blocks(), time.monotonic() - time.thread_time()
         yield
-        if _count_read_blocks() > block_count:
-            now_s = self._disk_read_time_s = time.monotonic()
+        if read_block_count := _count_read_blocks() - block_count:
+            now_s = time.monotonic()
+            if read_block_count > _MAX_CACHED_BLOCKS_PER_VALUE * value_count:
+                self._disk_read_time_s = now_s
             if threading.get_ident() == self._compute_thread_id:
                 wait_s = max(0.0, now_s - time.thread_time() - idle_time_s)
                 self._disk_wait_fraction = self._get_disk_wait_fraction() + wait_s / _DISK_WAIT_HORIZON_S

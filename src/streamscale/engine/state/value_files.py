@@ -97,10 +97,11 @@ class LocalFile(ValueFile):
         return mapping
 
     def announce_reads(self, references: Records) -> None:
-        offsets, lengths = references["location"] & OFFSET_MASK, references["length"]
-        is_run_start = np.append(True, offsets[1:] - (offsets + lengths)[:-1] > MAX_GAP_BYTES)
-        ends = (offsets + lengths)[np.roll(is_run_start, -1)]
-        for start, end in zip(offsets[is_run_start].tolist(), ends.tolist(), strict=True):
+        offsets = references["location"] & OFFSET_MASK
+        ends = offsets + references["length"]
+        has_gap = offsets[1:] - ends[:-1] > MAX_GAP_BYTES
+        run_starts = [offsets.item(0), *offsets[1:][has_gap].tolist()]
+        for start, end in zip(run_starts, [*ends[:-1][has_gap].tolist(), ends.item(-1)], strict=True):
             os.posix_fadvise(self.descriptor, start, end - start, os.POSIX_FADV_WILLNEED)
 
 
@@ -136,12 +137,12 @@ def read_values(files: Mapping[int, ValueFile], background: BackgroundIo, refere
     is_mappable = sum([file.size_bytes for file in files.values() if file.is_local]) <= MAX_MAPPED_BYTES
     while is_mappable and len(values) < len(references) and not background.has_recent_disk_read():
         chunk = references[len(values) : _CHUNK_GROWTH_FACTOR * len(values) + _FIRST_CHUNK_LENGTH]
-        with background.measure_disk_reads():
+        with background.measure_disk_reads(len(chunk)):
             if (chunk_values := _read_mapped_values(files, chunk)) is None:
                 break
         values += chunk_values
     if len(values) < len(references):
-        with background.measure_disk_reads():
+        with background.measure_disk_reads(len(references) - len(values)):
             values += _read_sorted_values(files, background, references[len(values) :])
     return values
 
