@@ -10,6 +10,10 @@ The lost node was an agent and its workers stopped with SIGSTOP, not a destroyed
 | --- | --- | --- | --- | --- | --- |
 | b35c4f5, stopped at 294 s | 77, 259 s | 131 s, estimated | 11.9 s | 57 | Not verified |
 | 0846b28 | About 63, 248 s | 0 s | 4.6 s | 51 | Verified |
+| 1761449 | About 66 s; no node was lost | 10.7 s | 6.6 s | **61** (limit 55) | Verified |
+
+In the last run the controller withdrew its move off the slow node after 2 s, and planned it again. It then requested ten nodes and released
+them within 14 s. A scale-up had taken the spare node at 45 s.
 
 The mean busy fraction was 0.75, but groups ranged from 0.59 to 0.83, and the busiest worker had 0.88. The job therefore drained at 8 to 14%
 of its arrival rate, and still does. Each rescale lost about 0.3 to 0.6 s of throughput, so one every 6 s cancelled the drain.
