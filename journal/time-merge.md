@@ -53,3 +53,13 @@ The cost per record at high rates is not measured.
 
 - A source that is idle, or input that stops, releases the held records before the results that it withholds.
 - A record that is far behind the others releases all held records in one epoch.
+
+## Reverted: it broke P2
+
+Commits e2c263b, 558f8ad and 77a7602 have this design. Two runs of the promise check were changed to pass through time merges, by an `on_timer` on
+the pipeline's `update_user` and a relay with a timer before the ledger's join. Seeds 1010 and 1011 reported 6,068 and 9,740 violations of P2, and 34
+and 28 of understated freshness. In the listed examples, branch 0 of `item-output` overtakes branch 1, probably because a merge holds only one of them.
+Seed 1009, without merges, had no wrong output. The changed jobs were not run without the feature.
+
+The revert also removes the other fixes of 558f8ad, which should return on their own: idle timeouts across rollbacks, windows that close early beside a
+fast clock after a rollback, and a summary's transit delay in freshness.

@@ -22,8 +22,6 @@ def build_report(*values):
         window_inputs={"count": (sum(values), len(values))},
         partition_states={"events": dict.fromkeys(values, b"state")},
         unread_since_s=min(values),
-        window_sizes_ms={f"window-{value}": value for value in values},
-        held_since_epoch=1,
         checkpoint_s=0.01,
         download_wait_s=max(values),
         segments=list(values),

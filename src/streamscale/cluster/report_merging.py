@@ -69,16 +69,7 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
     )
     latest_ms, has_input = max(first.latest_ms, second.latest_ms), first.has_input or second.has_input
     outage_ms = min([each.outage_ms for each in (first, second) if each.outage_ms is not None], default=None)
-    oldest_epoch = min(filter(None, [first.oldest_active_epoch, second.oldest_active_epoch]), default=0)
-    merged_ms = None if first.merged_ms is None else max(first.merged_ms, second.merged_ms or 0)
-    return msgspec.structs.replace(
-        lowest,
-        latest_ms=latest_ms,
-        has_input=has_input,
-        outage_ms=outage_ms,
-        merged_ms=merged_ms,
-        oldest_active_epoch=oldest_epoch,
-    )
+    return msgspec.structs.replace(lowest, latest_ms=latest_ms, has_input=has_input, outage_ms=outage_ms)
 
 
 def _add_report(total: EpochDone, report: EpochDone) -> None:
@@ -104,9 +95,6 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     for operator, (record_count, late_count) in report.window_inputs.items():
         previous = total.window_inputs.get(operator, (0, 0))
         total.window_inputs[operator] = previous[0] + record_count, previous[1] + late_count
-    total.window_sizes_ms |= report.window_sizes_ms
-    if report.held_since_epoch:
-        total.held_since_epoch = min(report.held_since_epoch, total.held_since_epoch or report.epoch)
     for operator, ranges in report.due_ranges.items():
         total.due_ranges.setdefault(operator, []).extend(ranges)
     for group, part in report.loads.items():

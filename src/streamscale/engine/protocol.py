@@ -40,7 +40,6 @@ class JobProgram(msgspec.Struct, frozen=True):
     working_files: dict[str, bytes] = {}
     # Paths of dropped state fields, append-only. Only a program that release 0.1 stored is run with the default.
     dropped_state: tuple[str, ...] = (UNDECLARED_FIELDS,)
-    has_time_merges: bool = False  # The graphs that release 0.3 and earlier stored with their programs have none.
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
@@ -211,9 +210,6 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     partition: str = ""
     has_steady_lag: bool = False
     outage_ms: int | None = None  # like active_ms, but without the partitions that IdleRule.trailing_ms excludes
-    oldest_active_epoch: int = 0  # the earliest of the last epochs with input of the partitions that are not idle
-    max_delay_ms: int = 0
-    merged_ms: int | None = None  # the latest confirmed merge time that was read, if the source merges by event time
 
 
 class EpochDone(Message):
@@ -236,8 +232,6 @@ class EpochDone(Message):
     discovered_partitions: PartitionNames = {}  # repeated until a StartEpoch adds them
     source_times: dict[str, SourceTime] = {}
     window_inputs: dict[str, tuple[int, int]] = {}  # by window operator: its records, and how many were late
-    window_sizes_ms: dict[str, int] = {}
-    held_since_epoch: int | None = None  # in which the oldest record that a time merge holds arrived
     # For every operator with windows or timers: its open windows, or its timers up to TIMER_LOOKAHEAD_MS.
     due_ranges: dict[str, list[DueRange]] = {}
     segments: list[SegmentRef] = []

@@ -45,7 +45,6 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     state_schema: str = ""
     # True for a sink that publishes committed output to an external system.
     publishes: bool = False
-    is_time_merge: bool = False  # the engine has inserted it: see add_time_merges
     # Of a stateful operator: each source upstream, and how its records get their key. Empty before release 0.3.
     key_signatures: tuple[tuple[str, str], ...] = ()
     # Likewise, how earlier operators compute the fields of the key. Empty before release 0.4.
@@ -57,7 +56,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ForwardGroup(msgspec.Struct, frozen=True):
-    """Operators connected by forward edges. They share subtasks; the job's first one names the group."""
+    """Operators connected by forward edges. They share subtasks; the first operator names the group."""
 
     name: str
     operators: tuple[str, ...]
@@ -93,16 +92,6 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
         return tuple(operator.name for operator in self.operators if operator.kind == "source")
 
     @cached_property
-    def upstream_sources(self) -> dict[str, set[str]]:
-        """The sources whose records reach each operator. A source is its own."""
-        sources: dict[str, set[str]] = {}
-        for operator in self.operators:
-            sources[operator.name] = {each for edge in operator.inputs for each in sources[edge.upstream]} or {
-                operator.name
-            }
-        return sources
-
-    @cached_property
     def group_names(self) -> dict[str, str]:
         """The name of each operator's forward group."""
         labels: dict[str, int] = {}
@@ -111,9 +100,7 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
             first = min(joined, default=index)
             labels = {name: first if label in joined else label for name, label in labels.items()}
             labels[operator.name] = first
-        candidates = sorted(self.operators, key=lambda operator: operator.is_time_merge)
-        names = {labels[operator.name]: operator.name for operator in reversed(candidates)}
-        return {name: names[label] for name, label in labels.items()}
+        return {name: self.operators[label].name for name, label in labels.items()}
 
     @cached_property
     def groups(self) -> dict[str, ForwardGroup]:

@@ -31,22 +31,3 @@ def test_checkpoint_counts_once_its_output_is_published():
     assert [record_checkpoint(tracker, epoch, unpublished_epoch=2) for epoch in (1, 2, 3, 4)] == [1] * 4
     tracker.record_publication(4)
     assert tracker.covered_until_s == 3
-
-
-def test_record_that_a_time_merge_holds_counts_from_the_checkpoint_before_its_epoch():
-    tracker = FreshnessTracker(0)
-    held_since_epochs = {10: None, 20: 15, 30: 20, 40: 21, 50: None}
-    times_s = [record_checkpoint(tracker, epoch, held_since_epoch=since) for epoch, since in held_since_epochs.items()]
-    assert times_s == [10, 10, 10, 20, 50]
-
-
-def test_summary_is_outdated_once_a_lagging_job_is_within_its_target():
-    tracker = FreshnessTracker(0)
-    assert tracker.report_freshness_s(9) == 9
-    record_checkpoint(tracker, 3)
-    assert not tracker.is_report_outdated(5, 9.5)
-    record_checkpoint(tracker, 9)
-    assert tracker.is_report_outdated(5, 9.5)
-    tracker.report_freshness_s(9.5)
-    record_checkpoint(tracker, 10)
-    assert not tracker.is_report_outdated(5, 10.5)

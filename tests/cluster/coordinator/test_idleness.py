@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from streamscale.checkpoint.shard_state import CommittedJob
-from streamscale.cluster.coordinator.watermarks import ACTIVITY_INDEX, WatermarkTracker
+from streamscale.cluster.coordinator.watermarks import WatermarkTracker
 from streamscale.engine.connectors.event_clock import EventClock
 from streamscale.engine.operators import series_times
 from streamscale.engine.operators.source import SourceReader
@@ -25,21 +25,15 @@ class WindowJob:
 
     def __init__(self, layout):
         self._records = {name: [(0, 1000, None)] for names in layout.values() for name in names}
-        self._layout, self._committed, self.time_s, self.restart_interval_s = layout, CommittedJob(), 0, None
-        self.restart()
-
-    def restart(self):
-        committed, self._readers = self._committed, {}
-        for source, names in self._layout.items():
-            connector = MergedSource({name: self._records[name] for name in names})
-            offsets, states = (
-                committed.offsets.setdefault(source, {}),
-                committed.partition_states.setdefault(source, {}),
+        self._readers = {
+            source: SourceReader(
+                MergedSource({name: self._records[name] for name in names}), 0, names, {}, np.ones(1, bool)
             )
-            self._readers[source] = SourceReader(connector, 0, names, offsets, np.ones(1, bool), states)
-        window = OperatorSpec("count", "window", tuple(Edge(source, "hash") for source in self._layout))
-        graph = JobGraph((*(OperatorSpec(source, "source") for source in self._layout), window), 1)
-        self.tracker = WatermarkTracker(graph, committed)
+            for source, names in layout.items()
+        }
+        window = OperatorSpec("count", "window", tuple(Edge(source, "hash") for source in layout))
+        graph = JobGraph((*(OperatorSpec(source, "source") for source in layout), window), 1)
+        self.tracker, self.time_s = WatermarkTracker(graph, CommittedJob()), 0
 
     def append_record(self, partition, time_s):
         self._records[partition].append((0, time_s * 1000, None))
@@ -50,43 +44,25 @@ class WindowJob:
             self.time_s += 1
             for partition, lag_s in lags_s.items():
                 self.append_record(partition, self.time_s - lag_s)
-            self._commit_epoch()
-            if self.restart_interval_s and self.time_s % self.restart_interval_s == 0:
-                self.restart()
-                self._commit_epoch()
+            start, total = StartEpoch(1, self.time_s, 1, True, self._plan_epoch()), EpochDone(1, self.time_s)
+            for source, reader in self._readers.items():
+                reader.start_epoch(self.time_s, 1000, self.tracker.get_idle_rules()[source])
+            combined = combine_proposals([reader.propose_cut() for reader in self._readers.values()])
+            for source, reader in self._readers.items():
+                reader.cut_epoch(combined)
+                total.source_times[source], total.due_ranges = reader.report_time(), {"count": []}
+            self.tracker.add_report(start, total, self.time_s)
         return self._plan_epoch()["count"].input_ms / 1000
-
-    def _commit_epoch(self):
-        committed = self._committed
-        committed.epoch += 1
-        start, total = StartEpoch(1, committed.epoch, 1, True, self._plan_epoch()), EpochDone(1, committed.epoch)
-        for source, reader in self._readers.items():
-            reader.start_epoch(committed.epoch, 1000, self.tracker.get_idle_rules()[source])
-        combined = combine_proposals([reader.propose_cut() for reader in self._readers.values()])
-        for source, reader in self._readers.items():
-            committed.offsets[source] |= reader.cut_epoch(combined).offsets
-            committed.partition_states[source] |= reader.take_states()
-            total.source_times[source], total.due_ranges = reader.report_time(), {"count": []}
-        self.tracker.add_report(start, total, self.time_s)
-        committed.watermarks, _ = self.tracker.close_epoch(start, total)
-        for source, state in self.tracker.encode_activities().items():
-            committed.partition_states[source][ACTIVITY_INDEX] = state
 
     def _plan_epoch(self):
         return self.tracker.plan_epoch(lambda _: 100, self.time_s)
 
 
-@pytest.fixture(params=[None, 7], ids=["one attempt", "rollbacks"])
-def restart_interval_s(request):
-    return request.param
-
-
 @pytest.fixture(params=LAYOUTS)
-def job(request, monkeypatch, restart_interval_s):
+def job(request, monkeypatch):
     monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 0.0)
     job = WindowJob(LAYOUTS[request.param])
     monkeypatch.setattr(EventClock, "get_time_ms", lambda _: 10**7 + job.time_s * 1000)
-    job.restart_interval_s = restart_interval_s
     job.run_epochs(1)
     return job
 

@@ -171,13 +171,13 @@ class SequentialRun:
         for key, context in contexts.items():
             while context.timer_ms is not None and (context.timer_ms, get_firing_order(key)[0]) < watermark:
                 context.time_ms, context.timer_ms = context.timer_ms, None
-                timer = self._create_record((1, context.time_ms, index), key, context.time_ms, 0)
+                timer = self._create_record((1, context.time_ms), key, context.time_ms, 0)
                 yield from derive_records(timer, index, expire_state(context), get_firing_order(key))
 
     def _fire_key_timers(self, step, context, limit_ms):
         """Return (time_ms, value) pairs. The sources do not merge, so only the results of windows fire timers."""
         outputs = []
-        while step.name in self._ordered_steps and context.timer_ms is not None and context.timer_ms < limit_ms:
+        while step.name in self._ordered_steps and context.timer_ms is not None and context.timer_ms <= limit_ms:
             context.time_ms, context.timer_ms = context.timer_ms, None
             outputs += [(context.time_ms, value) for value in expire_state(context)]
         return outputs

@@ -13,7 +13,7 @@ class TrackedRun:
     """Connects a WorkerHarness to an EpochTracker. cuts are those that it has committed."""
 
     def __init__(self, harness, record_limits):
-        self._record_limits, self.time_s = record_limits, 0.0
+        self._record_limits = record_limits
         self.harness, self.random, self.cuts = harness, harness.random, []
         self._start_attempt()
 
@@ -21,21 +21,10 @@ class TrackedRun:
         self.commit_checkpoint()
         while min(self.cuts[-1].watermarks.values()) < watermark:
             assert self.harness.epoch < 2000, "the watermarks stopped advancing"
-            self.run_round()
-
-    def run_round(self):
-        self.inject_event()
-        for _ in range(self.random.randint(1, 5)):
-            self.start_epoch()
-        self.commit_checkpoint()
-
-    def run_until_unchanged(self):
-        """Run without faults until the sources are read and the watermarks are final."""
-        unchanged_count = 0
-        while unchanged_count < 3:
-            cut_count = len(self.cuts)
+            self.inject_event()
+            for _ in range(self.random.randint(1, 5)):
+                self.start_epoch()
             self.commit_checkpoint()
-            unchanged_count = (unchanged_count + 1) * (len(self.cuts) == cut_count)
 
     def has_partial_firing(self):
         return any(each.complete_time_ms < each.time_ms for cut in self.cuts for each in cut.watermarks.values())
@@ -43,11 +32,11 @@ class TrackedRun:
     def start_epoch(self, **fields):
         # Background threads vary the draws of a seed, so random limits alone would not always split a firing.
         firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
-        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), self.time_s)
+        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), 0.0)
         start = self.harness.start_epoch(
             watermarks=watermarks, record_limit=self.random.choice(self._record_limits), **fields
         )
-        self._tracker.open_epoch(start, map(str, range(len(self.harness.assignment.get_slots()))), self.time_s)
+        self._tracker.open_epoch(start, map(str, range(len(self.harness.assignment.get_slots()))), 0.0)
         self.harness.run_steps(self.random.choice([0, 20, 150]))
         self._collect_reports()
 

@@ -1,7 +1,6 @@
 """One engine job as the leader sees it: its record, its coordinator's summary and the request in flight."""
 
 import math
-from collections import deque
 from contextlib import suppress
 
 import msgspec
@@ -30,15 +29,12 @@ LATE_SUMMARY_S = 2.0
 OUTCOME_TIMEOUT_S = 1.5
 # Workers report once a second, so the first metrics of an attempt or a generation are normally incomplete.
 FIRST_METRICS_TIMEOUT_S = 3.0
-# The shortest apparent transit time of this many summaries is taken for the offset of the coordinator's clock.
-_TRANSIT_SAMPLE_COUNT = 30
 
 
 class SummaryHeader(msgspec.Struct, gc=False):
     """The fields of a JobSummary that the leader reads every second. The others wait for the job's evaluation."""
 
     name: str
-    time_s: float
     state: str
     attempt: int
     generation: int
@@ -74,7 +70,6 @@ class TrackedJob:
         self._encoded_summary: bytes | None = None
         self._running_status: JobStatus | None = None  # the last result of build_status, while it is current
         self._summary_received_at_s = now_s
-        self._transit_times_s = deque[float](maxlen=_TRANSIT_SAMPLE_COUNT)
         self._request_cleared_at_s = math.inf
         self._deployed_at_s = now_s
         self._abandoned_node_ids: set[str] = set()
@@ -125,9 +120,8 @@ class TrackedJob:
         One that differs only in its measurements is not decoded until it is read.
         """
         known = self._header if header.attempt != UNKNOWN_ATTEMPT else None
-        if known and known == msgspec.structs.replace(header, time_s=known.time_s, freshness_s=known.freshness_s):
+        if known and known == msgspec.structs.replace(header, freshness_s=known.freshness_s):
             self._header, self._encoded_summary, self._summary_received_at_s = header, encoded, now_s
-            self._transit_times_s.append(now_s - header.time_s)
             if self._running_status:
                 self._running_status.freshness_s = header.freshness_s
             return False
@@ -144,7 +138,6 @@ class TrackedJob:
         if previous and (summary.attempt, summary.generation) < (previous.attempt, previous.generation):
             return False
         self._header, self._summary, self._summary_received_at_s = header, summary, now_s
-        self._transit_times_s.append(now_s - header.time_s)
         self._encoded_summary = self._running_status = None
         if rescale := summary.rescale or summary.last_rescale:
             self.last_request_number = max(self.last_request_number, rescale.request_number)
@@ -275,11 +268,10 @@ class TrackedJob:
         return self._add_summary_age(status, now_s)
 
     def _add_summary_age(self, status: JobStatus, now_s: float) -> JobStatus:
-        """Nothing may have been committed since the summary, which a pause or a partition can have delayed."""
+        """Nothing may have been committed since the summary."""
         if status.freshness_s is None:
             return status
-        age_s = now_s - self._summary_received_at_s + self._transit_times_s[-1] - min(self._transit_times_s)
-        return msgspec.structs.replace(status, freshness_s=status.freshness_s + age_s)
+        return msgspec.structs.replace(status, freshness_s=status.freshness_s + now_s - self._summary_received_at_s)
 
     def _get_state(self, now_s: float) -> tuple[str, str]:
         if self.record.desired_state == "deleted":

@@ -7,7 +7,7 @@ from streamscale.checkpoint.manifest import EpochCut
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.late_records import LateRecordTracker
-from streamscale.cluster.coordinator.watermarks import ACTIVITY_INDEX, WatermarkTracker
+from streamscale.cluster.coordinator.watermarks import WatermarkTracker
 from streamscale.cluster.report_merging import ReportMerger
 from streamscale.engine.protocol import EpochDone, PartitionNames, PartitionStates, StartEpoch
 from streamscale.graph.spec import JobGraph
@@ -34,7 +34,6 @@ class CheckpointDraft:
     cut_time_s: float = 0.0
     unread_since_s: float | None = None  # when the oldest unread record arrived
     due_since_s: float | None = None  # when the oldest window or timer that has not fired became due
-    held_since_epoch: int | None = None  # see EpochDone
     cuts: list[EpochCut] = field(default_factory=list)
     new_partitions: PartitionNames = field(default_factory=dict)
     partition_states: PartitionStates = field(default_factory=dict)
@@ -112,8 +111,6 @@ class EpochTracker:
             self._record_discoveries(epoch.total)
             if epoch.start.is_checkpoint:
                 draft, self._draft = self._draft, CheckpointDraft()
-                for source, state in self.watermarks.encode_activities().items() if draft.has_changes() else ():
-                    draft.partition_states.setdefault(source, {})[ACTIVITY_INDEX] = state
                 return draft
         return None
 
@@ -125,7 +122,7 @@ class EpochTracker:
         draft, start = self._draft, epoch.start
         draft.epoch, draft.generation = start.epoch, start.generation
         draft.cut_time_s = epoch.started_at_s
-        draft.unread_since_s, draft.held_since_epoch = total.unread_since_s, total.held_since_epoch
+        draft.unread_since_s = total.unread_since_s
         for source, states in total.partition_states.items():
             draft.partition_states.setdefault(source, {}).update(states)
         draft.segments += total.segments

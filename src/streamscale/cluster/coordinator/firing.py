@@ -9,7 +9,7 @@ from collections import deque
 import numpy as np
 
 from streamscale.engine.protocol import TIMER_LOOKAHEAD_MS, DueRange, EpochWatermark
-from streamscale.graph.watermark import FIRING_HASH_COUNT, MAX_TICK, NO_WATERMARK_MS, Watermark
+from streamscale.graph.watermark import FIRING_HASH_COUNT, Watermark
 
 _INITIAL_TIMER_STEP_MS = 10_000
 _MAX_TIMER_STEP_GROWTH = 8  # per report
@@ -21,9 +21,8 @@ class FiringSchedule:
     """One attempt's knowledge of what is due in an operator with windows or timers."""
 
     def __init__(self, watermark: Watermark, has_timers: bool) -> None:
-        self.watermark = self._input = watermark
+        self.watermark = watermark
         self.input_ms = watermark.time_ms
-        self._is_input_estimated = True  # the limits of input_ms are known only after the first report
         self._has_timers = has_timers
         # The latest report: the watermark of its epoch, and what that left unfired.
         self._reported: EpochWatermark | None = None
@@ -39,23 +38,8 @@ class FiringSchedule:
         """Whether results become due faster than they fire, so that further input would only enlarge the state."""
         return self._due_count > 2 * self._initial_due_count + _MAX_BACKLOG_GROWTH_EPOCHS * self._limit
 
-    def get_next_due_ms(self) -> int:
-        """Return a time before which nothing was due after the latest reported epoch."""
-        if self._reported is None:
-            return NO_WATERMARK_MS
-        unreported_ms = self._reported.input_ms + TIMER_LOOKAHEAD_MS + 1 if self._has_timers else MAX_TICK
-        return min([each.first_ms for each in self._ranges], default=unreported_ms)
-
-    def get_last_due_ms(self) -> int:
-        return max([each.last_ms for each in self._ranges], default=NO_WATERMARK_MS)
-
-    def plan_epoch(
-        self, input_ms: int, limit: int, input_time_s: float, hash_bound: int = FIRING_HASH_COUNT
-    ) -> EpochWatermark:
-        """Advance towards Watermark(input_ms, hash_bound), by about limit results at most."""
-        if self._reported and self._is_input_estimated:
-            self._correct_input(max(input_ms, self.watermark.time_ms))
-        self._input = max(self._input, Watermark(input_ms, hash_bound))
+    def plan_epoch(self, input_ms: int, limit: int, input_time_s: float) -> EpochWatermark:
+        """Advance towards input_ms, by about limit results at most."""
         previous, self._limit = self.watermark, limit
         if input_ms > self.input_ms or not self._input_history:
             self.input_ms = max(self.input_ms, input_ms)
@@ -66,7 +50,7 @@ class FiringSchedule:
                 target_ms = min(target_ms, self._reported.input_ms + TIMER_LOOKAHEAD_MS)
                 if self._ranges:
                     target_ms = min(target_ms, self._get_step_start_ms(previous.time_ms) + self._max_step_ms)
-            if (target := min(self._input, Watermark(target_ms))) > previous:
+            if (target := Watermark(target_ms)) > previous:
                 self.watermark = _limit_advance(self._ranges, self._reported.current, previous, target, limit)
         return EpochWatermark(previous.time_ms, self.watermark, self.input_ms)
 
@@ -89,10 +73,6 @@ class FiringSchedule:
         if first_ms > watermark.input_ms:
             return None
         return next((time_s for input_ms, time_s in history if input_ms >= first_ms), None)
-
-    def _correct_input(self, max_input_ms: int) -> None:
-        self.input_ms, self._input, self._is_input_estimated = min(self.input_ms, max_input_ms), self.watermark, False
-        self._input_history = deque((min(each, max_input_ms), time_s) for each, time_s in self._input_history)
 
     def _get_step_start_ms(self, watermark_ms: int) -> int:
         return max(watermark_ms, min([each.first_ms for each in self._ranges]))

@@ -14,58 +14,31 @@ from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 # An input that ends further before the latest one did not stop together with it. Once all have been silent for the idle
 # timeout, it does not keep the watermark from reaching the others, as at the end of a replay.
 _MAX_STOP_SKEW_MS = 5000
-_STORED_TIME_FRACTION = 0.03  # of the idle timeout: the precision with which checkpoints store the times of input
-
-
-class _StoredActivity(msgspec.Struct, array_like=True):
-    """Its times are relative to the checkpoint, so that the time until the next attempt counts in no timeout."""
-
-    active_epochs: list[tuple[int, int]]  # the first of some consecutive ones, with the age of the last in ms
-    outage_ms: int
 
 
 class SourceActivity:
-    """When a source had input. Checkpoints store it, so that a rollback does not restart the idle timeouts."""
+    """One attempt's knowledge of when a source had input."""
 
     def __init__(self) -> None:
         self.report = SourceTime(0.0, NO_WATERMARK_MS)  # the latest; during an outage its active_ms is its outage_ms
         self.rule = IdleRule()  # for its partitions
         self.is_idle = False  # as a whole, for the operators that also have other sources
-        self.is_silent = False  # it is idle, or has had no input for its idle timeout
         self._active_epochs = deque[tuple[int, float]]()  # each with its start, from rule.first_active_epoch
         self._silences = deque[tuple[int, float]]()  # (the next active epoch, duration_s), without shorter earlier ones
         self._active_at_s: float | None = None
         self._outage_s = 0.0  # the longest silence of all related sources since _active_at_s
-        self._reported_at_s = 0.0
-        self._restored: _StoredActivity | None = None  # until the first report
-
-    def encode_state(self) -> bytes:
-        stored: list[tuple[int, int]] = []
-        for epoch, start_s in reversed(self._active_epochs):
-            age_ms = round((self._reported_at_s - start_s) * 1000)
-            if stored and age_ms - stored[-1][1] < self.report.idle_timeout_s * 1000 * _STORED_TIME_FRACTION:
-                _, age_ms = stored.pop()
-            stored.append((epoch, age_ms))
-            if epoch <= self.report.oldest_active_epoch:
-                break
-        return msgspec.msgpack.encode(_StoredActivity(stored[::-1], round(self._outage_s * 1000)))
-
-    def restore_state(self, state: bytes, committed_epoch: int) -> None:
-        self._restored = restored = msgspec.msgpack.decode(state, type=_StoredActivity)
-        # It can include epochs that followed the checkpoint.
-        ages_ms = {min(epoch, committed_epoch): age_ms for epoch, age_ms in restored.active_epochs}
-        restored.active_epochs, self.rule = list(ages_ms.items()), IdleRule(min(ages_ms, default=0))
 
     def add_report(self, epoch: int, start_s: float, report: SourceTime) -> None:
-        self.report, self._reported_at_s, timeout_s = report, start_s, report.idle_timeout_s
-        if self._restored:
-            for active_epoch, age_ms in self._restored.active_epochs:
-                self._record_input(active_epoch, start_s - age_ms / 1000)
-            self._outage_s, self._restored = self._restored.outage_ms / 1000, None
+        self.report, timeout_s = report, report.idle_timeout_s
         epochs, silences = self._active_epochs, self._silences
-        silence_s = 0.0 if self._active_at_s is None or report.has_input else start_s - self._active_at_s
+        silence_s = 0.0 if self._active_at_s is None else start_s - self._active_at_s
         if report.has_input or self._active_at_s is None:
-            self._record_input(epoch, start_s)
+            while silences and silences[-1][1] <= silence_s:
+                silences.pop()
+            if epochs:
+                silences.append((epoch, silence_s))
+            epochs.append((epoch, start_s))
+            self._active_at_s, self._outage_s, silence_s = start_s, 0.0, 0.0
         elif silence_s > timeout_s:
             self.rule = IdleRule(self.rule.first_active_epoch, report.latest_ms - _MAX_STOP_SKEW_MS)
             if report.active_ms is not None:
@@ -86,12 +59,3 @@ class SourceActivity:
         if silence_s > timeout_s and not report.has_steady_lag:
             latest_ms = max(each.report.latest_ms for each in related)
             self.is_idle |= report.latest_ms < latest_ms - _MAX_STOP_SKEW_MS
-        self.is_silent = self.is_idle or start_s - (self._active_at_s or 0.0) > timeout_s
-
-    def _record_input(self, epoch: int, start_s: float) -> None:
-        if self._active_at_s is not None:
-            while self._silences and self._silences[-1][1] <= start_s - self._active_at_s:
-                self._silences.pop()
-            self._silences.append((epoch, start_s - self._active_at_s))
-        self._active_epochs.append((epoch, start_s))
-        self._active_at_s, self._outage_s = start_s, 0.0

@@ -5,24 +5,17 @@ from typing import NamedTuple
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.firing import FiringSchedule
-from streamscale.cluster.coordinator.frontiers import DRAINED, UNLIMITED, InputProgress, ResultFrontier
 from streamscale.cluster.coordinator.idleness import SourceActivity
 from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, OriginReport, SourceTime, StartEpoch
 from streamscale.graph.spec import JobGraph
-from streamscale.graph.watermark import NO_WATERMARK_MS, TICKS_PER_MS, Watermark, Watermarks, compute_tick
+from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
 
-ACTIVITY_INDEX = -1  # under which a source's partition states have its SourceActivity
 _MIN_REPORTED_DELAY_S = 5.0
-_NO_PROGRESS = InputProgress(0, 0, False)
 
 
 class _OutputTime(NamedTuple):
     time_ms: int
     is_idle: bool  # it then does not hold back an operator that has an active input
-
-
-# An operator's part of StartEpoch.watermarks, and the time and the frontier of its output.
-_Plan = tuple[EpochWatermark, _OutputTime, Watermark]
 
 
 class _SourceWatermark:
@@ -46,15 +39,15 @@ class WatermarkTracker:
         if not restored and committed.watermark_ms is not None:
             # Format version 1 has one watermark for the whole job.
             restored = dict.fromkeys(graph.operators_by_name, Watermark(committed.watermark_ms))
-        self._upstream_sources = graph.upstream_sources
+        self._upstream_sources: dict[str, set[str]] = {}
+        for operator in graph.operators:
+            upstream = {source for edge in operator.inputs for source in self._upstream_sources[edge.upstream]}
+            self._upstream_sources[operator.name] = upstream or {operator.name}
         # As of the latest epoch passed to close_epoch, and as of the latest passed to add_report, which can be later.
         self._closed = {name: _SourceWatermark(restored.get(name, Watermark()).time_ms) for name in graph.sources}
         self._latest = {name: _SourceWatermark(each.time_ms) for name, each in self._closed.items()}
         self._source_times = {name: _OutputTime(each.time_ms, False) for name, each in self._closed.items()}
         self._activities = {name: SourceActivity() for name in graph.sources}
-        for name, activity in self._activities.items():
-            if state := committed.partition_states.get(name, {}).get(ACTIVITY_INDEX):
-                activity.restore_state(state, committed.epoch)
         self._backlogged_origins: set[str] = set()
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
@@ -62,61 +55,23 @@ class WatermarkTracker:
             for each in graph.operators
             if each.is_stateful
         }
-        self._time_merges = {each.name for each in graph.operators if each.is_time_merge}
-        above_merges = set(self._time_merges)
-        for operator in reversed(graph.operators):
-            above_merges.update(edge.upstream for edge in operator.inputs if operator.name in above_merges)
-        self._frontiers = {
-            name: ResultFrontier(self._schedules[name], index)
-            for index, name in enumerate(graph.operators_by_name)
-            if name in self._schedules and name in above_merges - self._time_merges
-        }
-        self._progress: dict[str, InputProgress] = {}  # by operator
-        self._window_sizes_ms: dict[str, int] = {}
         self._committed_at_s = committed.checkpoint_time_s  # until the first epoch is planned
 
     def plan_epoch(self, get_firing_limit: Callable[[str], int], now_s: float) -> dict[str, EpochWatermark]:
         """Return StartEpoch.watermarks for the next epoch."""
         # What the restored watermarks make due has been due since their commit.
         input_time_s, self._committed_at_s = self._committed_at_s or now_s, None
-        planned, times, frontiers = {}, dict(self._source_times), dict.fromkeys(self._source_times, UNLIMITED)
+        planned, times = {}, dict(self._source_times)
         for operator in self._graph.operators if self._schedules else ():
             if not (inputs := [times[edge.upstream] for edge in operator.inputs]):
                 continue
             name = operator.name
-            time = times[name] = min([each for each in inputs if not each.is_idle], default=max(inputs))
-            frontiers[name] = min([frontiers[edge.upstream] for edge in operator.inputs])
-            if name in self._schedules:
-                plan = self._plan_release if operator.is_time_merge else self._plan_firing
-                planned[name], times[name], frontiers[name] = plan(
-                    name, time, frontiers[name], get_firing_limit(name), input_time_s
-                )
+            times[name] = min([each for each in inputs if not each.is_idle], default=max(inputs))
+            if schedule := self._schedules.get(name):
+                planned[name] = schedule.plan_epoch(times[name].time_ms, get_firing_limit(name), input_time_s)
+                fired_ms = schedule.watermark.complete_time_ms
+                times[name] = _OutputTime(fired_ms, times[name].is_idle and fired_ms == schedule.input_ms)
         return planned
-
-    def _plan_firing(self, name: str, time: _OutputTime, frontier: Watermark, limit: int, time_s: float) -> _Plan:
-        schedule, input_ms, window_ms = self._schedules[name], time.time_ms, self._window_sizes_ms.get(name, 0)
-        progress = self._progress.get(name, _NO_PROGRESS)
-        if name in self._progress and (name in self._frontiers or not window_ms):
-            # Nothing fires before a record could fire it, although the sources know the times of their next records.
-            input_ms = min(input_ms, (progress.merged_ms or NO_WATERMARK_MS) - progress.max_delay_ms)
-        planned = schedule.plan_epoch(input_ms, limit, time_s)
-        if name in self._frontiers:
-            frontier = self._frontiers[name].plan_epoch(planned, frontier, progress, window_ms)
-        fired_ms = planned.current.complete_time_ms
-        # A window's result has the time before its end.
-        is_before_result = window_ms > 0 and (fired_ms + 1) % window_ms == 0
-        is_idle = time.is_idle and fired_ms == schedule.input_ms
-        return planned, _OutputTime(fired_ms - is_before_result, is_idle), frontier
-
-    def _plan_release(self, name: str, time: _OutputTime, frontier: Watermark, limit: int, time_s: float) -> _Plan:
-        schedule, progress = self._schedules[name], self._progress.get(name, _NO_PROGRESS)
-        last_held = Watermark(max(compute_tick(progress.merged_ms), schedule.get_last_due_ms()))
-        tick, hash_bound = last_held if frontier >= DRAINED else frontier
-        planned = schedule.plan_epoch(tick, limit, time_s, hash_bound)
-        is_drained = frontier >= DRAINED and progress.is_silent and planned.current >= last_held
-        released_ms = (planned.current.complete_time_ms + 1) // TICKS_PER_MS - 1 - progress.max_delay_ms
-        time_ms = min(time.time_ms, released_ms if released_ms > 0 else NO_WATERMARK_MS)
-        return planned, _OutputTime(time_ms, time.is_idle and is_drained), DRAINED if is_drained else planned.current
 
     def get_suspended_sources(self) -> set[str]:
         """Return the sources that must wait until an operator below them has fired more of its backlog."""
@@ -126,12 +81,6 @@ class WatermarkTracker:
     def get_idle_rules(self) -> dict[str, IdleRule]:
         """Return StartEpoch.idle_rules."""
         return {name: activity.rule for name, activity in self._activities.items() if self._schedules}
-
-    def encode_activities(self) -> dict[str, bytes]:
-        """Return the state of each source whose event times reach windows or timers."""
-        sources = {source for name in self._schedules for source in self._upstream_sources[name]}
-        activities = {source: self._activities[source] for source in sources}
-        return {source: each.encode_state() for source, each in activities.items() if each.report.merged_ms is not None}
 
     def describe_delays(self) -> list[str]:
         """Return a sentence for each source that has nothing to read, and holds a watermark behind other input."""
@@ -161,7 +110,6 @@ class WatermarkTracker:
             self._activities[source].add_report(start.epoch, started_at_s, report)
             total.source_times[source] = self._activities[source].report  # for close_epoch too
             self._latest[source].add_report(total.source_times[source], total.discovered_partitions.get(source, ()))
-        self._window_sizes_ms, merged_times_ms = total.window_sizes_ms, {}
         for source in total.source_times:
             groups = (self._upstream_sources[name] for name in self._schedules)
             related = {source}.union(*(group for group in groups if source in group))
@@ -170,17 +118,7 @@ class WatermarkTracker:
             )
             is_idle = activity.is_idle and not total.discovered_partitions.get(source)
             self._source_times[source] = _OutputTime(self._latest[source].time_ms, is_idle)
-            if activity.report.merged_ms is not None:
-                merged_times_ms[source] = max([self._activities[each].report.merged_ms or 0 for each in related])
         for name, schedule in self._schedules.items():
-            if (sources := self._upstream_sources[name]) <= merged_times_ms.keys():
-                self._progress[name] = InputProgress(
-                    max([merged_times_ms[each] for each in sources]),
-                    max([self._activities[each].report.max_delay_ms for each in sources]),
-                    all(self._activities[each].is_silent and each not in self._backlogged_origins for each in sources),
-                )
-            if name in self._frontiers:
-                self._frontiers[name].add_report(start.watermarks[name])
             origin = total.origins.get(name, OriginReport())
             schedule.add_report(
                 start.watermarks[name], total.due_ranges[name], origin.total_count, origin.backlog_count
@@ -200,8 +138,5 @@ class WatermarkTracker:
 
     def get_lag_s(self, now_s: float) -> float | None:
         """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
-        times_ms = {
-            schedule.watermark.time_ms for name, schedule in self._schedules.items() if name not in self._time_merges
-        }
-        times_ms.discard(NO_WATERMARK_MS)
+        times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
         return now_s - min(times_ms) / 1000 if times_ms else None

@@ -193,9 +193,6 @@ class SinkBehindError(Exception):
 
 
 class Sink(ABC):
-    # True if a record replaces earlier ones. The streams that the sink merges are then ordered by event time.
-    overwrites_records: bool = False
-
     @abstractmethod
     def publish(self, part: OutputPart) -> None:
         """Write part to the external system atomically, unless it is already there.

@@ -23,7 +23,6 @@ class PostgresSink(Sink):
         self._dsn = dsn
         self._table = table
         self._conflict_columns = [upsert_on] if isinstance(upsert_on, str) else list(upsert_on)
-        self.overwrites_records = bool(upsert_on)
         self._session: PostgresSession | None = None
         self._progress = PublicationProgress()
 

@@ -68,7 +68,6 @@ class RecordKeyedOperator(StatefulOperator):
         outputs: list[list[Any]] = []
         indexes: list[int] = []
         timer_times_ms: dict[int, int] = {}  # by index in outputs
-        preceding_indexes: list[int] = []  # those of its keys that fired before their record
 
         def fire_timers(key_index: int, index: int) -> None:
             for _ in _iterate_due_timers([contexts[key_index]], [pending_from_ms[index] - 1]):
@@ -85,9 +84,7 @@ class RecordKeyedOperator(StatefulOperator):
             for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
                 if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
-                    first_index = len(outputs)
                     fire_timers(key_index, index)
-                    preceding_indexes += range(first_index, len(outputs))
                 context.time_ms = time_ms
                 outputs.append(calls.call_function(function, key_index, index, record))
                 indexes.append(index)
@@ -97,9 +94,7 @@ class RecordKeyedOperator(StatefulOperator):
         call_indexes, emitted = _flatten_outputs(outputs)
         output = order_emitted(records, np.array(indexes).take(call_indexes).tolist(), emitted, step)
         if timer_times_ms:
-            is_fired = np.isin(call_indexes, list(timer_times_ms))
-            output.batch.times_ms[is_fired] = [timer_times_ms[index] for index in call_indexes[is_fired].tolist()]
-            _mark_timer_results(output, np.isin(call_indexes, preceding_indexes), step)
+            _set_timer_times(output, call_indexes, timer_times_ms, delay_ms or 0)
         return output
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
@@ -145,7 +140,7 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
                 outputs.append(calls.call_timer(self.on_timer, key_index))
             calls.write_state(lambda: self._write_contexts(state, contexts))
         step.fired_count += len(keys)
-        timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index, are_timers=True)
+        timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
         call_indexes, emitted = _flatten_outputs(outputs)
         return order_emitted(timers, call_indexes.tolist(), emitted, step)
 
@@ -188,10 +183,11 @@ def _flatten_outputs(outputs: list[list[Any]]) -> tuple[Array, list[Any]]:
     return np.arange(len(outputs)).repeat(counts), list(chain.from_iterable(outputs))
 
 
-def _mark_timer_results(output: OrderedBatch, mask: Array, step: OperatorStep) -> None:
-    """Make the results of timers that fired before a record, whose position they keep, equal those of the watermark."""
-    if mask.any():
-        excess_ms = output.get_watermarks_ms(step.timer_delay_ms or 0) + 1 - output.batch.times_ms
-        output.set_reached_times(output.get_reached_times_ms() - excess_ms * mask)
-        if step.result_delay_ms is not None:
-            output.mark_results(mask, step.operator_index, step.result_delay_ms)
+def _set_timer_times(output: OrderedBatch, call_indexes: Array, timer_times_ms: dict[int, int], delay_ms: int) -> None:
+    """Date the records that timers emitted before an input record, whose position they keep."""
+    (indexes,) = np.isin(call_indexes, list(timer_times_ms)).nonzero()
+    if len(indexes):
+        times_ms = np.array([timer_times_ms[call_index] for call_index in call_indexes[indexes].tolist()])
+        reached_times_ms = output.get_reached_times_ms()
+        output.batch.times_ms[indexes], reached_times_ms[indexes] = times_ms, times_ms + delay_ms
+        output.set_reached_times(reached_times_ms)

@@ -34,7 +34,6 @@ class SeriesState(msgspec.Struct, array_like=True):
     history_offsets_ms: list[int] = []  # how far the merge times of evenly spaced ones precede merge_time_ms
     saved_at_ms: int = 0  # Unix time
     read_ages_ms: list[int] = []  # how long before it those samples, and the unconfirmed records, were read
-    max_taken_key: int = 0
 
 
 class SeriesTimes:
@@ -50,7 +49,6 @@ class SeriesTimes:
         self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
         self._has_outliers = state.has_outliers
-        self.max_taken_key = state.max_taken_key  # a taken record's key can later decrease
         count, offsets_ms = state.history_count * bool(state.merge_key), state.history_offsets_ms
         self._times_ms = state.merge_time_ms - _interpolate_samples(offsets_ms, count)
         # Element i + 1 belongs to record i, and element 0 to the record before the first.
@@ -101,7 +99,6 @@ class SeriesTimes:
         if self._has_outliers:
             reached_ms = np.minimum(reached_ms, self._merge_times_ms[self._confirm_records()])
         self._taken_count += count
-        self.max_taken_key = max(self.max_taken_key, int(self._merge_keys[self._taken_count]))
         if (start := min(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)) > 0:
             self._retain_records(start, len(self._times_ms))
         return keys, reached_ms
@@ -113,10 +110,6 @@ class SeriesTimes:
         """Return the time that the watermark follows, or 0 if there is none."""
         time_ms = int(self._merge_times_ms[min(self._confirm_records(), self._taken_count + 1)])
         return min([time_ms, *self._times_ms[self._taken_count : self._taken_count + _NEXT_RECORD_COUNT].tolist()])
-
-    def get_taken_time_ms(self) -> int:
-        """Return the merge time of the last record that is both confirmed and taken, as of get_confirmed_time_ms."""
-        return int(self._merge_times_ms[min(self._confirmed_count, self._taken_count)])
 
     def export_state(self) -> SeriesState:
         index = min(self._confirm_records(), self._taken_count)
@@ -133,7 +126,6 @@ class SeriesTimes:
             (self._merge_times_ms[index] - self._merge_times_ms[samples + 1]).tolist(),
             round(time.time() * 1000),
             ((time.monotonic() - read_at_s) * 1000).astype(np.int64).tolist(),
-            self.max_taken_key,
         )
 
     def _retain_records(self, start: int, end: int) -> None:

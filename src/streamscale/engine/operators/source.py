@@ -175,7 +175,6 @@ class SourceReader:
             self._times.find_lowest_time_ms(self.partitions),
             ends_outage,
             max(latest, self._latest) if self._detects_changes else None,
-            self._merger.get_next_position(),
         )
 
     def record_proposals(self, combined: CombinedCut) -> None:

@@ -15,7 +15,6 @@ from streamscale.engine.connectors.base import DeadLetter, OffsetRange, SourceBa
 from streamscale.engine.operators.series_times import LOOKAHEAD_COUNT, SeriesTimes
 from streamscale.engine.operators.source_cut import START_POSITION, MergePosition
 from streamscale.engine.operators.source_partition import Partition
-from streamscale.engine.ordering import SOURCE_BITS
 
 # With a small record limit, which large records have, each series reads less than LOOKAHEAD_COUNT records ahead.
 _MIN_LOOKAHEAD_COUNT = 14
@@ -136,12 +135,6 @@ class EventTimeMerger:
     def get_latest_position(self) -> MergePosition:
         last_keys = [each.times.get_last_key(0) for each in self._series.values() if each.chunks]
         return MergePosition(max(last_keys), self._source_index, _LAST_PARTITION_INDEX) if last_keys else START_POSITION
-
-    def get_next_position(self) -> int:
-        """Return CutProposal.next_position."""
-        key, source_index, partition_index = self._previous_end
-        position = (key << SOURCE_BITS) + source_index + (partition_index == _LAST_PARTITION_INDEX)
-        return max([position, *(each.max_taken_key << SOURCE_BITS for each in self._series_times.values())])
 
     def take_records(self, end: MergePosition) -> tuple[list[Partition], SourceBatch] | None:
         """Remove the records up to end. Return them, and the partition of each of their ranges."""

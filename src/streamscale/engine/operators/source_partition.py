@@ -23,9 +23,6 @@ class _StoredState(msgspec.Struct, array_like=True):
     series_state: SeriesState | None = None
     lagging_since_ms: int = 0
     has_steady_lag: bool = False
-    # From format version 4.
-    arrival_delay_ms: int | None = None
-    active_epoch: int = 0
 
 
 class Partition(msgspec.Struct, array_like=True):

@@ -27,7 +27,7 @@ class EventTimeTracker:
         self._source_index = source_index
         self._delay_ms = round(source.max_delay_s * 1000)
         self._clock = EventClock()
-        self._read_at_ms = 0  # of the last plausible record
+        self._read_at_ms = self._clock.get_time_ms()  # of the last plausible record
         self._epoch = 0
         self._idle_rule = IdleRule()
         self._append_watermark_ms: int | None = None
@@ -55,11 +55,6 @@ class EventTimeTracker:
         for series in states.keys() - self.series_times.keys():
             latest = max(states[series], key=lambda state: (state.merge_key, len(state.unconfirmed_times_ms)))
             self.series_times[series] = SeriesTimes(latest, self._source.max_delay_s, self._source.idle_timeout_s)
-        for each in added:
-            read_at_ms = self._clock.get_time_ms()
-            if each.arrival_delay_ms is not None:
-                read_at_ms = min(read_at_ms, self.series_times[each.series].latest_time_ms + each.arrival_delay_ms)
-            self._read_at_ms = max(self._read_at_ms, read_at_ms)
 
     def save_series_states(self, partitions: list[Partition]) -> None:
         if self._source.merges_by_event_time or not self.has_append_times:
@@ -173,9 +168,6 @@ class EventTimeTracker:
     def build_report(self, partitions: list[Partition]) -> SourceTime:
         watermarks_ms = self.measure_watermarks_ms(partitions)
         report = SourceTime(self._source.idle_timeout_s, max(watermarks_ms, default=NO_WATERMARK_MS))
-        if self._source.merges_by_event_time:
-            report.max_delay_ms = self._delay_ms
-            report.merged_ms = max([each.get_taken_time_ms() for each in self.series_times.values()], default=0)
         if not self.has_append_times:
             # During an outage, the watermark of a producer whose clock is ahead would leave the others behind.
             report.latest_ms = min(report.latest_ms, self._read_at_ms - self._delay_ms)
@@ -186,7 +178,6 @@ class EventTimeTracker:
             report.has_input |= each.active_epoch == self._epoch
             if self._is_idle(each):
                 continue
-            report.oldest_active_epoch = min(each.active_epoch, report.oldest_active_epoch or self._epoch)
             if watermark_ms >= self._idle_rule.trailing_ms or each.has_steady_lag:
                 report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
             if report.active_ms is None or watermark_ms < report.active_ms:

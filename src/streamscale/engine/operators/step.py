@@ -50,8 +50,6 @@ class OperatorStep:
     loop_start_count: int = 0
     # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
     timer_delay_ms: int | None = None
-    result_delay_ms: int | None = None  # for OrderedBatch.mark_results, if a time merge will receive the results
-    epoch: int = 0
     window_record_count: int = 0
     late_count: int = 0  # of those
     fired_count: int = 0

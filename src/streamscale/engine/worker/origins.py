@@ -7,8 +7,7 @@ from collections.abc import Mapping
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.operators.time_merge import TimeMergeOperator
-from streamscale.engine.operators.timed import FiringOperator, build_due_ranges
+from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
 from streamscale.engine.operators.window import WindowOperator
 from streamscale.engine.ordering import (
     OrderedBatch,
@@ -24,7 +23,7 @@ from streamscale.graph.watermark import NO_WATERMARK_MS
 _MIN_RECORD_LIMIT_FRACTION = 0.85
 
 
-def fire_due(operator: FiringOperator, epoch: Epoch, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
+def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
     name, counters = epoch.plan.operators[step.operator_index].name, epoch.meter.counters[step.operator_index]
     previous_count, input_ms = counters.fired_count, step.watermark.input_ms
 
@@ -34,8 +33,6 @@ def fire_due(operator: FiringOperator, epoch: Epoch, step: OperatorStep, max_par
     step.count_calls = count_fired
     start_s = time.monotonic()
     output = operator.fire_due(step, max_part_bytes)
-    if output and step.result_delay_ms is not None:
-        output.mark_results(slice(None), step.operator_index, step.result_delay_ms)
     fired_at_s = time.monotonic()
     step.firing_s = fired_at_s - start_s - step.search_s
     step.count_calls = None
@@ -47,10 +44,7 @@ def fire_due(operator: FiringOperator, epoch: Epoch, step: OperatorStep, max_par
     origin = epoch.get_origin_report(name)
     origin.record_count = origin.total_count = step.fired_count
     origin.backlog_count = counters.due_count = int(counts[:next_index].sum())
-    if isinstance(operator, TimeMergeOperator) and (held_epoch := operator.find_oldest_epoch()):
-        epoch.done.held_since_epoch = min(held_epoch, epoch.done.held_since_epoch or held_epoch)
     if isinstance(operator, WindowOperator):
-        epoch.done.window_sizes_ms[name] = operator.size_ms
         epoch.done.window_inputs[name] = step.window_record_count, step.late_count
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
         counters.window_s = operator.size_ms / 1000
