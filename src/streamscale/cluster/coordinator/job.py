@@ -353,5 +353,8 @@ class JobMachine:
 
 
 def _get_attempt_settings(record: JobRecord) -> tuple[object, ...]:
-    """Return the fields, besides the graph, whose change needs a new attempt."""
-    return record.program, record.checkpoint_interval_s, record.restore
+    """Return the fields, besides the graph, whose change needs a new attempt.
+
+    A version can reset operators in the log without changing the program.
+    """
+    return record.version, record.program, record.checkpoint_interval_s, record.restore
