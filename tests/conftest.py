@@ -1,4 +1,4 @@
-"""Fixtures for real servers, `async def` tests on uvloop, and the rule that a skipped test fails."""
+"""Fixtures for real servers, `async def` tests on uvloop, and the rules for skips and expected failures."""
 
 import inspect
 import os
@@ -8,6 +8,7 @@ import uvloop
 
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.storage.factory import open_store
+from tests.support.known_issues import read_known_issue_titles
 from tests.support.services import MinioServer, PostgresServer
 from tests.support.tools import extend_path
 
@@ -34,8 +35,16 @@ def pytest_pyfunc_call(pyfuncitem):
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport():
-    return fail_if_skipped((yield))
+def pytest_runtest_makereport(item, call):
+    report = yield
+    marker = item.get_closest_marker("xfail")
+    # pytest.xfail() and run=False end a test before it shows anything, and an error in a fixture is not the bug.
+    was_executed = call.when == "call" and not (call.excinfo and call.excinfo.errisinstance(pytest.xfail.Exception))
+    if not (marker and was_executed and hasattr(report, "wasxfail")):
+        return fail_if_skipped(report)
+    if report.wasxfail not in read_known_issue_titles():
+        mark_as_failed(report, f"xfail reason {report.wasxfail!r} is not a title in the README's known issues")
+    return report
 
 
 @pytest.hookimpl(wrapper=True)
@@ -45,10 +54,14 @@ def pytest_make_collect_report():
 
 def fail_if_skipped(report):
     if report.skipped:
-        report.outcome = "failed"
-        report.longrepr = f"a skipped test fails the run: {report.longrepr}"
-        vars(report).pop("wasxfail", None)
+        mark_as_failed(report, f"a skipped test fails the run: {report.longrepr}")
     return report
+
+
+def mark_as_failed(report, message):
+    report.outcome = "failed"
+    report.longrepr = message
+    vars(report).pop("wasxfail", None)
 
 
 @pytest.fixture(scope="session")
