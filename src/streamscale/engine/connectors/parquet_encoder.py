@@ -1,6 +1,8 @@
 """Converts records to a Parquet file. Each value is converted by itself, to its column's declared type."""
 
-from collections.abc import Callable, Mapping
+import math
+import struct
+from collections.abc import Callable, Iterator, Mapping
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from functools import partial
@@ -38,6 +40,14 @@ class ParquetEncoder:
     def encode_records(self, records: list[Any]) -> memoryview:
         if not all(isinstance(record, dict) for record in records):
             raise TypeError("a record is not a dictionary")
+        stream = pyarrow.BufferOutputStream()
+        with pyarrow.parquet.ParquetWriter(stream, pyarrow.schema(self._types), compression="zstd") as writer:
+            for row_group in self._build_row_groups(records):
+                writer.write_table(row_group)
+        return memoryview(stream.getvalue())
+
+    def _build_row_groups(self, records: list[Any]) -> Iterator[pyarrow.Table]:
+        """Split records until each dictionary fits its declared index type, which pyarrow.array would widen."""
         arrays = {}
         for name, (native_type, convert) in self._conversions.items():
             values = [record.get(name) for record in records]
@@ -47,9 +57,13 @@ class ParquetEncoder:
                 arrays[name] = pyarrow.array(values, self._types[name])
             except (pyarrow.ArrowNotImplementedError, ArithmeticError, TypeError, ValueError) as error:
                 raise ValueError(f"field {name!r} does not fit column type {self._types[name]}: {error}") from error
-        stream = pyarrow.BufferOutputStream()
-        pyarrow.parquet.write_table(pyarrow.table(arrays), stream, compression="zstd")
-        return memoryview(stream.getvalue())
+        if not (widened := [name for name, array in arrays.items() if array.type != self._types[name]]):
+            yield pyarrow.table(arrays)
+        elif middle := len(records) // 2:
+            yield from self._build_row_groups(records[:middle])
+            yield from self._build_row_groups(records[middle:])
+        else:
+            raise ValueError(f"field {widened[0]!r} has too many distinct values for {self._types[widened[0]]}")
 
     def verify_schema(self, path: Path) -> None:
         """Raise if the file has other columns. Readers apply one file's schema to all, and drop or round the rest."""
@@ -88,7 +102,9 @@ def _select_conversion(column_type: pyarrow.DataType) -> tuple[type | None, Conv
         (types.is_large_string, str, cast),
         (types.is_binary, bytes, cast),
         (types.is_integer, int, cast),
-        (types.is_floating, float, float),
+        (types.is_float16, None, partial(_convert_float, "<e")),
+        (types.is_float32, None, partial(_convert_float, "<f")),
+        (types.is_float64, float, partial(_convert_float, "<d")),
         (types.is_boolean, bool, _convert_boolean),
         (types.is_decimal, Decimal, lambda value: Decimal(str(value))),
         (types.is_timestamp, None, partial(_convert_timestamp, column_type)),
@@ -113,6 +129,15 @@ def _convert_list(convert_item: Converter, value: Any) -> list[Any]:
     if not isinstance(value, list | tuple | set | frozenset):
         raise TypeError(f"{value!r} is not a list")
     return list(map(convert_item, value))
+
+
+def _convert_float(struct_format: str, value: Any) -> float:
+    """Raise OverflowError for a finite value that struct_format would store as infinity."""
+    number = float(value)
+    struct.pack(struct_format, number)
+    if math.isinf(number) and Decimal(str(value)).is_finite():
+        raise OverflowError(f"{value!r} is too large")
+    return number
 
 
 def _convert_boolean(value: Any) -> Any:

@@ -1,5 +1,6 @@
 """Encodes records as JSON whose values PostgreSQL parses as its columns' types."""
 
+import json
 import math
 from datetime import timedelta
 from typing import Any
@@ -24,7 +25,7 @@ def _convert_value(value: Any) -> Any:
     if isinstance(value, int):
         return value
     if isinstance(value, float):
-        return value if math.isfinite(value) else str(value)
+        return value if math.isfinite(value) else json.dumps(value)
     if isinstance(value, dict):
         return {_convert_value(name): _convert_value(item) for name, item in value.items()}
     if isinstance(value, list | tuple):
