@@ -1,8 +1,8 @@
 """One connection of a PostgreSQL sink: its cursors and transactions. See journal/postgres-sink.md."""
 
 import sys
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import psycopg
@@ -27,11 +27,20 @@ _RECORD_ERRORS = (
     TypeError,
     psycopg.DataError,
     psycopg.IntegrityError,
+    errors.AssertFailure,
+    errors.CardinalityViolation,  # two upserts that only the index finds equal; the bisection separates them
     errors.GeneratedAlways,
     errors.ProgramLimitExceeded,
     errors.RaiseException,
-    errors.WithCheckOptionViolation,
+    errors.StatementTooComplex,
+    # The input functions of types such as hstore, ltree and tsvector raise these.
+    errors.InternalError_,
+    errors.InvalidName,
+    errors.NameTooLong,
+    errors.SyntaxError,
 )
+# The server's functions for RAISE, which can have any SQLSTATE, and for row security and WITH CHECK OPTION.
+_ROW_CHECK_FUNCTIONS = ("exec_stmt_raise", "ExecWithCheckOptions")
 # Local to each transaction, because a pooler such as PgBouncer shares sessions between its clients. The timeouts are
 # below the agent's hang timeout, so that a blocked database is reported as a stall. A part is never published again
 # once it is acknowledged, so its commit must be durable.
@@ -98,6 +107,16 @@ ON CONFLICT (cluster_id, job, sink, key_group) DO UPDATE SET epoch = excluded.ep
 
 def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
     return f"{part.cluster_id}/{part.job_name}/{part.sink}/{term_id}/{epoch:019}"
+
+
+@contextmanager
+def _convert_row_check_errors() -> Iterator[None]:
+    try:
+        yield
+    except psycopg.Error as error:
+        if error.diag.source_function in _ROW_CHECK_FUNCTIONS:
+            raise ValueError(str(error)) from error
+        raise
 
 
 class PostgresSession:
@@ -189,19 +208,20 @@ class PostgresSession:
                 raise ConnectionError("the server has changed, or has lost published output")
 
         def try_rows(rows: slice) -> None:
-            with connection.transaction():
+            with _convert_row_check_errors(), connection.transaction():
                 connection.execute(statements := builder.build_statements(records[rows], key_groups[rows], commit_id))
             accepted_statements.append(statements)
 
         try:
-            commit_statements(builder.build_statements(records, key_groups, commit_id))
+            with _convert_row_check_errors():
+                commit_statements(builder.build_statements(records, key_groups, commit_id))
         except _RECORD_ERRORS:
             with connection.transaction(force_rollback=True):
                 connection.execute(advance_cursors + b"SET CONSTRAINTS ALL IMMEDIATE")
                 reasons = find_rejections(part, try_rows, _RECORD_ERRORS)
             if reasons:
                 raise RejectedRecordsError(reasons) from None
-            # One statement reorders upserts, which can violate a constraint that the records' own order does not.
+            # One statement merges upserts, which can violate a constraint that the records' own order does not.
             commit_statements(b"".join(accepted_statements))
 
     def _locate_cursors(self, part: OutputPart) -> None:

@@ -1,8 +1,8 @@
 """Builds the INSERT statements of a PostgreSQL sink. They have the effect of one statement for each record."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby
-from typing import Any
+from typing import Any, NamedTuple
 
 import psycopg
 from psycopg.sql import SQL, Composable, Identifier, Literal
@@ -18,15 +18,30 @@ COMMIT_COLUMN = "streamscale_commit"
 _SELECT_COLUMNS = """
 SELECT attname,
     CASE coalesce(nullif(typbasetype, 0), atttypid)
-        WHEN 'timestamp'::regtype THEN 'timestamptz' WHEN 'timestamp[]'::regtype THEN 'timestamptz[]'
+        WHEN 'timestamp'::regtype THEN format_type('timestamptz'::regtype, greatest(atttypmod, typtypmod))
+        WHEN 'timestamp[]'::regtype THEN format_type('timestamptz[]'::regtype, greatest(atttypmod, typtypmod))
         ELSE format_type(atttypid, atttypmod)
-    END,
+    END || coalesce((
+        SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation
+        WHERE pg_collation.oid = attcollation AND attcollation <> typcollation
+            AND has_schema_privilege(collnamespace, 'USAGE')
+    ), ''),
     atthasdef OR attidentity <> '' OR typtype = 'd' OR relkind NOT IN ('r', 'p')
         OR NOT has_column_privilege(attrelid, attnum, 'INSERT'),
     (attnotnull AND (NOT atthasdef OR attgenerated <> '') AND attidentity = '') OR typtype = 'd'
-        OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c')
+        OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c'),
+    coalesce(
+        (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)),
+        typdefault, 'NULL'
+    )
 FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid JOIN pg_class ON pg_class.oid = attrelid
 WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped
+"""
+_HAS_TRIGGER = """
+SELECT EXISTS (
+    SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D'
+        AND (tgrelid = {table}::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree({table}::regclass)))
+)
 """
 # DISTINCT ON treats nulls as equal; a unique index does so only with NULLS NOT DISTINCT. This expression keeps rows
 # apart otherwise. to_jsonb reads the flag without failing on servers before version 15, which lack it.
@@ -39,21 +54,29 @@ CASE WHEN num_nulls({values}) > 0 AND NOT EXISTS (
     )
 ) THEN part."streamscale.index" END
 """
-_SELECT_HEAD = "WITH part AS (SELECT {distinct} * FROM ROWS FROM "
+_SELECT_HEAD = 'WITH part AS (SELECT {distinct} *, {position} AS "streamscale.position" FROM ROWS FROM '
 _SELECT_TAIL = """
 AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
 WHERE part."streamscale.key_group" IN (SELECT unnest(current_setting({setting})::integer[]))
 ORDER BY {order})
 """
-_INSERT = "INSERT INTO {table} {columns} SELECT {values} FROM part {conflict};"
+_INSERT = 'INSERT INTO {table} {columns} SELECT {values} FROM part ORDER BY "streamscale.position" {conflict};'
 # An INSERT checks the proposed row's constraints before it looks for a conflict, and that row lacks omitted columns.
 _UPDATE_OR_INSERT = """
 , updated AS (
     UPDATE {table} AS stored SET {columns} = ROW({values}) FROM part WHERE ({stored_keys}) = ({keys})
     RETURNING part."streamscale.index"
 )
-INSERT INTO {table} {columns} SELECT {values} FROM part WHERE "streamscale.index" NOT IN (TABLE updated) {conflict};
+INSERT INTO {table} {columns} SELECT {values} FROM part WHERE "streamscale.index" NOT IN (TABLE updated)
+ORDER BY "streamscale.position" {conflict};
 """
+
+
+class _Column(NamedTuple):
+    type_name: str
+    has_default: bool
+    is_constrained: bool
+    default_expression: str
 
 
 class InsertBuilder:
@@ -65,12 +88,14 @@ class InsertBuilder:
         self._table = Identifier(*table.split("."))
         self._conflict_columns = conflict_columns
         rows = connection.execute(SQL(_SELECT_COLUMNS).format(self._table.as_string())).fetchall()
-        self._types: dict[str, str] = {name: type_name for name, type_name, *_ in rows}
-        self._constrained_columns = {name for name, *_, is_constrained in rows if is_constrained}
+        self._columns = {name: _Column(*properties) for name, *properties in rows}
+        self._constrained_columns = {name for name, column in self._columns.items() if column.is_constrained}
         # Listed for every record. For an insert, omitting a column without a default equals setting it to null.
-        self._constant_columns = frozenset(
-            conflict_columns or (name for name, _, has_default, _ in rows if not has_default)
+        self._constant_columns = frozenset(conflict_columns or self._columns).difference(
+            name for name, column in self._columns.items() if column.has_default
         )
+        trigger_query = SQL(_HAS_TRIGGER).format(table=self._table.as_string())
+        self._has_trigger = bool(conflict_columns and connection.execute(trigger_query).fetchall()[0][0])
         self._verify_columns(self._constant_columns)
         self._templates: dict[frozenset[str], tuple[bytes, bytes]] = {}
 
@@ -78,13 +103,13 @@ class InsertBuilder:
         """Return a statement for each run of records with the same columns. Raise ValueError for an invalid record."""
         if not all(isinstance(record, dict) for record in records):
             raise ValueError(f"a record for table {self._table_name} is not a dictionary")
-        if COMMIT_COLUMN in self._types:
+        if COMMIT_COLUMN in self._columns:
             records = [{**record, COMMIT_COLUMN: commit_id} for record in records]
         statements, start = [], 0
-        for columns, group in groupby(records, self._constant_columns.union):
+        for columns, run in self._split_records(records):
             if columns not in self._templates:
                 self._templates[columns] = self._build_template(columns)
-            (head, tail), run = self._templates[columns], list(group)
+            head, tail = self._templates[columns]
             numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
             content = Literal(encode_records(run).decode()).as_bytes(self._connection)
             statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
@@ -93,18 +118,46 @@ class InsertBuilder:
 
     def build_deletion(self, first_commit_id: str, last_commit_id: str) -> bytes:
         """Return a statement that deletes the rows of these commits, unless rows are upserted or name no commit."""
-        if self._conflict_columns or COMMIT_COLUMN not in self._types:
+        if self._conflict_columns or COMMIT_COLUMN not in self._columns:
             return b""
         statement = SQL('DELETE FROM {} WHERE {} COLLATE "C" BETWEEN {} AND {}')
         return statement.format(self._table, Identifier(COMMIT_COLUMN), first_commit_id, last_commit_id).as_bytes(
             self._connection
         )
 
+    def _split_records(self, records: Sequence[Any]) -> Iterator[tuple[frozenset[str], list[Any]]]:
+        """Yield the columns and the records of each statement."""
+        for columns, group in groupby(records, self._constant_columns.union):
+            if not self._conflict_columns or self._can_merge_upserts(columns):
+                yield columns, list(group)
+                continue
+            run: dict[str, Any] = {}  # by the values of the conflict columns
+            for record in group:
+                row_id = repr([record.get(name) for name in self._conflict_columns])
+                # _UPDATE_OR_INSERT runs all of its updates before its inserts.
+                if row_id in run or (run and self._is_partial_upsert(columns)):
+                    yield columns, list(run.values())
+                    run = {}
+                run[row_id] = record
+            yield columns, list(run.values())
+
+    def _can_merge_upserts(self, columns: frozenset[str]) -> bool:
+        """Return whether one write of a row's last record has the effect of writing each of its records."""
+        return bool(self._conflict_columns) and columns.issuperset(self._conflict_columns) and not self._has_trigger
+
+    def _is_partial_upsert(self, columns: frozenset[str]) -> bool:
+        return bool(self._conflict_columns and columns) and not self._constrained_columns <= columns
+
+    def _build_proposed_value(self, name: str, columns: frozenset[str]) -> Composable:
+        if name in columns:
+            return Identifier("part", name)
+        return SQL("(SELECT {} FROM (SELECT part.*) AS proposed)").format(SQL(self._columns[name].default_expression))
+
     def _verify_columns(self, columns: frozenset[str]) -> None:
-        if unknown_columns := columns - self._types.keys():
+        if unknown_columns := columns - self._columns.keys():
             raise ValueError(
                 f"table {self._table_name} has no column {min(unknown_columns, key=str)!r}; "
-                f"names are case-sensitive and have at most 63 bytes: {', '.join(self._types)}"
+                f"names are case-sensitive and have at most 63 bytes: {', '.join(self._columns)}"
             )
 
     def _build_template(self, column_set: frozenset[str]) -> tuple[bytes, bytes]:
@@ -114,26 +167,31 @@ class InsertBuilder:
         distinct: Composable = SQL("")
         order: Composable = SQL('part."streamscale.index"')
         conflict: Composable = SQL("")
-        if self._conflict_columns:
-            # A statement may update a row only once, so only the last record for each row is kept.
+        position = order
+        if self._can_merge_upserts(column_set):
+            # A statement may update a row only once. It writes the row's last record at the position of its first.
             unique_values = SQL("{values}, " + _NULL_DISCRIMINATOR).format(
                 values=_join_names(self._conflict_columns, "part"),
                 table=self._table.as_string(),
                 columns=self._conflict_columns,
             )
             distinct = SQL("DISTINCT ON ({})").format(unique_values)
+            position = SQL("min({}) OVER (PARTITION BY {})").format(order, unique_values)
             order = SQL("{}, {} DESC").format(unique_values, order)
+        if self._conflict_columns:
+            updated = columns or self._conflict_columns
             conflict = SQL("ON CONFLICT ({}) DO UPDATE SET ({}) = ROW({})").format(
-                _join_names(self._conflict_columns), _join_names(columns), _join_names(columns, "excluded")
+                _join_names(self._conflict_columns), _join_names(updated), _join_names(updated, "excluded")
             )
-        head = SQL(_SELECT_HEAD).format(distinct=distinct)
-        is_partial_upsert = self._conflict_columns and not self._constrained_columns <= column_set
-        definitions: list[Composable] = [Identifier(name) + SQL(f" {self._types[name]}") for name in columns]
-        tail = SQL(_SELECT_TAIL + (_UPDATE_OR_INSERT if is_partial_upsert else _INSERT)).format(
+        head = SQL(_SELECT_HEAD).format(distinct=distinct, position=position)
+        definitions: list[Composable] = [
+            Identifier(name) + SQL(f" {self._columns[name].type_name}") for name in columns
+        ]
+        tail = SQL(_SELECT_TAIL + (_UPDATE_OR_INSERT if self._is_partial_upsert(column_set) else _INSERT)).format(
             table=self._table,
             columns=SQL("({})").format(_join_names(columns)) if columns else SQL(""),
             values=_join_names(columns, "part"),
-            keys=_join_names(self._conflict_columns, "part"),
+            keys=SQL(", ").join(self._build_proposed_value(name, column_set) for name in self._conflict_columns),
             stored_keys=_join_names(self._conflict_columns, "stored"),
             definitions=SQL(", ").join(definitions or [SQL("unused json")]),
             names=_join_names(columns or ["unused"]),
