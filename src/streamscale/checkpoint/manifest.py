@@ -9,7 +9,7 @@ from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.watermark import Watermarks
 
-FORMAT_VERSION = 4  # of log entries, snapshots and history objects
+FORMAT_VERSION = 5  # of log entries, snapshots and history objects
 
 RescaleMode = Literal["live", "restart"]
 # A live rescale passes through reserve, prefetch, switch and commit; a restart through reserve, stop and restore.

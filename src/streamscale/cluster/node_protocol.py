@@ -15,7 +15,7 @@ from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand, WorkerE
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
 HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.
