@@ -22,12 +22,16 @@ def run_delete(arguments: argparse.Namespace) -> None:
     from streamscale.cli.tables import print_json
 
     client, name = create_client(arguments), arguments.job
-    state = client.get_job(name).status.state
-    if state not in ("cancelling", "cancelled", "deleting") and not arguments.force:
-        raise InvalidInputError(f"job {name!r} is {state}; cancel it first, or pass --force. A deletion is final")
+
+    def verify_job() -> None:
+        state = client.get_job(name).status.state
+        if state not in ("cancelling", "cancelled", "deleting") and not arguments.force:
+            raise InvalidInputError(f"job {name!r} is {state}; cancel it first, or pass --force. A deletion is final")
+
+    client.get_job(name)  # Only from here on does NotFoundError mean that the deletion is complete.
     deadline_s = time.monotonic() + DELETION_TIMEOUT_S
     with suppress(NotFoundError):
-        client.delete_job(name)
+        client.delete_job(name, verify_job)
         while client.get_job(name).status.state == "deleting":
             if time.monotonic() > deadline_s:
                 raise ClusterUnavailableError(

@@ -6,12 +6,14 @@ import msgspec
 
 from streamscale.autoscaler.decision import Headroom, Hold, OperatorExplanation, Parallelism
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
 
 API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 32 * 2**20
 # A standby answers a request with this header itself, instead of forwarding it to the leader.
 NO_FORWARD_HEADER = "Streamscale-No-Forward"
+CHANGE_TOKEN_HEADER = "Streamscale-Change-Token"
 UNHEALTHY_CONDITIONS = ("stalled", "failing", "unknown", "unhealthy")
 
 Backend = Literal["streamscale", "flink"]
@@ -20,6 +22,14 @@ AutoscalingMode = Literal["on", "paused", "advisory"]
 
 def get_autoscaling_mode(settings: JobSettings) -> AutoscalingMode:
     return "paused" if settings.paused else "advisory" if settings.advisory else "on"
+
+
+class ChangeConflictError(InvalidInputError):
+    """HTTP 409: the request has not taken effect, and never will with its change token."""
+
+
+class ChangeTokenResponse(msgspec.Struct):
+    change_token: str  # empty for a job on another backend
 
 
 class RescaleRequest(msgspec.Struct, forbid_unknown_fields=True):

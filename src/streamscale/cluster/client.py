@@ -4,6 +4,7 @@ import http.client
 import ssl
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 from urllib.parse import urlsplit
@@ -24,6 +25,10 @@ Response = TypeVar("Response")
 
 ATTEMPT_TIMEOUT_S = 5.0
 RETRY_INTERVAL_S = 0.1
+_ERROR_TYPES: dict[int, type[InvalidInputError]] = {
+    HTTPStatus.NOT_FOUND: NotFoundError,
+    HTTPStatus.CONFLICT: api.ChangeConflictError,
+}
 
 
 class ClusterClient:
@@ -69,8 +74,10 @@ class ClusterClient:
         validate_name("node ID", node_id)
         return self._send_request("POST", f"/nodes/{node_id}/drain", list[api.NodeStatus])
 
-    def submit_job(self, name: str, request: "SubmitRequest") -> api.JobDetail:
-        return self._send_request("PUT", _get_job_path(name), api.JobDetail, request)
+    def submit_job(
+        self, name: str, request: "SubmitRequest", verify_job: Callable[[], None] | None = None
+    ) -> api.JobDetail:
+        return self._send_change("PUT", name, "", api.JobDetail, request, verify_job)
 
     def list_versions(self, name: str) -> list[api.VersionInfo]:
         return self._send_request("GET", f"{_get_job_path(name)}/versions", list[api.VersionInfo])
@@ -87,34 +94,54 @@ class ClusterClient:
         return self._send_request("GET", path, dict[str, SourcePosition])
 
     def roll_back_job(self, name: str, request: api.RollbackRequest) -> api.JobDetail:
-        return self._send_request("POST", f"{_get_job_path(name)}/rollback", api.JobDetail, request)
+        return self._send_change("POST", name, "/rollback", api.JobDetail, request)
 
     def preview_rollback(self, name: str, request: api.RollbackRequest) -> api.RollbackPreview:
         return self._send_request("POST", f"{_get_job_path(name)}/rollback/preview", api.RollbackPreview, request)
 
-    def delete_job(self, name: str) -> api.JobDetail:
-        return self._send_request("DELETE", _get_job_path(name), api.JobDetail)
+    def delete_job(self, name: str, verify_job: Callable[[], None] | None = None) -> api.JobDetail:
+        return self._send_change("DELETE", name, "", api.JobDetail, None, verify_job)
 
     def cancel_job(self, name: str) -> api.JobDetail:
-        return self._send_request("POST", f"{_get_job_path(name)}/cancel", api.JobDetail)
+        return self._send_change("POST", name, "/cancel", api.JobDetail)
 
     def update_settings(self, name: str, patch: dict[str, Any]) -> JobSettings:
         """Apply a JSON merge patch, such as {"paused": False}. None resets a setting to its default."""
-        return self._send_request("PATCH", f"{_get_job_path(name)}/settings", JobSettings, patch)
+        return self._send_change("PATCH", name, "/settings", JobSettings, patch)
 
     def set_variables(self, name: str, variables: dict[str, str]) -> dict[str, str]:
         """Set some of the variables that running workers see, and return all of them."""
-        return self._send_request("PATCH", f"{_get_job_path(name)}/variables", dict[str, str], variables)
+        return self._send_change("PATCH", name, "/variables", dict[str, str], variables)
 
     def rescale_job(self, name: str, parallelism: dict[str, int]) -> api.JobDetail:
         request = api.RescaleRequest(parallelism)
-        return self._send_request("POST", f"{_get_job_path(name)}/rescale", api.JobDetail, request)
+        return self._send_change("POST", name, "/rescale", api.JobDetail, request)
 
     def report_external_job(self, report: api.ExternalJobReport) -> api.ExternalJobControls:
         path = f"{_get_job_path(report.detail.status.name)}/external-report"
         return self._send_request("PUT", path, api.ExternalJobControls, report)
 
-    def _send_request(self, method: str, path: str, response_type: type[Response], request: object = None) -> Response:
+    def _send_change(
+        self,
+        method: str,
+        name: str,
+        path_suffix: str,
+        response_type: type[Response],
+        request: object = None,
+        verify_job: Callable[[], None] | None = None,
+    ) -> Response:
+        """Change a job at most once. No other change comes between the last call of verify_job and this one."""
+        path = _get_job_path(name)
+        while True:
+            token = self._send_request("POST", f"{path}/change-token", api.ChangeTokenResponse).change_token
+            if verify_job:
+                verify_job()
+            with suppress(api.ChangeConflictError):
+                return self._send_request(method, path + path_suffix, response_type, request, token)
+
+    def _send_request(
+        self, method: str, path: str, response_type: type[Response], request: object = None, change_token: str = ""
+    ) -> Response:
         try:
             body = None if request is None else msgspec.json.encode(request)
         except UnicodeEncodeError as error:
@@ -126,6 +153,7 @@ class ClusterClient:
             failures, urls = [], self._get_urls()
             # A single URL may be a load balancer. With several, the client finds the leader itself.
             headers = self._headers | ({api.NO_FORWARD_HEADER: "1"} if len(urls) > 1 else {})
+            headers |= {api.CHANGE_TOKEN_HEADER: change_token} if change_token else {}
             for url in sorted(urls, key=lambda url: url != self.leader_url):
                 try:
                     status, content = self._send_attempt(url, method, path, body, headers)
@@ -138,7 +166,7 @@ class ClusterClient:
                     self.leader_url = url
                     return _decode_response(url, content, response_type)
                 if status < HTTPStatus.INTERNAL_SERVER_ERROR:
-                    error_type = NotFoundError if status == HTTPStatus.NOT_FOUND else InvalidInputError
+                    error_type = _ERROR_TYPES.get(status, InvalidInputError)
                     raise error_type(_decode_response(url, content, api.ErrorResponse).error)
                 failures.append(f"{url}: HTTP {status} {content.decode(errors='replace')[:200]}")
             if time.monotonic() >= deadline_s:

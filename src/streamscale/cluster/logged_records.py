@@ -27,9 +27,9 @@ class LoggedJob(NamedTuple):
         return version == (self.committed.definition.version if self.committed.definition else 0)
 
 
-def record_change(record: JobRecord) -> JobRecord:
+def record_change(record: JobRecord, change_id: int | None = None) -> JobRecord:
     """Return record as the successor of the one that a user's change was applied to."""
-    change_ids = (*record.change_ids, secrets.randbits(32))[-_MAX_CHANGE_ID_COUNT:]
+    change_ids = (*record.change_ids, secrets.randbits(32) if change_id is None else change_id)[-_MAX_CHANGE_ID_COUNT:]
     return replace(record, change_count=record.change_count + 1, change_ids=change_ids)
 
 
@@ -78,7 +78,10 @@ def load_logged_job(store: ObjectStore, record: JobRecord) -> LoggedJob:
 
 
 def recover_record(store: ObjectStore, new_record: JobRecord) -> JobRecord:
-    """Return the record that a submission continues if the metadata store has none of its name."""
+    """Return the record that a submission continues if the metadata store has none of its name.
+
+    If new_record has no shard, it is only a name to look up, and its graph is not checked.
+    """
     shards = list_candidate_shards(store, new_record.name)
     jobs = {shard: load_logged_job(store, replace(new_record, shard=shard)).committed for shard in shards}
     jobs = {shard: job for shard, job in jobs.items() if job.attempt or job.definition}
@@ -87,7 +90,8 @@ def recover_record(store: ObjectStore, new_record: JobRecord) -> JobRecord:
     shard, job = max(jobs.items(), key=lambda item: item[1].checkpoint_time_s or 0.0)
     if job.definition is None:
         # Format version 1 logged no records, so only the names of the operators can be checked.
-        if missing := set(job.deployment.stateful_operators) - new_record.graph.operators_by_name.keys():
+        missing = set(job.deployment.stateful_operators) - new_record.graph.operators_by_name.keys()
+        if missing and new_record.shard:
             raise InvalidInputError(
                 f"job {new_record.name!r} has stored state of operators {sorted(missing)}, which the code lacks"
             )

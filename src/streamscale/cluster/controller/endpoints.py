@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
+from streamscale.cluster.controller.change_tokens import ChangeToken, create_token
 from streamscale.cluster.controller.job_changes import (
     get_submitted_graph,
     patch_settings,
@@ -31,7 +32,10 @@ Handler = TypeVar("Handler", bound=Callable[..., Awaitable[object]])
 
 @dataclass(frozen=True)
 class Endpoint:
-    """handler takes the leader, the path's parameters and, if it has a parameter `body`, the decoded request."""
+    """handler takes the leader, the path's parameters and, if it has a parameter `body`, the decoded request.
+
+    A handler that changes a job also takes the request's ChangeToken, as `token`.
+    """
 
     method: str
     path: str
@@ -41,6 +45,10 @@ class Endpoint:
     @property
     def request_type(self) -> Any:
         return self.handler.__annotations__.get("body")
+
+    @property
+    def changes_job(self) -> bool:
+        return "token" in self.handler.__annotations__
 
     @property
     def response_type(self) -> Any:
@@ -190,13 +198,22 @@ async def get_output_location(leader: Leader, name: str) -> api.OutputLocation:
     return api.OutputLocation(leader.config.access.store_url, record.shard)
 
 
+@register_endpoint("POST", "/jobs/{name}/change-token")
+async def create_change_token(leader: Leader, name: str) -> api.ChangeTokenResponse:
+    """Get a value for the Streamscale-Change-Token header, with which a change applies once, and before any other."""
+    validate_name("job name", name)
+    if name in leader.external.jobs:
+        return api.ChangeTokenResponse("")
+    return api.ChangeTokenResponse(create_token(await leader.upgrades.find_record(name)).encode_text())
+
+
 @register_endpoint("PUT", "/jobs/{name}")
-async def submit_job(leader: Leader, name: str, body: SubmitRequest) -> api.JobDetail:
+async def submit_job(leader: Leader, name: str, body: SubmitRequest, token: ChangeToken | None = None) -> api.JobDetail:
     """Start a job, resume a cancelled one, or replace a job's code and keep its state."""
     validate_name("job name", name)
     if name in leader.external.jobs:
         raise InvalidInputError(f"job name {name!r} is used by a job on another backend")
-    if entry := await leader.upgrades.submit_code(name, body):
+    if entry := await leader.upgrades.submit_code(name, body, token):
         leader.archive.add_entry(name, entry)
     return await get_job(leader, name)
 
@@ -222,9 +239,11 @@ async def get_source_positions(leader: Leader, name: str, version: str) -> dict[
 
 
 @register_endpoint("POST", "/jobs/{name}/rollback")
-async def roll_back_job(leader: Leader, name: str, body: api.RollbackRequest) -> api.JobDetail:
+async def roll_back_job(
+    leader: Leader, name: str, body: api.RollbackRequest, token: ChangeToken | None = None
+) -> api.JobDetail:
     """Run an earlier version of a job's code, optionally from the state and offsets that it left."""
-    if entry := await leader.upgrades.roll_back(await _read_record(leader, name), body):
+    if entry := await leader.upgrades.roll_back(await _read_record(leader, name), body, token):
         leader.archive.add_entry(name, entry)
     return await get_job(leader, name)
 
@@ -236,11 +255,11 @@ async def preview_rollback(leader: Leader, name: str, body: api.RollbackRequest)
 
 
 @register_endpoint("DELETE", "/jobs/{name}")
-async def delete_job(leader: Leader, name: str) -> api.JobDetail:
+async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None) -> api.JobDetail:
     """Stop a job, and delete its code, state, savepoints, committed output and history."""
     if (record := await _read_record(leader, name)).desired_state != "deleted":
         await _update_job(
-            leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None)
+            leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None), token
         )
     detail = await get_job(leader, name)
     await leader.upgrades.delete_programs(record)
@@ -248,17 +267,19 @@ async def delete_job(leader: Leader, name: str) -> api.JobDetail:
 
 
 @register_endpoint("POST", "/jobs/{name}/cancel")
-async def cancel_job(leader: Leader, name: str) -> api.JobDetail:
+async def cancel_job(leader: Leader, name: str, token: ChangeToken | None = None) -> api.JobDetail:
     """Stop a job. Its state and committed output are kept."""
     if await _update_job(
-        leader, name, lambda record: replace(record, desired_state="cancelled", manual_parallelism=None)
+        leader, name, lambda record: replace(record, desired_state="cancelled", manual_parallelism=None), token
     ):
         _record_user_action(leader, name, "cancel", "A user cancelled the job.")
     return await get_job(leader, name)
 
 
 @register_endpoint("PATCH", "/jobs/{name}/settings")
-async def update_settings(leader: Leader, name: str, body: dict[str, Any]) -> JobSettings:
+async def update_settings(
+    leader: Leader, name: str, body: dict[str, Any], token: ChangeToken | None = None
+) -> JobSettings:
     """Change a job's settings with a JSON merge patch. null resets a setting."""
     if external := leader.external.jobs.get(name):
         previous = external.settings or external.detail.settings
@@ -272,7 +293,7 @@ async def update_settings(leader: Leader, name: str, body: dict[str, Any]) -> Jo
             leader.upgrades.validate_bounds(record, changed)
             return changed
 
-        is_changed = await _update_job(leader, name, transform_record)
+        is_changed = await _update_job(leader, name, transform_record, token)
         settings = leader.table.jobs[name].record.settings
     if is_changed:
         changes = ", ".join(f"{key} = {msgspec.json.encode(value).decode()}" for key, value in body.items())
@@ -281,14 +302,18 @@ async def update_settings(leader: Leader, name: str, body: dict[str, Any]) -> Jo
 
 
 @register_endpoint("PATCH", "/jobs/{name}/variables")
-async def set_variables(leader: Leader, name: str, body: dict[str, str]) -> dict[str, str]:
+async def set_variables(
+    leader: Leader, name: str, body: dict[str, str], token: ChangeToken | None = None
+) -> dict[str, str]:
     """Set variables that the job's running code can read."""
-    await _update_job(leader, name, lambda record: replace(record, variables=record.variables | body))
+    await _update_job(leader, name, lambda record: replace(record, variables=record.variables | body), token)
     return leader.table.jobs[name].record.variables
 
 
 @register_endpoint("POST", "/jobs/{name}/rescale")
-async def rescale_job(leader: Leader, name: str, body: api.RescaleRequest) -> api.JobDetail:
+async def rescale_job(
+    leader: Leader, name: str, body: api.RescaleRequest, token: ChangeToken | None = None
+) -> api.JobDetail:
     """Request a parallelism for some operators. The job's history shows the outcome."""
 
     def transform_record(record: JobRecord) -> JobRecord:
@@ -301,7 +326,7 @@ async def rescale_job(leader: Leader, name: str, body: api.RescaleRequest) -> ap
         detail = external.detail
         external.manual_parallelism = resolve_manual_parallelism(detail.graph, detail.settings, body.parallelism)
     else:
-        await _update_job(leader, name, transform_record)
+        await _update_job(leader, name, transform_record, token)
     return await get_job(leader, name)
 
 
@@ -316,13 +341,15 @@ async def report_external_job(leader: Leader, name: str, body: api.ExternalJobRe
     return await leader.external.accept_report(body)
 
 
-async def _update_job(leader: Leader, name: str, transform: Callable[[JobRecord], JobRecord]) -> bool:
+async def _update_job(
+    leader: Leader, name: str, transform: Callable[[JobRecord], JobRecord], token: ChangeToken | None
+) -> bool:
     def transform_record(stored: JobRecord | None) -> JobRecord:
         if (record := _require_engine_job(leader, name, stored)).desired_state == "deleted":
             raise InvalidInputError(f"job {name!r} is being deleted")
         return transform(record)
 
-    return await leader.table.update_record(name, transform_record)
+    return await leader.table.update_record(name, transform_record, token)
 
 
 def _parse_version(record: JobRecord, text: str) -> int:

@@ -4,15 +4,16 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 from http import HTTPStatus
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import msgspec
 from aiohttp import ClientError, ClientSession, ClientTimeout, web
 from aiohttp.typedefs import Handler
 
 from streamscale.cluster import api
+from streamscale.cluster.controller.change_tokens import parse_token
 from streamscale.cluster.controller.election import Election, LeadershipLostError
-from streamscale.cluster.controller.endpoints import ENDPOINTS, Endpoint
+from streamscale.cluster.controller.endpoints import ENDPOINTS, Endpoint, create_change_token
 from streamscale.cluster.controller.leader import Leader
 from streamscale.cluster.controller.openapi import build_openapi_description
 from streamscale.cluster.controller.prometheus import render_metrics
@@ -26,8 +27,11 @@ from streamscale.web.pages import render_dashboard
 # Shorter than the client's timeout for one attempt, so that the client gets the reason.
 HANDLER_TIMEOUT_S = 4.0
 FORWARD_TIMEOUT_S = 4.5
+# The event loop needs this long to read the end of a connection that arrived together with its request.
+DISCONNECT_DELAY_S = 0.002
 PROBE_PATHS = ("/healthz", "/readyz")  # these need no token
 RESPONSE_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff", "X-Frame-Options": "DENY"}
+_TOKEN_ENDPOINT = next(endpoint for endpoint in ENDPOINTS if endpoint.handler is create_change_token)
 
 
 class ApiServer:
@@ -98,26 +102,55 @@ class ApiServer:
     async def _call_endpoint(self, endpoint: Endpoint, request: web.Request) -> web.Response:
         if endpoint.is_private and not self._has_cluster_token(request):
             raise web.HTTPForbidden(text=f"{request.path} can hold secrets, so it needs the cluster's token")
-        if not self._get_leader() and self._election.leader and api.NO_FORWARD_HEADER not in request.headers:
-            return await self._forward_request(request, self._election.leader.url)
+        change_token = request.headers.get(api.CHANGE_TOKEN_HEADER, "") if endpoint.changes_job else ""
+        if change_token or endpoint.method == "GET" or endpoint is _TOKEN_ENDPOINT:
+            return await self._dispatch_request(endpoint, request, change_token)
+        # A client that has disconnected may have repeated its request, and made later ones. If it is still connected
+        # after the token was created, the token precedes those.
+        while True:
+            if endpoint.changes_job:
+                response = await self._dispatch_request(_TOKEN_ENDPOINT, request, "")
+                if response.status != HTTPStatus.OK:
+                    return response
+                change_token = msgspec.json.decode(response.text or "", type=api.ChangeTokenResponse).change_token
+            await asyncio.sleep(DISCONNECT_DELAY_S)
+            if request.transport is None or request.transport.is_closing():
+                raise web.HTTPRequestTimeout(text="the client has closed its connection")
+            response = await self._dispatch_request(endpoint, request, change_token)
+            if response.status != HTTPStatus.CONFLICT:
+                return response
+
+    async def _dispatch_request(self, endpoint: Endpoint, request: web.Request, change_token: str) -> web.Response:
+        """Call endpoint, here or on the leader, with the path parameters and the body of request."""
         parameters: dict[str, object] = dict(request.match_info)
+        if change_token:
+            parameters["token"] = parse_token(change_token)
+        if not self._get_leader() and self._election.leader and api.NO_FORWARD_HEADER not in request.headers:
+            return await self._forward_request(endpoint, request, self._election.leader.url, change_token)
         if endpoint.request_type:
             try:
                 parameters["body"] = msgspec.json.decode(await request.read(), type=endpoint.request_type)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, ConnectionResetError) as error:
                 raise InvalidInputError(f"invalid request body: {error}") from error
-        async with asyncio.timeout(HANDLER_TIMEOUT_S):
-            return _create_json_response(await endpoint.handler(self._require_leader(), **parameters))
+        try:
+            async with asyncio.timeout(HANDLER_TIMEOUT_S):
+                return _create_json_response(await endpoint.handler(self._require_leader(), **parameters))
+        except api.ChangeConflictError as error:
+            return _create_error_response(HTTPStatus.CONFLICT, str(error))
 
-    async def _forward_request(self, request: web.Request, leader_url: str) -> web.Response:
+    async def _forward_request(
+        self, endpoint: Endpoint, request: web.Request, leader_url: str, change_token: str
+    ) -> web.Response:
         credentials = self._credentials if self._has_cluster_token(request) else self._viewer_credentials
         headers = {"Authorization": f"Bearer {credentials.token}", api.NO_FORWARD_HEADER: "1"}
-        url, body = leader_url + request.rel_url.raw_path, await request.read()
+        headers[api.CHANGE_TOKEN_HEADER] = change_token
+        url = leader_url + endpoint.path.format_map({key: quote(text, "") for key, text in request.match_info.items()})
+        method, body = endpoint.method, await request.read() if endpoint.request_type else None
         tls_context = self._credentials.get_client_context(urlsplit(url).hostname or "") or True
         try:
             async with (
                 ClientSession(headers=headers, timeout=ClientTimeout(total=FORWARD_TIMEOUT_S)) as session,
-                session.request(request.method, url, data=body, ssl=tls_context, allow_redirects=False) as response,
+                session.request(method, url, data=body, ssl=tls_context, allow_redirects=False) as response,
             ):
                 return web.Response(body=await response.read(), status=response.status, content_type="application/json")
         except (ClientError, TimeoutError) as error:

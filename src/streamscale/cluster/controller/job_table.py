@@ -9,6 +9,7 @@ import msgspec
 from streamscale.autoscaler.settings import DAY_S
 from streamscale.cluster.api import HistoryEntry
 from streamscale.cluster.controller.archive import Archive
+from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.election import Term
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
 from streamscale.cluster.logged_records import record_change
@@ -67,15 +68,21 @@ class JobTable:
         self.changed_names.discard(name)
         self.priority_names.discard(name)
 
-    async def update_record(self, name: str, transform: Callable[[JobRecord | None], JobRecord]) -> bool:
+    async def update_record(
+        self, name: str, transform: Callable[[JobRecord | None], JobRecord], token: ChangeToken | None = None
+    ) -> bool:
         """Apply an idempotent transform to the record, or to None if there is none. Return whether it changed."""
         await self.read_record(name)
+        has_written = False
         while True:
             job = self.jobs.get(name)
+            if job and token and token.is_applied(job.record):
+                return has_written
             record = transform(job.record if job else None)
             if job and record == job.record:
                 return False
-            if await self.compare_and_swap(job.revision if job else ABSENT_REVISION, record_change(record)):
+            record, has_written = record_change(record, token.change_id if token else None), True
+            if await self.compare_and_swap(job.revision if job else ABSENT_REVISION, record):
                 return True
 
     def _accept_entry(self, entry: Entry | None) -> None:

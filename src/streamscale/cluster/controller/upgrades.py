@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster import api
+from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.compatibility import (
     DataChange,
     get_removed_operators,
@@ -45,13 +46,14 @@ from streamscale.cluster.submission import SourcePosition, StoredSubmission, Sub
 from streamscale.engine.connectors.base import DELETED_OFFSET
 from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
-from streamscale.graph.spec import JobGraph
+from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
 
 # A savepoint is offered only while it will outlast the restore.
 SAVEPOINT_EXPIRY_MARGIN_S = 3600.0
 DIGEST_LENGTH = 12
+_PLACEHOLDER_GRAPH = JobGraph((OperatorSpec("source", "source"),), key_group_count=1)
 
 
 class _Rollback(NamedTuple):
@@ -71,13 +73,17 @@ class Upgrades:
         # By job. A change is checked against one version, and deletes programs that a concurrent one might need.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-    async def submit_code(self, name: str, request: SubmitRequest) -> api.HistoryEntry | None:
+    async def submit_code(
+        self, name: str, request: SubmitRequest, token: ChangeToken | None = None
+    ) -> api.HistoryEntry | None:
         async with self._locks.setdefault(name, asyncio.Lock()):
             if (base := await self._table.read_record(name)) is None:
                 shard = choose_shard(name, request.graph, self._table.job_counts)
                 base = JobRecord(name, request.graph, ProgramRef(""), shard, submitted_at_s=time.time())
                 base = await asyncio.to_thread(recover_record, self._store, base)
                 await self._require_parameters(base, request.program)
+            if token and token.is_applied(base):
+                return None
             change = DataChange((), set(), get_removed_operators(base))
             if (completed := _complete_graph(base, request.previous_graph)).graph != request.graph:
                 logged, dropped, kept = await self._load_job(base), request.dropped_state, request.kept_state
@@ -96,14 +102,18 @@ class Upgrades:
                 record = apply_options(_complete_graph(record, request.previous_graph), request)
                 return apply_code(record, program, request.graph, origin, change.reset_operators)
 
-            if (record := await self._deploy_code(base, content, transform_record)) is None:
+            if (record := await self._deploy_code(base, content, transform_record, token)) is None:
                 return None
             reason = f"A user submitted {request.program.file_name}: version {record.version}, {_get_digest(program)}."
             return create_entry(time.time(), "submit", reason)
 
-    async def roll_back(self, base: JobRecord, request: api.RollbackRequest) -> api.HistoryEntry | None:
+    async def roll_back(
+        self, base: JobRecord, request: api.RollbackRequest, token: ChangeToken | None = None
+    ) -> api.HistoryEntry | None:
         """Operators that were added since request.version are removed. The new savepoint keeps their state."""
         async with self._locks.setdefault(base.name, asyncio.Lock()):
+            if token and token.is_applied(base):
+                return None
             outcome = (request.expected_version + 1, request.version, request.restores_state)
             if (base.version, base.origin.rolled_back_to, base.origin.has_restored_state) == outcome:
                 return None
@@ -132,7 +142,7 @@ class Upgrades:
                 record = replace(record, settings=restrict_settings(record.settings, target.graph), initial_demand=None)
                 return apply_code(record, reference, target.graph, origin, change.reset_operators)
 
-            await self._deploy_code(base, content, transform_record)
+            await self._deploy_code(base, content, transform_record, token)
             return entry
 
     async def plan_rollback(self, base: JobRecord, request: api.RollbackRequest) -> _Rollback:
@@ -163,6 +173,11 @@ class Upgrades:
             deleted_partitions=deleted_partitions,
         )
         return _Rollback(preview, target, program, change)
+
+    async def find_record(self, name: str) -> JobRecord:
+        """Return the record that a submission would continue. It has no program if that would create a job."""
+        new_record = JobRecord(name, _PLACEHOLDER_GRAPH, ProgramRef(""), shard="")
+        return await self._table.read_record(name) or await asyncio.to_thread(recover_record, self._store, new_record)
 
     def validate_bounds(self, previous: JobRecord, record: JobRecord) -> None:
         job = self._table.jobs.get(record.name)
@@ -220,7 +235,11 @@ class Upgrades:
         return await asyncio.to_thread(load_logged_job, self._store, record)
 
     async def _deploy_code(
-        self, base: JobRecord, program_content: bytes, transform: Callable[[JobRecord], JobRecord]
+        self,
+        base: JobRecord,
+        program_content: bytes,
+        transform: Callable[[JobRecord], JobRecord],
+        token: ChangeToken | None,
     ) -> JobRecord | None:
         """Store the program, then the record. Return the record if it changed."""
 
@@ -231,7 +250,7 @@ class Upgrades:
 
         # A refused change stores nothing.
         await asyncio.to_thread(self._store.put, transform_record(base).program.path, program_content)
-        if not await self._table.update_record(base.name, transform_record):
+        if not await self._table.update_record(base.name, transform_record, token):
             return None
         record = self._table.jobs[base.name].record
         unused_paths = _get_program_paths(base) - _get_program_paths(record)
