@@ -26,7 +26,7 @@ fan_out_check = ContextVar[Callable[[int], None] | None]("fan_out_check", defaul
 def build_keys(keys: Iterable[Key] | Array) -> Array:
     """Return an int64 array or, if any key is a string, an object array."""
     if isinstance(keys, np.ndarray) and keys.dtype.kind in "iu":
-        return keys.astype(np.int64, copy=False)
+        return np.asarray(keys, np.int64)
     values = keys.tolist() if isinstance(keys, np.ndarray) else list(keys)
     key_types = set(map(type, values))
     if any(issubclass(key_type, np.integer | np.str_) for key_type in key_types):
@@ -107,6 +107,14 @@ class Batch:
     def take(self, selection: ArrayLike) -> "Batch":
         """Return the records at the given indexes, or those where a boolean mask is true."""
         selected = np.asarray(selection)
+        if selected.size and selected.dtype.kind not in "biu":
+            # Objects are never indexes: `~` turns an object array of booleans into -1 and -2.
+            if not set(map(type, selected.tolist())) <= {bool, np.bool_}:
+                raise TypeError(
+                    f"selection has dtype {selected.dtype}; expected a boolean mask or integer indexes. "
+                    "Convert it with astype(bool) or astype(int)"
+                )
+            selected = selected.astype(bool)
         indexes = np.arange(len(self))[selected] if selected.dtype == bool else selected.astype(np.intp, copy=False)
         self._check_fan_out(len(indexes))
         return Batch(

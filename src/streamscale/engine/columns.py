@@ -12,36 +12,90 @@ from streamscale.redaction import mark_private
 Array = NDArray[Any]
 
 _DTYPES: dict[type, list[type]] = {bool: [np.bool_], int: [np.int64, np.uint64], float: [np.float64]}
+# On objects, these return an operand instead of a boolean.
+_LOGICAL_FUNCTIONS = {"logical_and", "logical_or", "logical_xor", "logical_not"}
+# On objects, these do not recognize NaN or an infinity.
+_COMPARING_FUNCTIONS = {
+    *("maximum", "minimum", "fmax", "fmin", "max", "min", "amax", "amin", "argmax", "argmin", "ptp", "clip"),
+    *("sort", "argsort", "lexsort", "partition", "argpartition", "searchsorted", "unique"),
+    *("median", "percentile", "quantile", "nan_to_num"),
+}
 
 
 class MixedNumbers(np.ndarray[Any, Any]):
     """An object column of ints and floats, as JSON has in 12 and 12.5. Arithmetic keeps each value's type.
 
     A NumPy function that does not support objects, such as sqrt or bincount, receives it as float64.
+    NumPy gives this class to derived arrays of other dtypes too, as in astype. Those behave like plain arrays.
     """
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        return _call_with_numbers(getattr(ufunc, method), inputs, options)
+        if method != "__call__" or "out" not in options or ufunc.nout > 1:
+            return _call_with_numbers(getattr(ufunc, method), ufunc.__name__, inputs, options)
+        # A failed attempt with objects must not have changed out, which may be an input too.
+        (out,) = options["out"]
+        out[...] = _call_with_numbers(ufunc, ufunc.__name__, inputs, options | {"out": (out.copy(),)})
+        return out
 
     def __array_function__(self, function: Callable[..., Any], types: Any, inputs: Any, options: Any) -> Any:
-        return _call_with_numbers(function, inputs, options)
+        result = _call_with_numbers(function, function.__name__, inputs, options)
+        if function is np.nan_to_num and not options.get("copy", all(inputs[1:2])):
+            self[...] = result
+        return result
+
+    def argmax(self, *arguments: Any, **options: Any) -> Any:
+        return np.argmax(self, *arguments, **options)
+
+    def argmin(self, *arguments: Any, **options: Any) -> Any:
+        return np.argmin(self, *arguments, **options)
+
+    def argsort(self, *arguments: Any, **options: Any) -> Any:
+        return np.argsort(self, *arguments, **options)
+
+    def sort(self, axis: Any = -1, *arguments: Any, **options: Any) -> None:
+        self[...] = np.take_along_axis(self, self.argsort(axis, *arguments, **options), axis)
 
 
-def _call_with_numbers(function: Callable[..., Any], inputs: tuple[Any, ...], options: dict[str, Any]) -> Any:
+def is_mixed_column(value: Any) -> bool:
+    return isinstance(value, MixedNumbers) and value.dtype == object
+
+
+def _call_with_numbers(
+    function: Callable[..., Any], name: str, inputs: tuple[Any, ...], options: dict[str, Any]
+) -> Any:
+    mixed_columns: list[Array] = []
+
     def convert_argument(argument: Any, dtype: type) -> Any:
         if type(argument) in (list, tuple):
             return type(argument)(convert_argument(element, dtype) for element in argument)
-        return np.asarray(argument, dtype) if isinstance(argument, MixedNumbers) else argument
+        if is_mixed_column(argument):
+            mixed_columns.append(argument)
+            return np.asarray(argument, dtype)
+        return np.asarray(argument) if isinstance(argument, MixedNumbers) else argument
 
     def call_function(dtype: type) -> Any:
-        converted = {name: convert_argument(each, object if name == "out" else dtype) for name, each in options.items()}
+        converted = {key: convert_argument(each, object if key == "out" else dtype) for key, each in options.items()}
         return function(*convert_argument(inputs, dtype), **converted)
 
     try:
-        result = call_function(object)
-    except (TypeError, ArithmeticError, AttributeError):
+        result = call_function(bool if name in _LOGICAL_FUNCTIONS else object)
+    except (TypeError, ValueError, ArithmeticError, AttributeError):
         result = call_function(np.float64)
+    else:
+        if name in _COMPARING_FUNCTIONS:
+            needs_floats = not all(np.isfinite(np.asarray(column, np.float64)).all() for column in mixed_columns)
+        else:  # Python's power of a negative number is complex where NumPy's is NaN.
+            needs_floats = name == "power" and complex in set(map(type, np.ravel(result).tolist()))
+        if needs_floats:
+            result = _restore_integers(call_function(np.float64), result)
     return result.view(MixedNumbers) if isinstance(result, np.ndarray) and result.dtype == object else result
+
+
+def _restore_integers(float_result: Any, object_result: Any) -> Any:
+    """Return float_result, with the elements of object_result that agree with it."""
+    if not isinstance(object_result, np.ndarray) or object_result.shape != float_result.shape:
+        return float_result
+    return np.where(object_result.astype(complex) == float_result, object_result, float_result)
 
 
 def build_object_array(values: Sequence[Any]) -> Array:
@@ -52,7 +106,11 @@ def build_object_array(values: Sequence[Any]) -> Array:
 def build_column(values: ArrayLike) -> Array:
     """Return a fixed-width array if all values have one numeric type and shape, and otherwise an object array."""
     if not isinstance(values, list | tuple) or not values:
-        column = np.asanyarray(values) if isinstance(values, MixedNumbers) else np.asarray(values)
+        column = np.asanyarray(values)
+        if type(column) is not np.ndarray and not is_mixed_column(column):
+            if np.ma.is_masked(column):
+                return build_column(list_values(column))
+            column = np.asarray(column)
         return column.astype(object) if column.dtype.kind in "UT" else column
     elements: Sequence[Any] = values
     while (types := set(map(type, elements))) == {list} and len(set(map(len, elements))) == 1:
@@ -74,7 +132,8 @@ def build_column(values: ArrayLike) -> Array:
 
 def concatenate_columns(columns: Sequence[Array]) -> Array:
     """NumPy alone would convert int64 to float64 beside a float column, and bool to int64 beside an int column."""
-    if len({(column.dtype.kind, column.shape[1:]) for column in columns}) == 1:
+    # The unit of a time column decides the type of its Python values.
+    if len({(each.dtype.str if each.dtype.kind in "mM" else each.dtype.kind, each.shape[1:]) for each in columns}) == 1:
         return np.concatenate(columns)
     return build_column([value for column in columns for value in list_values(column)])
 

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.columns import Array, MixedNumbers, build_object_array, list_values
+from streamscale.engine.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
 
 # Version 1 has no extension types, and is otherwise the same.
@@ -74,7 +74,7 @@ def _pickle_value(value: Any) -> bytes:
 
 
 def get_column_type(column: Array) -> ColumnType:
-    if type(column) is MixedNumbers:
+    if is_mixed_column(column):
         return ColumnType(_MIXED_NUMBERS_DTYPE, column.shape[1:])
     return _build_column_type(column.dtype, column.shape[1:])
 
