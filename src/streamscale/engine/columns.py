@@ -140,12 +140,15 @@ def concatenate_columns(columns: Sequence[Array]) -> Array:
 
 def list_values(column: Array) -> list[Any]:
     """Return the Python value of each row."""
-    if column.dtype.kind in "mM" and np.datetime_data(column.dtype)[0] == "ns":
+    is_time = column.dtype.kind in "mM"
+    if is_time and np.datetime_data(column.dtype)[0] in ("ns", "ps", "fs", "as"):
         # tolist would return integers.
         rounded = column.astype(f"{column.dtype.kind}8[us]")
         if not np.array_equal(rounded, column, equal_nan=True):
-            raise ValueError(f"a {column.dtype} column has nanoseconds, which a Python value cannot hold")
+            raise ValueError(f"a {column.dtype} value has nanoseconds, which a Python value cannot hold")
         column = rounded
+    if is_time and int in set(map(type, column.ravel().tolist())):
+        raise ValueError(f"a {column.dtype} value is outside the range or units of datetime and timedelta")
     values: list[Any] = column.tolist()
     return values
 

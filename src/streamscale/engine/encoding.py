@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.batch import Batch
 from streamscale.engine.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
@@ -40,13 +41,7 @@ class _StoredBatch(msgspec.Struct):
     buffers: list[memoryview] = []
 
 
-def _convert_numpy_value(value: Any) -> Any:
-    if isinstance(value, np.generic | np.ndarray):
-        return value.tolist()
-    raise TypeError(f"cannot serialize a value of type {type(value).__name__}")
-
-
-encode_value = msgspec.msgpack.Encoder(enc_hook=_convert_numpy_value).encode
+encode_value = msgspec.msgpack.Encoder(enc_hook=convert_numpy_value).encode
 
 
 def copy_value(value: Any) -> Any:

@@ -19,6 +19,8 @@ from zoneinfo import ZoneInfo
 import msgspec
 import numpy as np
 
+from streamscale.engine.base_values import convert_numpy_value, convert_subclass
+
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _PLAIN_TYPES = SCALAR_TYPES | {list, dict}
 # So many small values stay in the CPU cache between the passes over them.
@@ -198,7 +200,7 @@ def _find_instance(keys: Iterable[Any]) -> Any:
 def _convert_to_standard_type(value: Any) -> Any:
     value_type: type = type(value)
     if isinstance(value, np.generic | np.ndarray):
-        return value.tolist()
+        return convert_numpy_value(value)
     if isinstance(value, Enum):
         return value.value
     if isinstance(value, memoryview):
@@ -208,10 +210,7 @@ def _convert_to_standard_type(value: Any) -> Any:
     if (names := _find_field_names(value_type)) is not None:
         fields = {name: getattr(value, name, msgspec.UNSET) for name in names}
         return {name: field for name, field in fields.items() if field is not msgspec.UNSET}
-    for base_type in (dict, list, tuple, set, frozenset):
-        if isinstance(value, base_type):
-            return base_type(value)
-    raise TypeError(f"cannot serialize a value of type {value_type.__name__}")
+    return convert_subclass(value)
 
 
 def _convert_struct(value: Any) -> Any:

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import inspect
 
+from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import CLASS_TYPES, is_positional, list_union_members
 from streamscale.engine.tagged_values import get_attributes
@@ -127,7 +128,7 @@ def _create_instance(member: Any, stored_fields: dict[str, Any]) -> Any:
 def find_difference(written: Any, restored: Any, path: str) -> str | None:
     """Describe the first part of written that restored does not reproduce."""
     if isinstance(written, np.generic):
-        written = written.tolist()
+        written = convert_numpy_value(written)
     if type(written) is not type(restored):
         return f"{path} has type {type(written).__name__}, but would be read back as {type(restored).__name__}"
     parts: Iterable[tuple[Any, Any, str]]

@@ -1,0 +1,51 @@
+"""Committed output converts what it can, and refuses before the commit what a reader could not print."""
+
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+from uuid import UUID
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from streamscale.engine.batch import Batch
+from streamscale.engine.encoding import decode_batch, encode_batch
+
+
+def commit_record(record):
+    return decode_batch(encode_batch(Batch.from_records([0], 0, [record]))).to_records()[0]
+
+
+@pytest.mark.parametrize(
+    ("base_type", "arguments"),
+    [
+        *((str, ["a"]), (int, [3]), (float, [1.5]), (bytes, [b"a"]), (bytearray, [b"a"]), (Decimal, ["1.50"])),
+        *((UUID, ["0" * 32]), (date, [2024, 5, 1]), (time, [1, 2, 3, 4, UTC]), (timedelta, [1, 2, 3])),
+        (datetime, [2024, 5, 1, 1, 2, 3, 4, UTC]),
+    ],
+)
+def test_subclass_becomes_its_base_type(base_type, arguments):
+    subclass = type("Subclass", (base_type,), {"__str__": lambda self: "other text"})
+    assert repr(commit_record(subclass(*arguments))) == repr(base_type(*arguments))
+
+
+def test_time_of_numpy_or_pandas_becomes_a_python_time():
+    text = "2024-05-01T12:00:00.5"
+    assert commit_record([np.datetime64(text, "ns"), pd.Timestamp(text)]) == [datetime.fromisoformat(text)] * 2
+    assert commit_record([np.array([10**9], "m8[ns]"), [pd.Timedelta(seconds=1)]]) == [[timedelta(seconds=1)]] * 2
+    assert commit_record([np.datetime64("NaT"), pd.NaT]) == [None, None]
+
+
+@pytest.mark.parametrize(
+    ("value", "name"),
+    [
+        (np.datetime64(1, "ns"), "datetime64"),
+        (np.datetime64("12000-01-01"), "datetime64"),
+        (np.timedelta64(1, "M"), "timedelta64"),
+        (pd.Timestamp(1), "Timestamp"),
+        (np.longdouble(1), "longdouble"),
+    ],
+)
+def test_value_without_an_equal_python_value_is_refused(value, name):
+    with pytest.raises((TypeError, ValueError), match=name):
+        commit_record(value)
