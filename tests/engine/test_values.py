@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from streamscale.engine.batch import Batch, concatenate_batches
+from streamscale.engine.batch import RECORD_COLUMN, Batch, concatenate_batches
 from streamscale.engine.columns import convert_exactly
 from streamscale.engine.encoding import (
     copy_value,
@@ -107,7 +107,7 @@ def add_attribute(instance):
 def test_standard_value_is_kept_everywhere(value):
     records = [{"value": value}, [value], value]
     batch = build_batch(records)
-    assert repr(exchange_column(batch["record"]).tolist()) == repr(records)
+    assert repr(exchange_column(batch[RECORD_COLUMN]).tolist()) == repr(records)
     assert repr(decode_batch(encode_batch(batch)).to_records()) == repr(records)
     assert repr(list(map(copy_value, records))) == repr(records)
     assert repr([store_value(dict, records[0]), store_value(list, records[1]), store_value(Any, value)]) == repr(
@@ -160,7 +160,7 @@ def test_state_that_would_change_is_refused(state_type, value, message):
 
 def test_classes_are_kept_between_operators_and_become_their_fields_in_output():
     batch = build_batch(records := [Item(1), Leaf(2.0), Point(1, 2), Color.RED, np.int64(3), 2**80])
-    assert repr(exchange_column(batch["record"]).tolist()) == repr(records)
+    assert repr(exchange_column(batch[RECORD_COLUMN]).tolist()) == repr(records)
     expected = [{"price": 1}, {"type": "Leaf", "leafWeight": 2.0}, (1, 2), "red", 3, 2**80]
     assert repr(decode_batch(encode_batch(batch)).to_records()) == repr(expected)
 
@@ -173,7 +173,7 @@ def test_output_without_an_encoding_is_refused(record, name):
 
 def test_records_that_share_an_object_are_received_as_separate_copies():
     shared = []
-    _, first, second = exchange_column(build_batch([0, {"a": shared}, {"a": shared}])["record"])
+    _, first, second = exchange_column(build_batch([0, {"a": shared}, {"a": shared}])[RECORD_COLUMN])
     assert first["a"] is not second["a"]
 
 

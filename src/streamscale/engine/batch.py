@@ -17,7 +17,9 @@ Key = int | str
 ColumnLoader = Callable[[], Array]
 
 # The column of Python records. In a batch of dictionaries, any other columns add or replace fields.
-RECORD_COLUMN = "record"
+RECORD_COLUMN = "\0records"
+# The field that a record which is no dictionary has beside other columns.
+_RECORD_FIELD = "record"
 
 # Receives the length of a batch that has more records than its input, before that is allocated. The worker sets it.
 fan_out_check = ContextVar[Callable[[int], None] | None]("fan_out_check", default=None)
@@ -77,7 +79,10 @@ class Batch:
     def __getitem__(self, name: str) -> Array:
         """Return a column or, in a batch of dictionary records, the values of a field."""
         if name not in self.lazy_columns and RECORD_COLUMN in self.lazy_columns:
-            return build_column([record[name] for record in self[RECORD_COLUMN].tolist()])
+            records = self[RECORD_COLUMN].tolist()
+            if name == _RECORD_FIELD:
+                return build_column([each[name] if isinstance(each, Mapping) else each for each in records])
+            return build_column([record[name] for record in records])
         if callable(column := self.lazy_columns[name]):
             column = self.lazy_columns[name] = column()
         return column
@@ -98,7 +103,7 @@ class Batch:
         if columns.keys() == {RECORD_COLUMN}:
             return columns[RECORD_COLUMN]
         originals = columns.pop(RECORD_COLUMN, None) or [{}] * len(self)
-        records = [dict(each) if isinstance(each, dict) else {RECORD_COLUMN: each} for each in originals]
+        records = [dict(each) if isinstance(each, dict) else {_RECORD_FIELD: each} for each in originals]
         for name, values in columns.items():
             for record, value in zip(records, values, strict=True):
                 record[name] = value
@@ -167,7 +172,10 @@ def concatenate_batches(batches: Sequence[Batch]) -> Batch:
         return first
     for batch in batches:
         if batch.columns.keys() != first.columns.keys():
-            raise ValueError(f"cannot merge batches with columns {sorted(first.columns)} and {sorted(batch.columns)}")
+            names = [
+                sorted(name.replace(RECORD_COLUMN, "(records)") for name in each.columns) for each in (first, batch)
+            ]
+            raise ValueError(f"cannot merge batches with columns {names[0]} and {names[1]}")
     return Batch(
         np.concatenate([batch.keys for batch in batches]),
         np.concatenate([batch.times_ms for batch in batches]),

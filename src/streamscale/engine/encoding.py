@@ -16,12 +16,12 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.base_values import convert_numpy_value
-from streamscale.engine.batch import Batch
+from streamscale.engine.batch import RECORD_COLUMN, Batch
 from streamscale.engine.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
 
-# Version 1 has no extension types, and is otherwise the same.
-OUTPUT_FORMAT_VERSION = 2
+# Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record".
+OUTPUT_FORMAT_VERSION = 3
 _OBJECT_DTYPE = np.dtype(object).str
 _MIXED_NUMBERS_DTYPE = "numbers"
 _JSON_ENCODER = msgspec.json.Encoder()
@@ -130,7 +130,8 @@ def decode_batch(content: bytes | memoryview) -> Batch:
         decode_column(type_, [buffer], decode_tagged)
         for type_, buffer in zip(stored.types, stored.buffers, strict=True)
     ]
-    return Batch(columns[0], columns[1], dict(zip(stored.names, columns[2:], strict=True)))
+    names = [RECORD_COLUMN if name == "record" and stored.version < 3 else name for name in stored.names]
+    return Batch(columns[0], columns[1], dict(zip(names, columns[2:], strict=True)))
 
 
 def encode_json_lines(records: list[Any]) -> bytes:

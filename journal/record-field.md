@@ -1,0 +1,8 @@
+# A field named `record` dropped records or fields
+
+- **Found by:** an independent check, core 5.
+- **Symptom:** `batch["record"]` returned whole records, and `with_columns(record=...)` replaced them.
+- **Cause:** The column of Python records was itself named `record`.
+- **Fix:** That column has a name that starts with NUL. Output parts are now format 3; in older parts, `record` still names it. Reserving the name would have broken the documented `batch["name"]`.
+- **Test:** `tests/engine/test_batch_fields.py`.
+- **Cost:** A new format version. The undocumented `batch["record"]` of dictionaries becomes `to_records()`.

@@ -1,0 +1,19 @@
+"""Batch methods treat every field name alike, and return records that are independent of each other."""
+
+import msgspec
+
+from streamscale.engine.batch import Batch
+from streamscale.engine.encoding import decode_batch, encode_batch
+
+
+def test_field_named_record_is_an_ordinary_field():
+    batch = Batch.from_records([0, 1], 0, [{"id": 0, "record": "a"}, {"id": 1, "record": "b"}])
+    assert batch.take(batch["record"] == "b").to_records() == [{"id": 1, "record": "b"}]
+    assert batch.with_columns(record=[7, 8]).to_records() == [{"id": 0, "record": 7}, {"id": 1, "record": 8}]
+    assert decode_batch(encode_batch(batch.select("record"))).to_records() == [{"record": "a"}, {"record": "b"}]
+
+
+def test_column_named_record_has_the_records_in_output_format_2():
+    stored = msgspec.msgpack.decode(encode_batch(Batch.from_records([0], 0, [{"id": 0}]).with_columns(count=[1])))
+    content = msgspec.msgpack.encode(stored | {"version": 2, "names": ["record", "count"]})
+    assert decode_batch(content).to_records() == [{"id": 0, "count": 1}]
