@@ -17,7 +17,6 @@ import pytest
 from streamscale.engine.batch import RECORD_COLUMN, Batch, concatenate_batches
 from streamscale.engine.columns import convert_exactly
 from streamscale.engine.encoding import (
-    copy_value,
     decode_batch,
     decode_column,
     encode_batch,
@@ -26,6 +25,7 @@ from streamscale.engine.encoding import (
     get_column_type,
 )
 from streamscale.engine.operators.value_codec import ValueCodec
+from streamscale.engine.value_copies import copy_value
 
 STANDARD_VALUES = [
     *(True, 1, 1.0, -0.0, 2**53 + 1, 2**64 - 1, float("nan"), float("-inf"), "1", b"1", bytearray(b"1")),

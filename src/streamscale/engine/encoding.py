@@ -4,7 +4,6 @@ Objects travel between a job's workers as pickles, which keep the job's own clas
 the job's code, and never contains a pickle.
 """
 
-import io
 import math
 import pickle
 from collections.abc import Callable, Sequence
@@ -18,7 +17,8 @@ import numpy as np
 from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.batch import RECORD_COLUMN, Batch
 from streamscale.engine.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
-from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
+from streamscale.engine.tagged_values import decode_tagged, encode_tagged
+from streamscale.engine.value_copies import pickle_records
 
 # Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record".
 OUTPUT_FORMAT_VERSION = 3
@@ -44,30 +44,6 @@ class _StoredBatch(msgspec.Struct):
 encode_value = msgspec.msgpack.Encoder(enc_hook=convert_numpy_value).encode
 
 
-def copy_value(value: Any) -> Any:
-    """Return a copy that shares no mutable part with value."""
-    value_type = type(value)
-    if value_type is dict:
-        for element in value.values():  # for a few fields, a loop is faster than map
-            if type(element) not in SCALAR_TYPES:
-                break
-        else:
-            return value.copy()
-    return value if value_type in SCALAR_TYPES else pickle.loads(_pickle_value(value))
-
-
-def _pickle_value(value: Any) -> bytes:
-    stream = io.BytesIO()
-    pickler = pickle.Pickler(stream, pickle.HIGHEST_PROTOCOL)
-    # With the memo, records that share an object would still share it if, and only if, one worker receives both.
-    pickler.fast = True
-    try:
-        pickler.dump(value)
-    except (pickle.PicklingError, AttributeError, TypeError, ValueError, RecursionError) as error:
-        raise TypeError(f"cannot pass a record to the next operator: {error}") from error
-    return stream.getvalue()
-
-
 def get_column_type(column: Array) -> ColumnType:
     if is_mixed_column(column):
         return ColumnType(_MIXED_NUMBERS_DTYPE, column.shape[1:])
@@ -82,7 +58,7 @@ def _build_column_type(dtype: np.dtype[Any], row_shape: tuple[int, ...]) -> Colu
 
 
 def encode_column_ranges(
-    column: Array, ranges: Sequence[tuple[int, int]], encode_objects: Callable[[Any], bytes] = _pickle_value
+    column: Array, ranges: Sequence[tuple[int, int]], encode_objects: Callable[[Any], bytes] = pickle_records
 ) -> list[memoryview]:
     """Return one buffer for each (start, end) range of rows."""
     if column.dtype == object:

@@ -2,8 +2,9 @@
 
 from typing import Any
 
-from streamscale.engine.encoding import copy_value, encode_json_lines
+from streamscale.engine.encoding import encode_json_lines
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged, list_elements
+from streamscale.engine.value_copies import copy_value
 
 # Every encoder reaches this depth. Beyond it, the limit depends on the types and on the interpreter.
 _SAFE_DEPTH = 100

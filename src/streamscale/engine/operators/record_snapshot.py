@@ -4,7 +4,8 @@ from functools import cached_property
 from typing import Any
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import copy_value, decode_column, encode_column_ranges, get_column_type
+from streamscale.engine.encoding import decode_column, encode_column_ranges, get_column_type
+from streamscale.engine.value_copies import copy_value
 
 
 class RecordSnapshot:

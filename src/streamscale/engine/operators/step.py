@@ -8,10 +8,10 @@ from types import GeneratorType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from streamscale.engine.connectors.base import DeadLetter
-from streamscale.engine.encoding import copy_value
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochWatermark
+from streamscale.engine.value_copies import copy_value
 
 Value = TypeVar("Value")
 ErrorPolicy = Literal["fail", "dead_letter"]
