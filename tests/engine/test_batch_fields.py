@@ -1,6 +1,7 @@
 """Batch methods treat every field name alike, and return records that are independent of each other."""
 
 import msgspec
+import pytest
 
 from streamscale.engine.batch import Batch
 from streamscale.engine.encoding import decode_batch, encode_batch
@@ -17,3 +18,17 @@ def test_column_named_record_has_the_records_in_output_format_2():
     stored = msgspec.msgpack.decode(encode_batch(Batch.from_records([0], 0, [{"id": 0}]).with_columns(count=[1])))
     content = msgspec.msgpack.encode(stored | {"version": 2, "names": ["record", "count"]})
     assert decode_batch(content).to_records() == [{"id": 0, "count": 1}]
+
+
+@pytest.mark.parametrize("multiply", [lambda batch: batch.repeat([0, 2]), lambda batch: batch.take([1, -1])])
+def test_copies_of_a_record_share_no_object(multiply):
+    batch = Batch.from_records([0, 1], 0, [{"items": []}, {"items": [1]}]).with_columns(tags=[{}, {}])
+    first, second = multiply(batch).to_records()
+    first["items"].append(2)
+    first["tags"]["a"] = 1
+    assert second == {"items": [1], "tags": {}}
+
+
+def test_fractional_repeat_count_is_refused():
+    with pytest.raises(ValueError, match="counts"):
+        Batch.from_columns([0], 0).repeat([1.5])

@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from streamscale.engine.columns import Array as Array
-from streamscale.engine.columns import build_column, concatenate_columns, list_values
+from streamscale.engine.columns import build_column, concatenate_columns, convert_exactly, list_values
 from streamscale.engine.columns import build_object_array as build_object_array
 from streamscale.engine.lazy_column import LazyColumn
+from streamscale.engine.value_copies import copy_value
 
 Key = int | str
 # Returns a column when it is first read. The data that it copies must not change until then.
@@ -126,7 +127,7 @@ class Batch:
             self.keys.take(indexes),
             self.times_ms.take(indexes),
             {
-                name: column.take_rows(indexes) if isinstance(column, LazyColumn) else column.take(indexes, axis=0)
+                name: column.take_rows(indexes) if isinstance(column, LazyColumn) else _take_copies(column, indexes)
                 for name, column in self._share_columns(self.lazy_columns).items()
             },
             indexes if self.input_indexes is None else self.input_indexes.take(indexes),
@@ -134,7 +135,7 @@ class Batch:
 
     def repeat(self, counts: ArrayLike) -> "Batch":
         """Return counts[i] copies of each record i."""
-        repeats = np.broadcast_to(np.asarray(counts, np.intp), len(self))
+        repeats = np.broadcast_to(convert_exactly(counts, np.dtype(np.intp), "counts of repeat"), len(self))
         self._check_fan_out(int(repeats.sum()))
         return self.take(np.repeat(np.arange(len(self)), repeats))
 
@@ -164,6 +165,16 @@ class Batch:
             name: column if isinstance(column := self.lazy_columns.get(name), LazyColumn) else self[name]
             for name in names
         }
+
+
+def _take_copies(column: Array, indexes: Array) -> Array:
+    """Return the rows at indexes. The objects of a repeated row are copied, since a function may modify its record."""
+    rows = column.take(indexes, axis=0)
+    if column.dtype == object and len(indexes) > 1:
+        is_repeated = np.ones(len(indexes), bool)
+        is_repeated[np.unique(indexes % len(column), return_index=True)[1]] = False
+        rows[is_repeated] = np.frompyfunc(copy_value, 1, 1)(rows[is_repeated])
+    return rows
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> Batch:
