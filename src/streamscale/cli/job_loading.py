@@ -19,6 +19,21 @@ from streamscale.graph.spec import JobGraph
 from streamscale.redaction import reveal_text
 
 
+class SubmissionChangedError(Exception):
+    """Another submission or a rollback has replaced the one from which a new submission was derived."""
+
+
+def find_submission(client: ClusterClient, name: str | None) -> StoredSubmission | None:
+    with suppress(NotFoundError):
+        return None if name is None else client.get_submission(name)
+    return None
+
+
+def verify_submission(client: ClusterClient, name: str, expected: StoredSubmission | None) -> None:
+    if find_submission(client, name) != expected:
+        raise SubmissionChangedError
+
+
 def load_submission(
     client: ClusterClient, arguments: argparse.Namespace, program: JobProgram
 ) -> tuple[str, StoredSubmission, StoredSubmission | None]:
@@ -27,14 +42,8 @@ def load_submission(
     The stored parameters depend on the job's name, which is certain only after the file has run. If the name that
     was assumed proves wrong, the file runs again.
     """
-
-    def find_previous(name: str | None) -> StoredSubmission | None:
-        with suppress(NotFoundError):
-            return None if name is None else client.get_submission(name)
-        return None
-
     assumed_name = find_literal_job_name(program.source_code) if arguments.name is None else arguments.name
-    previous, submission = find_previous(assumed_name), None
+    previous, submission = find_submission(client, assumed_name), None
     try:
         name, submission = _package_submission(arguments, program, previous)
     except InvalidInputError as error:
@@ -43,7 +52,7 @@ def load_submission(
             raise InvalidInputError(f"{error}. To keep the parameters of an existing job, pass --name") from error
         if arguments.name is not None or len(names) != 1 or (name := names.pop()) == assumed_name:
             raise
-    if name != assumed_name and (actual := find_previous(name)) != previous:
+    if name != assumed_name and (actual := find_submission(client, name)) != previous:
         previous, submission = actual, None
     return name, submission or _package_submission(arguments, program, previous)[1], previous
 

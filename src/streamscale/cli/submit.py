@@ -3,7 +3,8 @@
 import argparse
 import os
 import sys
-from contextlib import redirect_stdout
+from contextlib import redirect_stdout, suppress
+from functools import partial
 from pathlib import Path
 
 from streamscale.cli.arguments import (
@@ -68,31 +69,39 @@ def add_parser(subparsers: Subparsers) -> None:
 
 def run_submit(arguments: argparse.Namespace) -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # A thread for each core doubles the cost of importing NumPy.
-    from streamscale.cli.job_loading import load_submission, rebuild_previous_graph
+    from streamscale.cli.job_loading import (
+        SubmissionChangedError,
+        load_submission,
+        rebuild_previous_graph,
+        verify_submission,
+    )
     from streamscale.cli.tables import print_json, print_text
     from streamscale.cluster.submission import SubmitRequest
     from streamscale.engine.program import read_program
 
     program, settings_patch = read_program(arguments.file, dict(arguments.parameter)), build_settings_patch(arguments)
     client = create_client(arguments)
-    with redirect_stdout(sys.stderr):  # the file's own output must not corrupt --json
-        name, submission, previous = load_submission(client, arguments, program)
-        previous_graph = rebuild_previous_graph(previous) if previous else None
-    request = SubmitRequest(
-        graph=submission.graph,
-        program=submission.program,
-        included_paths=submission.included_paths,
-        excluded_names=submission.excluded_names,
-        previous_graph=previous_graph,
-        dropped_state=tuple(arguments.drop_state),
-        kept_state=tuple(arguments.keep_state),
-        settings_patch=settings_patch,
-        checkpoint_interval_s=arguments.checkpoint_interval_s,
-        output_retention_s=arguments.output_retention_s,
-        rescale_mode=arguments.rescale_mode,
-        static_slots=arguments.static_slots,
-    )
-    detail = client.submit_job(name, request)
+    while True:
+        with redirect_stdout(sys.stderr):  # the file's own output must not corrupt --json
+            name, submission, previous = load_submission(client, arguments, program)
+            previous_graph = rebuild_previous_graph(previous) if previous else None
+        request = SubmitRequest(
+            graph=submission.graph,
+            program=submission.program,
+            included_paths=submission.included_paths,
+            excluded_names=submission.excluded_names,
+            previous_graph=previous_graph,
+            dropped_state=tuple(arguments.drop_state),
+            kept_state=tuple(arguments.keep_state),
+            settings_patch=settings_patch,
+            checkpoint_interval_s=arguments.checkpoint_interval_s,
+            output_retention_s=arguments.output_retention_s,
+            rescale_mode=arguments.rescale_mode,
+            static_slots=arguments.static_slots,
+        )
+        with suppress(SubmissionChangedError):
+            detail = client.submit_job(name, request, partial(verify_submission, client, name, previous))
+            break
     if not any(operator.kind == "sink" for operator in request.graph.operators):
         print(f"streamscale: warning: {name} has no output; end a stream with .sink(NAME)", file=sys.stderr)
     if arguments.json:
