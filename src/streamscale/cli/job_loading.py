@@ -63,7 +63,7 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
         return None
     try:
         with create_import_directory() as directory:
-            return load_job(previous.program, directory).build_graph()
+            return load_job(previous.require_program(), directory).build_graph()
     except InvalidInputError as error:
         message = f"the state types and keys are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)
@@ -85,13 +85,23 @@ def verify_input(program: JobProgram, positions: dict[str, SourcePosition]) -> N
             ) from error
 
 
+def _select_kept_parameters(previous: StoredSubmission, unset_names: list[str]) -> dict[str, str]:
+    if "*" in unset_names:
+        return {}
+    if previous.program is None:
+        raise InvalidInputError(
+            f"{previous.program_error}. It held the job's parameters: restore the object, or pass "
+            "--unset-parameter '*' and give every parameter again"
+        )
+    return {name: value for name, value in previous.program.parameters.items() if name not in unset_names}
+
+
 def _package_submission(
     arguments: argparse.Namespace, program: JobProgram, previous: StoredSubmission | None
 ) -> tuple[str, StoredSubmission]:
     included_paths, excluded_names = arguments.include, arguments.exclude
     if previous:
-        stored = previous.program.parameters
-        kept = {name: value for name, value in stored.items() if name not in arguments.unset_parameter}
+        kept = _select_kept_parameters(previous, arguments.unset_parameter)
         program = replace(program, parameters=kept | program.parameters)
         included_paths = included_paths or previous.included_paths
         excluded_names = excluded_names or previous.excluded_names

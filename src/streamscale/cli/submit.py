@@ -35,7 +35,9 @@ def add_parser(subparsers: Subparsers) -> None:
         metavar="NAME=VALUE",
         help="a value for get_context().parameters; repeatable; the job keeps those that are not given",
     )
-    parser.add_argument("--unset-parameter", action="append", default=[], metavar="NAME", help="remove one; repeatable")
+    parser.add_argument(
+        "--unset-parameter", action="append", default=[], metavar="NAME", help="remove one, or all with '*'; repeatable"
+    )
     parser.add_argument(
         "--include",
         action="append",
@@ -87,7 +89,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
             previous_graph = rebuild_previous_graph(previous) if previous else None
         request = SubmitRequest(
             graph=submission.graph,
-            program=submission.program,
+            program=submission.require_program(),
             included_paths=submission.included_paths,
             excluded_names=submission.excluded_names,
             previous_graph=previous_graph,

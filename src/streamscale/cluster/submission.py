@@ -7,6 +7,7 @@ import msgspec
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.manifest import RescaleMode
 from streamscale.engine.protocol import JobProgram
+from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.demand import JobDemand
 
@@ -34,10 +35,16 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class StoredSubmission(msgspec.Struct, kw_only=True):
-    program: JobProgram
+    program: JobProgram | None  # None if its object is missing or corrupt
+    program_error: str = ""  # then names the object
     graph: JobGraph
     included_paths: tuple[str, ...]
     excluded_names: tuple[str, ...]
+
+    def require_program(self) -> JobProgram:
+        if self.program is None:
+            raise InvalidInputError(self.program_error)
+        return self.program
 
 
 class SourcePosition(msgspec.Struct):

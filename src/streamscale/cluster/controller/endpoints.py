@@ -227,7 +227,9 @@ async def list_versions(leader: Leader, name: str) -> list[api.VersionInfo]:
 @register_endpoint("GET", "/jobs/{name}/versions/{version}", is_private=True)
 async def get_submission(leader: Leader, name: str, version: str) -> StoredSubmission:
     """Get the code, files and parameters of a version, which is a number or `current`."""
-    record = await _read_record(leader, name)
+    validate_name("job name", name)
+    found = await leader.upgrades.find_record(name)
+    record = _require_engine_job(leader, name, found if found.program.path else None)
     return await leader.upgrades.read_submission(record, _parse_version(record, version))
 
 

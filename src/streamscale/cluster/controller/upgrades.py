@@ -149,7 +149,7 @@ class Upgrades:
         """Raise InvalidInputError if the rollback would be refused."""
         _require_version(base, request.expected_version)
         target, logged = _find_version(base, base.versions, request.version), await self._load_job(base)
-        program, deleted_partitions = (await self.read_submission(base, target.version)).program, []
+        program, deleted_partitions = (await self.read_submission(base, target.version)).require_program(), []
         if request.restores_state:
             change, committed = plan_restore(base, target.graph), logged.committed
             for source, position in _select_positions(base, logged, target).items():
@@ -202,12 +202,17 @@ class Upgrades:
 
     async def read_submission(self, record: JobRecord, version: int) -> StoredSubmission:
         code = _find_version(record, (*record.versions, get_current_version(record)), version)
+        program, program_error = None, ""
         try:
             program = decode_record(await asyncio.to_thread(self._store.get, code.program.path), JobProgram)
         except (ObjectNotFoundError, StoredFormatError) as error:
-            raise NotFoundError(f"the code of version {version} of job {record.name!r} is lost: {error}") from error
+            cause = error if isinstance(error, StoredFormatError) else "the object is missing"
+            program_error = (
+                f"the code of version {version} of job {record.name!r} is lost: {code.program.path}: {cause}"
+            )
         return StoredSubmission(
             program=program,
+            program_error=program_error,
             graph=code.graph,
             included_paths=code.origin.included_paths,
             excluded_names=code.origin.excluded_names,
@@ -221,11 +226,11 @@ class Upgrades:
         await asyncio.to_thread(self._store.delete, list(paths.difference(*map(_get_program_paths, others))))
 
     async def _require_parameters(self, recovered: JobRecord, program: JobProgram) -> None:
-        """A client cannot keep the parameters of a job whose record was lost, since it finds no such job."""
+        """A client that finds no job in the metadata store may not know that its submission continues one."""
         if not recovered.program.path:
             return
         stored = (await self.read_submission(recovered, recovered.version)).program
-        if missing_names := sorted(stored.parameters.keys() - program.parameters.keys()):
+        if stored and (missing_names := sorted(stored.parameters.keys() - program.parameters.keys())):
             raise InvalidInputError(
                 f"job {recovered.name!r} continues from the checkpoint store, because the metadata store has no record "
                 f"of it; pass its parameters again: {', '.join(missing_names)}"
