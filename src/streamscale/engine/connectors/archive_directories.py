@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 from streamscale.engine.connectors.compressed_files import Entry, get_decompressed_name
+from streamscale.engine.connectors.directory_listing import escape_name, list_directory
 from streamscale.engine.connectors.file_names import get_series
 from streamscale.engine.connectors.followed_file import FileProof
 
@@ -17,14 +18,13 @@ def list_moved_successors(proofs: Iterable[FileProof]) -> Iterator[Entry]:
     for proof in proofs:
         if (path := proof.moved_path or proof.former_path) and proof.departed_modified_ns:
             directory, name = os.path.split(os.fsdecode(path))
-            pattern = _remove_numbers(name)
+            pattern = _remove_numbers(escape_name(name))
             times_ns[directory][pattern] = max(proof.departed_modified_ns, times_ns[directory].get(pattern, 0))
     for directory, latest_ns in times_ns.items():
-        with suppress(OSError), os.scandir(directory) as listing:
-            for entry in listing:
-                with suppress(FileNotFoundError):
-                    if (time_ns := latest_ns.get(_remove_numbers(entry.name))) and entry.stat().st_mtime_ns > time_ns:
-                        yield entry
+        with suppress(OSError):
+            for entry in list_directory(directory)[0]:
+                if (time_ns := latest_ns.get(_remove_numbers(entry.name))) and entry.stat().st_mtime_ns > time_ns:
+                    yield entry
 
 
 def _remove_numbers(name: str) -> str:

@@ -16,6 +16,8 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import IO, Any, BinaryIO, NoReturn
 
 from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.directory_listing import ListedEntry
+from streamscale.engine.connectors.line_files import open_descriptor
 
 
 @contextmanager
@@ -70,8 +72,8 @@ def read_original_time_s(compressed: "Entry") -> float:
     """Return the latest Unix time at which the content can have been written. A copy keeps that of a gzip header."""
     header_time_s = 0
     if compressed.name.endswith(".gz"):
-        with suppress(PermissionError), open(compressed.path, "rb") as file:
-            header_time_s = int.from_bytes(file.read(8)[4:], "little")  # whole seconds, or 0; see RFC 1952
+        with suppress(PermissionError), open_entry(compressed) as descriptor:
+            header_time_s = int.from_bytes(os.pread(descriptor, 4, 4), "little")  # whole seconds, or 0; see RFC 1952
     return min(compressed.stat().st_mtime, header_time_s + 1 if header_time_s else math.inf)
 
 
@@ -84,9 +86,13 @@ class DecompressedEntry:
         self._file = tempfile.TemporaryFile()  # noqa: SIM115
         self.path: str = f"/proc/self/fd/{self._file.fileno()}"
         try:
-            with open(compressed.path, "rb") as file, _OPENERS[suffix](file) as content:
-                if os.fstat(file.fileno()).st_ino != compressed.stat().st_ino:
-                    raise FileNotFoundError(f"{compressed.path} was replaced after the directory was listed")
+            with (
+                open_entry(compressed) as descriptor,
+                open(descriptor, "rb", closefd=False) as file,
+                _OPENERS[suffix](file) as content,
+            ):
+                if not os.fstat(descriptor).st_size:
+                    raise EOFError("the file is empty")
                 if max_bytes is None:
                     shutil.copyfileobj(content, self._file)
                 else:
@@ -109,4 +115,13 @@ class DecompressedEntry:
         return os.fstat(self._file.fileno())
 
 
-Entry = os.DirEntry[str] | DecompressedEntry
+Entry = ListedEntry | DecompressedEntry
+
+
+@contextmanager
+def open_entry(entry: Entry) -> Iterator[int]:
+    """Yield a descriptor. Raise FileNotFoundError if the path no longer names the file that was listed."""
+    with open_descriptor(entry.path) as descriptor:
+        if os.fstat(descriptor).st_ino != entry.stat().st_ino:
+            raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
+        yield descriptor

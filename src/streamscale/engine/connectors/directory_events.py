@@ -7,6 +7,8 @@ import time
 import weakref
 from collections.abc import Callable, Iterator
 
+from streamscale.engine.connectors.directory_listing import escape_name
+
 _MOVED_FROM, _MOVED_TO, _CREATED, _DELETED, _IS_DIRECTORY = 0x40, 0x80, 0x100, 0x200, 0x40000000
 _EVENT = struct.Struct("=4xIII")  # mask, cookie, name length
 
@@ -55,4 +57,4 @@ class DirectoryWatcher:
             while offset < len(content):
                 mask, cookie, length = _EVENT.unpack_from(content, offset)
                 offset += _EVENT.size + length
-                yield mask, cookie, os.fsdecode(content[offset - length : offset].rstrip(b"\0"))
+                yield mask, cookie, escape_name(os.fsdecode(content[offset - length : offset].rstrip(b"\0")))

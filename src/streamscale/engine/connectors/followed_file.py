@@ -8,7 +8,7 @@ from io import FileIO
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
-from streamscale.engine.connectors.compressed_files import Entry
+from streamscale.engine.connectors.compressed_files import Entry, open_entry
 from streamscale.engine.connectors.content_checksum import ContentChecksum, ContentVerifier
 from streamscale.engine.connectors.departed_file import DepartedEntry, find_entry, get_descriptor_path, has_writer
 from streamscale.engine.connectors.file_names import PartitionName
@@ -20,7 +20,6 @@ from streamscale.engine.connectors.line_files import (
     has_prefix,
     inspect_file,
     is_line_start,
-    open_descriptor,
     read_fingerprint,
     read_prefix,
 )
@@ -67,6 +66,7 @@ class FollowedFile:
         self.is_truncated = False
         self.is_archived = False  # it is finished and has an archive, so a longer rotated file is another generation
         self.is_final = False  # it will not grow, so a half-written last line is read
+        self.entry: Entry | None = None  # as of the latest listing, if the file was in it
         self.status = FileStatus()
         self.verifier = ContentVerifier()
         self._file: FileIO | None = None
@@ -115,7 +115,7 @@ class FollowedFile:
                 self.close()
         if self.is_selected:
             self._changed_at_s = time.monotonic()
-        proof.name, self.is_selected, self.is_truncated = entry.name, is_selected, False
+        self.entry, proof.name, self.is_selected, self.is_truncated = entry, entry.name, is_selected, False
         proof.moved_path, proof.departed_modified_ns, self._is_traceable = b"", None, True
         return True
 
@@ -131,7 +131,7 @@ class FollowedFile:
         """Record that the file is not in the directory. It stays readable while it is open."""
         if self.is_selected:
             self.is_selected, self._changed_at_s = False, time.monotonic()
-        proof = self.proof
+        proof, self.entry = self.proof, None
         if self._retained_file:
             self._check_retained_file(self._retained_file)
         elif proof.moved_path and not self.is_open and time.monotonic() >= self._check_at_s:
@@ -160,8 +160,9 @@ class FollowedFile:
 
     def is_unchanged_at(self, directory: str) -> bool:
         """Refresh the status, and return whether the file still has its name and the bytes that were read."""
+        name = os.path.basename(self.entry.path) if self.entry else self.proof.name  # proof.name may be escaped
         try:
-            attributes = os.stat(f"{directory}/{self.proof.name}")
+            attributes = os.stat(f"{directory}/{name}")
         except (FileNotFoundError, NotADirectoryError):
             return False
         return attributes.st_ino == self.proof.inode and (self._is_unchanged(attributes) or self.refresh_status())
@@ -226,7 +227,7 @@ class FollowedFile:
         attributes = entry.stat()
         if (version := (attributes.st_ino, attributes.st_mtime_ns)) in self.proof.copies:
             return True
-        with open_descriptor(entry.path) as descriptor:
+        with open_entry(entry) as descriptor:
             if not self.is_open:  # A shorter prefix may be a header that every file has.
                 return self.proof.prefix.length == CHECKSUM_BYTES and has_prefix(descriptor, self.proof.prefix)
             length = min(attributes.st_size, self.status.size_bytes)

@@ -4,9 +4,9 @@ import os
 
 import xxhash
 
-from streamscale.engine.connectors.compressed_files import Entry
+from streamscale.engine.connectors.compressed_files import Entry, open_entry
 from streamscale.engine.connectors.file_names import PartitionName
-from streamscale.engine.connectors.line_files import CHECKSUM_BYTES, open_descriptor
+from streamscale.engine.connectors.line_files import CHECKSUM_BYTES
 
 _MARKER = "ignored"
 
@@ -45,7 +45,7 @@ class IgnoredFiles:
 
 def _compute_file_checksum(entry: Entry) -> str | None:
     try:
-        with open_descriptor(entry.path) as descriptor:
+        with open_entry(entry) as descriptor:
             size_bytes = os.fstat(descriptor).st_size
             ends = (os.pread(descriptor, CHECKSUM_BYTES, offset) for offset in (0, max(0, size_bytes - CHECKSUM_BYTES)))
             return xxhash.xxh3_64_hexdigest(b"".join(ends), seed=size_bytes)

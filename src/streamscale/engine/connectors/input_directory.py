@@ -12,8 +12,10 @@ from streamscale.engine.connectors.compressed_files import (
     DecompressedEntry,
     Entry,
     get_decompressed_name,
+    open_entry,
     read_original_time_s,
 )
+from streamscale.engine.connectors.directory_listing import list_directory
 from streamscale.engine.connectors.file_names import (
     DECOMPRESSED_INODE,
     PartitionName,
@@ -32,7 +34,6 @@ from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
     Prefix,
     has_prefix,
-    open_descriptor,
     read_fingerprint,
     read_prefix,
 )
@@ -40,6 +41,7 @@ from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
+_MAX_LISTING_COUNT = 5  # per search for an unfinished file, while the directory changes
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
 
@@ -73,6 +75,8 @@ class InputDirectory:
         self._checked_archives: set[tuple[int, int, bool]] = set()
         # By path, as of the last discovery: the directory, and the input files that had no first line yet.
         self._watched_versions: dict[str, tuple[int, int, int] | None] = {}
+        # The files of the latest listing that cannot be examined yet. No later file of their series is proposed.
+        self._pending_files: list[tuple[str, int]] = []  # name and modification time
 
     def has_changed(self) -> bool:
         """Return whether a file may have become a partition since the last discovery."""
@@ -126,10 +130,22 @@ class InputDirectory:
         """Attach each partition to its file, and return the entries of the other files."""
         self._admitted.clear()
         entries = self._list_entries() if entries is None else entries
-        unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
-        for file in self.files.values():
-            if not (file.is_open or file.is_finished) and self._decompress_generations(file, entries):
-                unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+        for remaining_count in reversed(range(_MAX_LISTING_COUNT)):
+            unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+            for file in self.files.values():
+                with suppress(FileNotFoundError):
+                    if not (file.is_open or file.is_finished) and self._decompress_generations(file, entries):
+                        unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+            if not remaining_count or all(file.is_open or file.is_finished for file in self.files.values()):
+                break
+            # The missing file may have been renamed during or after the listing.
+            previous, pending_files = {(each.name, _get_identity(each)) for each in entries}, self._pending_files
+            entries = self._list_entries()
+            changed = [(each.name, 0) for each in entries if (each.name, _get_identity(each)) not in previous]
+            is_stable = not (changed or self._pending_files)
+            self._pending_files += pending_files + changed
+            if is_stable:
+                break
         return unattached
 
     def _decompress_generations(self, missing: FollowedFile, entries: list[Entry]) -> bool:
@@ -148,7 +164,7 @@ class InputDirectory:
             if is_found and is_ignored:
                 break
             decompressed = DecompressedEntry(entry)
-            with open_descriptor(decompressed.path) as descriptor:
+            with open_entry(decompressed) as descriptor:
                 is_found = is_found or missing.verify_proof(descriptor)
             if is_found:
                 self.decompressed_entries[_get_archive_key(entry)] = decompressed
@@ -157,6 +173,9 @@ class InputDirectory:
     def _list_archives(self, entries: list[Entry]) -> list[tuple[str, Entry]]:
         """Return the compressed files that are not in decompressed_entries, each with its original's name."""
         names = {entry.name for entry in entries}
+        for entry in entries if self.decompressed_entries else ():
+            if isinstance(decompressed := self.decompressed_entries.get(_get_archive_key(entry)), DecompressedEntry):
+                decompressed.name = get_decompressed_name(entry.name) or decompressed.name  # Rotations rename it.
         return [
             (name, entry)
             for entry in entries
@@ -178,12 +197,17 @@ class InputDirectory:
                     elif is_primary and get_context().submitted_at_s:
                         self.ignored_files.add_file(entry, input_name)
             except FileNotFoundError:
+                self._defer_entry(entry)
                 continue
             except (InputDeletedError, PermissionError):
-                if time.time() - entry.stat().st_mtime < ROTATION_TIMEOUT_S:
-                    continue  # It is still being written.
+                if abs(time.time() - entry.stat().st_mtime) < ROTATION_TIMEOUT_S:
+                    self._defer_entry(entry)  # It is still being written.
+                    continue
                 self._check_unreadable_archive(entry, name, is_primary)
             self._checked_archives.add(key)
+
+    def _defer_entry(self, entry: Entry) -> None:
+        self._pending_files.append((entry.name, entry.stat().st_mtime_ns))
 
     def _check_unreadable_archive(self, entry: Entry, name: str, is_primary: bool) -> None:
         """Only its modification time, which compressors keep, can show that its original was read."""
@@ -212,7 +236,7 @@ class InputDirectory:
     def _has_known_start(self, entry: Entry) -> bool:
         """A finished file must match whole, since it may consist of a header that every file has."""
         fingerprint, prefix = _identify_content(entry)
-        with open_descriptor(entry.path) as descriptor:
+        with open_entry(entry) as descriptor:
             for file in self._select_files(fingerprint):
                 if file.proof.prefix == prefix if file.is_finished else has_prefix(descriptor, file.proof.prefix):
                     file.is_archived = file.is_finished and prefix.length < CHECKSUM_BYTES
@@ -297,7 +321,7 @@ class InputDirectory:
     def _is_consumed(self, entry: Entry) -> bool:
         """Return whether a rotated file is ignored, or equals a finished one."""
         finished = (each for each in self.files.values() if each.is_finished)
-        with suppress(FileNotFoundError, PermissionError), open_descriptor(entry.path) as descriptor:
+        with suppress(FileNotFoundError, PermissionError), open_entry(entry) as descriptor:
             return not self._is_selected(entry) and (
                 self.ignored_files.contains_file(entry)
                 or any(file.proof.offset == entry.stat().st_size and file.verify_proof(descriptor) for file in finished)
@@ -328,7 +352,7 @@ class InputDirectory:
             if (name.fingerprint, get_series(name.file_name)) not in self._latest_partitions:
                 originals = (each for each in rotated_names if is_numbered_name(entry.name, each))
                 name = name._replace(file_name=next(originals, name.file_name))
-            with suppress(FileNotFoundError):
+            try:
                 if (is_decompressed or not matches_pattern) and self.ignored_files.contains_file(entry):
                     continue
                 is_candidate = is_decompressed or self._is_responsible(entry, name, is_primary)
@@ -336,7 +360,20 @@ class InputDirectory:
                     found.setdefault(_get_identity(entry), (entry, name))
                 elif is_candidate and entry.stat().st_mtime < get_context().submitted_at_s:
                     self.ignored_files.add_file(entry, name.file_name)
-        for entry, name in sorted(found.values(), key=lambda item: self._get_read_order(*item)):
+            except FileNotFoundError:
+                self._defer_entry(entry)
+        self._propose_partitions(list(found.values()))
+        if self._pending_files:
+            self._watched_versions[self.path] = None
+        if not self._proposed:
+            entries_by_key = self.decompressed_entries.items()
+            self.decompressed_entries = {key: each for key, each in entries_by_key if _get_identity(each) in found}
+        return list(self._proposed)
+
+    def _propose_partitions(self, found: list[tuple[Entry, PartitionName]]) -> None:
+        for entry, name in sorted(found, key=lambda item: self._get_read_order(*item)):
+            if self._follows_pending_file(entry, name.file_name):
+                continue
             identity = name.fingerprint, name.inode
             name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
             file = FollowedFile(name, Position(None, b""))
@@ -344,9 +381,18 @@ class InputDirectory:
                 self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
                 self._check_repetition(file)
                 self._warnings.record_discovery(name.file_name)
-        if not self._proposed:
-            self.decompressed_entries.clear()
-        return list(self._proposed)
+            else:
+                self._defer_entry(entry)
+
+    def _follows_pending_file(self, entry: Entry, input_name: str) -> bool:
+        """A file that is being written, such as an archive, can be newer than the one that has input_name."""
+        order = get_read_order(entry.name, input_name, entry.stat().st_mtime_ns)
+        for name, modified_ns in self._pending_files:
+            name = get_decompressed_name(name) or name
+            is_related = is_generation(name, input_name) and not name == entry.name == input_name
+            if is_related and get_read_order(name, input_name, modified_ns) <= order:
+                return True
+        return False
 
     def _get_read_order(self, entry: Entry, name: PartitionName) -> tuple[str, str, bool, int, int]:
         """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
@@ -407,19 +453,21 @@ class InputDirectory:
                 continue
             attributes = entry.stat()
             version = (attributes.st_ino, attributes.st_ctime_ns, attributes.st_size)
-            with suppress(FileNotFoundError):
+            try:
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
                 if fingerprint:
                     inode = DECOMPRESSED_INODE if isinstance(entry, DecompressedEntry) else attributes.st_ino
                     identified.append((entry, PartitionName(input_name, fingerprint, inode, 0, prefix)))
                 else:
                     self._watched_versions[entry.path] = version
+            except FileNotFoundError:
+                self._defer_entry(entry)
         return identified
 
     def _is_responsible(self, entry: Entry, name: PartitionName, is_primary: bool) -> bool:
         same_inode, *related = map(self._latest_partitions.get, _list_relation_keys(name))
         if same_inode and (prefix := parse_partition_name(same_inode).prefix) != name.prefix:
-            with open_descriptor(entry.path) as descriptor:
+            with open_entry(entry) as descriptor:
                 same_inode = same_inode if has_prefix(descriptor, prefix) else None
         partition = next(filter(None, [same_inode, *related]), None)
         return is_primary if partition is None else partition in self._owned
@@ -449,15 +497,9 @@ class InputDirectory:
         return any(time_ns is not None and time_ns < rotated.stat().st_mtime_ns for time_ns in times_ns)
 
     def _list_entries(self) -> list[Entry]:
-        """Return the files, with cached attributes. A file precedes the symbolic links to it."""
         _stat_directory(self.path)
-        entries: list[os.DirEntry[str]] = []
-        with os.scandir(self.path) as listing:
-            for entry in listing:
-                with suppress(FileNotFoundError):
-                    if entry.is_file() and entry.stat():
-                        entries.append(entry)
-        entries.sort(key=lambda entry: (entry.is_symlink(), entry.name))
+        entries, missing_names = list_directory(self.path)
+        self._pending_files = [(name, 0) for name in missing_names]
         return list(entries)
 
 
@@ -495,7 +537,5 @@ def _is_after_submission(time_s: float) -> bool:
 
 
 def _identify_content(entry: Entry) -> tuple[str, Prefix]:
-    with open_descriptor(entry.path) as descriptor:
-        if os.fstat(descriptor).st_ino != entry.stat().st_ino:
-            raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
+    with open_entry(entry) as descriptor:
         return read_fingerprint(descriptor), read_prefix(descriptor)
