@@ -31,14 +31,16 @@ def run_delete(arguments: argparse.Namespace) -> None:
     client.get_job(name)  # Only from here on does NotFoundError mean that the deletion is complete.
     deadline_s = time.monotonic() + DELETION_TIMEOUT_S
     with suppress(NotFoundError):
-        client.delete_job(name, verify_job)
-        while client.get_job(name).status.state == "deleting":
+        job_id = client.delete_job(name, verify_job).job_id
+        while (detail := client.get_job(name)).status.state == "deleting":
             if time.monotonic() > deadline_s:
                 raise ClusterUnavailableError(
                     f"the deletion of job {name!r} is recorded, but no coordinator has completed it "
                     f"within {DELETION_TIMEOUT_S:g} s"
                 )
             time.sleep(POLL_INTERVAL_S)
+        if detail.job_id == job_id:
+            raise ClusterUnavailableError(f"job {name!r} was not deleted, because its record was outdated; try again")
     if arguments.json:
         print_json({"deleted": name})
     else:

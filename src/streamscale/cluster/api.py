@@ -100,6 +100,7 @@ class JobDetail(msgspec.Struct, kw_only=True):
     decision_reason: str = ""
     decision_time_s: float | None = None
     messages: list[str] = []  # what limits autoscaling, such as a missing metric
+    job_id: str = ""  # a later job of the same name has another one
     version: int | None = None  # of the job's code
     rolled_back_to: int | None = None  # the version whose code a rollback restored
     lag_cause: str = ""  # why the job is over its freshness target

@@ -159,6 +159,7 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         decision_action=decision.action if decision else "",
         decision_reason=decision.reason if decision else "",
         decision_time_s=decision.time_s if decision else None,
+        job_id=job.record.job_id,
         version=job.record.version,
         rolled_back_to=job.record.origin.rolled_back_to,
         busy_fractions={name: operator.max_busy_fraction for name, operator in metrics.items()},

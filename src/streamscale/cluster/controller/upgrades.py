@@ -30,7 +30,8 @@ from streamscale.cluster.controller.job_changes import (
 )
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.decision_history import create_entry
-from streamscale.cluster.logged_records import LoggedJob, load_logged_job, recover_record
+from streamscale.cluster.logged_records import LoggedJob, is_outdated, load_logged_job, recover_record
+from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import (
     PROGRAM_PREFIX,
     CodeVersion,
@@ -176,6 +177,7 @@ class Upgrades:
 
     async def find_record(self, name: str) -> JobRecord:
         """Return the record that a submission would continue. It has no program if that would create a job."""
+        await self._correct_record(name)
         new_record = JobRecord(name, _PLACEHOLDER_GRAPH, ProgramRef(""), shard="")
         return await self._table.read_record(name) or await asyncio.to_thread(recover_record, self._store, new_record)
 
@@ -224,6 +226,23 @@ class Upgrades:
         paths = {info.path for info in objects if _is_own_program(record, info.path)} | _get_program_paths(record)
         others = (job.record for job in self._table.jobs.values() if job.record.desired_state != "deleted")
         await asyncio.to_thread(self._store.delete, list(paths.difference(*map(_get_program_paths, others))))
+
+    async def _correct_record(self, name: str) -> None:
+        """Replace an outdated record with the logged one. A coordinator would discard any change to it."""
+        job = self._table.jobs.get(name)
+        if job is None or (job.summary and job.summary.attempt != UNKNOWN_ATTEMPT):
+            return  # A coordinator reports a job only once its record is current.
+        record, revision, logged = job.record, job.revision, None
+        with suppress(InvalidInputError):  # A job with a damaged log can still be configured, cancelled and deleted.
+            logged = (await self._load_job(record)).committed.definition
+        if logged and is_outdated(record, logged):
+            current = (
+                replace(record, desired_state="deleted")
+                if logged.is_deleted
+                else decode_record(logged.record, JobRecord)
+            )
+            if not await self._table.compare_and_swap(revision, replace(current, recovered_at_s=time.time())):
+                raise StoreError(f"the record of job {name!r} changed while it was compared with the log")
 
     async def _require_parameters(self, recovered: JobRecord, program: JobProgram) -> None:
         """A client that finds no job in the metadata store may not know that its submission continues one."""
