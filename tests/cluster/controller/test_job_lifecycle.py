@@ -9,12 +9,15 @@ from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.logged_records import build_definition, is_outdated, record_change
+from streamscale.cluster.records import JOB_PREFIX
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
+from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.controller.test_nodes import acquire_term
 from tests.support.manifest_log import take_over_log
 from tests.support.reported_jobs import GRAPH
+from tests.support.waiting import wait_until_async
 
 CONFIG = ControllerConfig(access=None, controller_id="controller")
 
@@ -46,3 +49,54 @@ async def test_change_applies_to_the_logged_record_if_the_metadata_is_older(tmp_
         else:
             record = await submit_job(leader, code="second")
             assert (record.retention_s, is_outdated(record, build_definition(logged))) == (60, False)
+
+
+async def remove_record(term, name="job"):
+    await term.metadata.delete(JOB_PREFIX + name, (await term.read_entry(JOB_PREFIX + name)).revision)
+
+
+def list_stored_names(store):
+    objects = [*store.list_objects("controller"), *store.list_objects("programs")]
+    return {info.path.partition("@")[0] for info in objects} - {"controller/_fleet"}
+
+
+async def test_next_leader_deletes_code_and_history_only_if_the_log_has_the_deletion(tmp_path, object_store):
+    async with acquire_term(tmp_path) as term:
+        async with start_leader(CONFIG, term, object_store, None) as leader:
+            for name in ("job", "lost"):
+                log_record(object_store, await submit_job(leader, name))
+                await leader.archive.save_record(name)
+            await endpoints.delete_job(leader, "job")
+        log_record(object_store, leader.table.jobs["job"].record)
+        for name in ("job", "lost"):
+            await remove_record(term, name)
+        async with start_leader(CONFIG, term, object_store, None):
+            await wait_until_async(lambda: list_stored_names(object_store) == {"controller/lost", "programs/lost"})
+
+
+async def test_deletion_outlasts_a_store_outage_and_spares_the_next_job(tmp_path, object_store, monkeypatch):
+    def fail_deletion(_):
+        raise StoreUnavailableError("outage")
+
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        await submit_job(leader, code="first")
+        with monkeypatch.context() as patch:
+            patch.setattr(object_store, "delete", fail_deletion)
+            await endpoints.delete_job(leader, "job")
+            await remove_record(term)
+            await wait_until_async(lambda: not leader.table.jobs)
+            record = await submit_job(leader, code="second")
+        await wait_until_async(lambda: len(object_store.list_objects("programs")) == 1)
+        assert object_store.list_objects("programs")[0].path == record.program.path
+        assert [entry.action for entry in leader.archive.get_history("job")] == ["submit"]
+
+
+async def test_next_job_of_a_name_does_not_inherit_a_stored_history(tmp_path, object_store):
+    async with acquire_term(tmp_path) as term:
+        async with start_leader(CONFIG, term, object_store, None) as leader:
+            record = await submit_job(leader)
+            await leader.archive.save_record("job")
+        await leader.table.compare_and_swap(leader.table.jobs["job"].revision, replace(record, job_id="next"))
+        async with start_leader(CONFIG, term, object_store, None) as successor:
+            await successor.archive.load_records()
+            assert successor.archive.get_history("job") == []

@@ -41,6 +41,7 @@ _executor = ThreadPoolExecutor(IO_THREAD_COUNT, "archive")
 class ArchiveRecord(msgspec.Struct):
     """The archived state of one job, or of the fleet."""
 
+    job_id: str = ""  # empty before release 0.5
     policy_state: bytes | None = None
     demand: JobDemand | None = None
     # Encoded entries by ID, oldest first. Decoded, the entries of a large fleet would take several times the memory.
@@ -64,6 +65,13 @@ class Archive:
         self._term_revision = term_revision
         self._write_count = 0
         self._paths: defaultdict[str, list[str]] = defaultdict(list)
+
+    def bind_record(self, job: str, job_id: str) -> None:
+        """Discard the record if it is that of an earlier job of the same name."""
+        if self.records[job].job_id not in ("", job_id):
+            del self.records[job]
+            self.unsaved_names.add(job)
+        self.records[job].job_id = job_id
 
     def add_entry(self, job: str, entry: HistoryEntry) -> None:
         """Append entry to the job's history, or replace the one with its ID."""
@@ -173,6 +181,11 @@ class Archive:
             records = await loop.run_in_executor(_executor, self._store.map_reads, self._read_record, paths)
             for name, record in zip(names, records, strict=True):
                 if record:
+                    job_id = self.records[name].job_id or record.job_id
+                    if record.job_id not in ("", job_id):
+                        record = ArchiveRecord()
+                        self.unsaved_names.add(name)
+                    record.job_id = job_id
                     record.history |= self.records[name].history
                     record.events |= self.records[name].events
                     record.output |= self.records[name].output

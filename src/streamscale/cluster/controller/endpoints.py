@@ -260,13 +260,11 @@ async def preview_rollback(leader: Leader, name: str, body: api.RollbackRequest)
 @register_endpoint("DELETE", "/jobs/{name}")
 async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None) -> api.JobDetail:
     """Stop a job, and delete its code, state, savepoints, committed output and history."""
-    if (record := await _read_record(leader, name)).desired_state != "deleted":
+    if (await _read_record(leader, name)).desired_state != "deleted":
         await _update_job(
             leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None), token
         )
-    detail = await get_job(leader, name)
-    await leader.upgrades.delete_programs(record)
-    return detail
+    return await get_job(leader, name)
 
 
 @register_endpoint("POST", "/jobs/{name}/cancel")

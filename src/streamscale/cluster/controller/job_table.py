@@ -101,6 +101,7 @@ class JobTable:
         else:
             return
         self.changed_names.add(name)
+        self._archive.bind_record(name, self.jobs[name].record.job_id)
         if (time_s := self.jobs[name].record.recovered_at_s) > time.time() - DAY_S:
             reason = (
                 "The metadata store held an outdated record of the job, as after a restore from a snapshot. "

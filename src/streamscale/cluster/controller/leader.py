@@ -15,6 +15,7 @@ from streamscale.cluster.api import JobStatus, SavingBasis, TimelinePoint
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
+from streamscale.cluster.controller.deleted_jobs import find_orphaned_names
 from streamscale.cluster.controller.election import LeadershipLostError, Term
 from streamscale.cluster.controller.external_jobs import ExternalJobs
 from streamscale.cluster.controller.job_table import JobTable
@@ -26,6 +27,7 @@ from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S, Tracke
 from streamscale.cluster.controller.upgrades import Upgrades
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
+from streamscale.cluster.records import JobRecord
 from streamscale.cluster.time_slices import iterate_in_time_slices
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.credentials import Credentials
@@ -73,6 +75,7 @@ class Leader:
         self.external = ExternalJobs(term, self.archive)
         self.saving_basis = SavingBasis()
         self._loop_lock = asyncio.Lock()
+        self._deleted_records: dict[str, JobRecord | None] = {}  # of the jobs whose code or history is still stored
 
     def list_job_statuses(self) -> list[JobStatus]:
         now_s = time.time()
@@ -100,6 +103,7 @@ class Leader:
             tasks.create_task(self._plan_cycles())
             tasks.create_task(self._sample_fleet())
             tasks.create_task(self._save_archive())
+            tasks.create_task(self._find_orphaned_jobs())
             tasks.create_task(self._expire_records())
             tasks.create_task(self._update_saving())
 
@@ -167,11 +171,24 @@ class Leader:
     async def _remove_deleted_jobs(self) -> None:
         for name in await self.table.find_deleted_names():
             async with self._loop_lock:
+                self._deleted_records[name] = self.table.jobs[name].record
                 self._retain_allocation(self.table.jobs[name])
                 self.driver.remove_job(name)
                 self.table.remove_job(name)
-            with suppress(StoreError):  # The next job of that name replaces the record.
-                await self.archive.delete_record(name)
+        with suppress(StoreError):  # The next call continues.
+            for name, record in list(self._deleted_records.items()):
+                if name not in self.table.jobs and name not in self.external.jobs:
+                    await self.archive.delete_record(name)
+                await self.upgrades.delete_programs(name, record)
+                del self._deleted_records[name]
+
+    async def _find_orphaned_jobs(self) -> None:
+        while True:
+            with suppress(StoreError):
+                for name in await asyncio.to_thread(find_orphaned_names, self.store, set(self.table.jobs)):
+                    self._deleted_records.setdefault(name, None)
+                return
+            await asyncio.sleep(EXPIRY_INTERVAL_S)
 
     async def _save_archive(self) -> None:
         """Save changed histories within a second, and all other records in rotation at a bounded rate."""

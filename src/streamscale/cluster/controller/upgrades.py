@@ -220,12 +220,18 @@ class Upgrades:
             excluded_names=code.origin.excluded_names,
         )
 
-    async def delete_programs(self, record: JobRecord) -> None:
-        """Programs of format version 1 are not named after a job, and other jobs can share them."""
-        objects = await asyncio.to_thread(self._store.list_objects, PROGRAM_PREFIX)
-        paths = {info.path for info in objects if _is_own_program(record, info.path)} | _get_program_paths(record)
-        others = (job.record for job in self._table.jobs.values() if job.record.desired_state != "deleted")
-        await asyncio.to_thread(self._store.delete, list(paths.difference(*map(_get_program_paths, others))))
+    async def delete_programs(self, name: str, record: JobRecord | None) -> None:
+        """Delete the programs of a job whose deletion is committed, except those that another job refers to.
+
+        Programs of format version 1 are not named after a job, so only its last record, if known, identifies them.
+        """
+        async with self._locks.setdefault(name, asyncio.Lock()):
+            prefix = f"{PROGRAM_PREFIX}/{name}@"
+            objects = await asyncio.to_thread(self._store.list_objects, PROGRAM_PREFIX, prefix, f"{prefix}~")
+            paths = {info.path for info in objects}.union(_get_program_paths(record) if record else ())
+            await self._table.read_record(name)
+            used_paths = (_get_program_paths(job.record) for job in self._table.jobs.values())
+            await asyncio.to_thread(self._store.delete, list(paths.difference(*used_paths)))
 
     async def _correct_record(self, name: str) -> None:
         """Replace an outdated record with the logged one. A coordinator would discard any change to it."""
