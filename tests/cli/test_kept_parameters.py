@@ -4,6 +4,7 @@ from pathlib import Path
 
 from streamscale.cli import job_loading
 from tests.cli.test_upgrades import Project, cluster, project  # noqa: F401
+from tests.cluster.test_backup import replace_stores
 from tests.support.cluster import run_command, start_cluster
 
 # ruff: noqa: F811
@@ -42,8 +43,7 @@ def test_submission_after_a_metadata_loss_keeps_parameters_and_file_lists(tmp_pa
         project.append_amount(1)
         project.submit_job("--include=rates.txt", "--exclude=name.txt", "-p", "currency=eur")
         project.assert_output("1eur")
-    for path in tmp_path.glob("cluster/metadata.db*"):
-        path.unlink()
+    replace_stores(tmp_path / "absent", tmp_path / "cluster", "metadata.db*")
     with start_cluster(tmp_path):
         assert "Shipped with it: pricing.py, rates.txt." in project.submit_job()
         project.append_amount(2)
