@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import DefinitionChange
+from streamscale.cluster.api import RescaleRequest
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.leader import start_leader
@@ -100,3 +101,14 @@ async def test_next_job_of_a_name_does_not_inherit_a_stored_history(tmp_path, ob
         async with start_leader(CONFIG, term, object_store, None) as successor:
             await successor.archive.load_records()
             assert successor.archive.get_history("job") == []
+
+
+@pytest.mark.parametrize("change_job", [endpoints.cancel_job, submit_job])
+async def test_dropped_manual_rescale_gets_one_history_entry(tmp_path, object_store, change_job):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        await submit_job(leader)
+        await endpoints.rescale_job(leader, "job", RescaleRequest({"count": 2}))
+        for _ in range(2):
+            await change_job(leader, "job")
+        entries = [entry for entry in leader.archive.get_history("job") if "manual rescale" in entry.reason]
+        assert [entry.action for entry in entries] == ["refuse"]

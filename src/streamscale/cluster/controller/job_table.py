@@ -12,6 +12,7 @@ from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.election import Term
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
+from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.logged_records import record_change
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
@@ -81,8 +82,13 @@ class JobTable:
             record = transform(job.record if job else None)
             if job and record == job.record:
                 return False
+            drops_rescale = bool(job and job.record.manual_parallelism and not record.manual_parallelism)
             record, has_written = record_change(record, token.change_id if token else None), True
             if await self.compare_and_swap(job.revision if job else ABSENT_REVISION, record):
+                if drops_rescale:
+                    change = "deployed again" if record.desired_state == "running" else record.desired_state
+                    reason = f"The manual rescale was dropped, because the job was {change} before it started."
+                    self._archive.add_entry(name, create_entry(time.time(), "refuse", reason))
                 return True
 
     def _accept_entry(self, entry: Entry | None) -> None:
