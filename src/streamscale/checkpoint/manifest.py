@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from streamscale.checkpoint.lineage import LEGACY_TERM_ID
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.watermark import Watermarks
@@ -99,6 +100,7 @@ class JobCommit(msgspec.Struct, frozen=True, omit_defaults=True):
     rescale: RescaleRecord | None = None
     published_epoch: int = 0  # external sinks have published all output up to this epoch
     record_revision: int = 0  # of the job record that the coordinator acted on
+    receipts: dict[str, SinkReceipt] = {}  # by sink, where it has changed
 
 
 class JobDefinition(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -28,7 +28,7 @@ class _BlockEnd(NamedTuple):
     epoch: int
 
     def has_expired(self, job: CommittedJob, now_s: float) -> bool:
-        published_epoch = job.unpublished[0].info.epoch - 1 if job.unpublished else job.epoch
+        published_epoch = job.get_published_epoch()
         return job.retention_s is not None and self.time_s < now_s - job.retention_s and self.epoch <= published_epoch
 
 

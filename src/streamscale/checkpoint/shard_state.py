@@ -18,6 +18,7 @@ from streamscale.checkpoint.manifest import (
     Manifest,
     RescaleRecord,
 )
+from streamscale.checkpoint.receipts import SinkReceipt, select_unpublished
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.graph.assignment import Assignment, Slot
@@ -44,6 +45,8 @@ class Savepoint(msgspec.Struct, frozen=True):
     state_bytes: dict[str, int]
     output_counts: dict[str, int]
     segments: list[SegmentRef]
+    # The output that sinks had not published when a later version removed them. They get it if they return.
+    unpublished: list[OutputRef] = []
 
     def has_data(self, operator: str) -> bool:
         return operator in self.offsets or any(segment.info.operator == operator for segment in self.segments)
@@ -83,6 +86,7 @@ class CommittedJob(msgspec.Struct):
     # Slots that joined the assignment after it. What a worker there has on disk may be out of date.
     cold_slots: set[Slot] = set()
     unpublished: list[OutputRef] = []  # oldest first
+    receipts: dict[str, SinkReceipt] = {}  # by sink
 
     @property
     def is_deleted(self) -> bool:
@@ -100,6 +104,11 @@ class CommittedJob(msgspec.Struct):
         """Return whether attempt has committed epoch. An attempt that is too old to be known may have."""
         last_epochs = self.last_epochs | {self.checkpoint_attempt: self.epoch}
         return attempt > self.deleted_attempt and (attempt < min(last_epochs) or epoch <= last_epochs.get(attempt, 0))
+
+    def get_published_epoch(self) -> int:
+        """Return the epoch up to which no sink, current or removed, has unpublished output."""
+        queues = [self.unpublished, *(savepoint.unpublished for savepoint in self.savepoints)]
+        return min((output.info.epoch - 1 for queue in queues for output in queue), default=self.epoch)
 
     def invalidate_local_state(self) -> None:
         self.cold_slots = self.deployment.assignment.get_slots()
@@ -123,6 +132,8 @@ class CommittedJob(msgspec.Struct):
 
     def restore_savepoint(self, savepoint: Savepoint) -> None:
         """The epoch does not decrease, and committed output stays."""
+        if savepoint not in self.savepoints:
+            self.unpublished += savepoint.unpublished
         self.watermark_ms, self.watermarks = savepoint.watermark_ms, savepoint.watermarks
         self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
         self.partition_states = deepcopy(savepoint.partition_states)
@@ -151,6 +162,9 @@ class CommittedJob(msgspec.Struct):
     def apply_commit(self, commit: JobCommit) -> None:
         self.attempt = commit.attempt
         self.record_revision = commit.record_revision
+        if commit.receipts:
+            self.receipts |= commit.receipts
+            self.unpublished = select_unpublished(self.unpublished, commit.receipts)
         if commit.rescale is not None:
             self.rescale = commit.rescale
             self.max_generation = max(self.max_generation, commit.rescale.generation)
@@ -160,8 +174,7 @@ class CommittedJob(msgspec.Struct):
             self.deployment = commit.deployment
             self.max_generation = max(self.max_generation, commit.deployment.assignment.generation)
             if slots:
-                sinks = commit.deployment.publishing_sinks
-                self.unpublished = [output for output in self.unpublished if output.info.sink in sinks]
+                self._assign_unpublished(commit.deployment.publishing_sinks)
         if commit.checkpoint is not None:
             if commit.attempt != self.checkpoint_attempt:
                 ended = [*self.last_epochs.items(), (self.checkpoint_attempt, self.epoch)]
@@ -172,6 +185,16 @@ class CommittedJob(msgspec.Struct):
             self._apply_checkpoint(commit.checkpoint)
         if commit.published_epoch:
             self.unpublished = [output for output in self.unpublished if output.info.epoch > commit.published_epoch]
+
+    def _assign_unpublished(self, sinks: tuple[str, ...]) -> None:
+        """Queue the unpublished output of sinks, and move that of removed sinks to the latest savepoint."""
+        queued = [output for output in self.unpublished if output.info.sink in sinks]
+        for index, savepoint in enumerate(self.savepoints):
+            queued += [output for output in savepoint.unpublished if output.info.sink in sinks]
+            outputs = savepoint.unpublished + (self.unpublished if index == len(self.savepoints) - 1 else [])
+            retained = [output for output in outputs if output.info.sink not in sinks]
+            self.savepoints[index] = msgspec.structs.replace(savepoint, unpublished=retained)
+        self.unpublished = sorted(queued, key=lambda output: output.info.epoch)
 
     def _apply_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.epoch = checkpoint.epoch

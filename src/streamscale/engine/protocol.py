@@ -5,6 +5,7 @@ import msgspec
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.work import GroupWork
 from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import AssignmentChange
@@ -132,6 +133,7 @@ class Commit(Message):
     generation: int
     # Workers publish their parts up to this epoch, and reply Published for each epoch that had any.
     publish_epoch: int = 0
+    receipts: dict[str, SinkReceipt] = {}  # of the sinks that verify their destination
 
 
 class PeerCopy(msgspec.Struct, array_like=True):
@@ -269,6 +271,19 @@ class Published(Message):
     epoch: int
 
 
+class PartPublished(Message):
+    """This worker has published one of its parts."""
+
+    sink: str
+    receipt: SinkReceipt
+
+
+class OutputLost(Message):
+    """A destination lacks output for events since covered_until_s. It has it again at this worker's next Published."""
+
+    covered_until_s: float
+
+
 class CheckpointRequest(Message):
     """A sink must commit dead letters before it can publish. Repeated until they are committed."""
 
@@ -329,6 +344,8 @@ WorkerEvent = (
     | DeployRequest
     | Prefetched
     | Published
+    | PartPublished
+    | OutputLost
     | CheckpointRequest
     | MetricsReport
     | Progress

@@ -10,11 +10,12 @@ from streamscale.checkpoint.collector_progress import ExpiryMark, ProgressStore
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit
-from streamscale.checkpoint.references import OutputInfo, OutputRef
+from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
+from streamscale.cluster.coordinator.publication import PublicationQueue
 from streamscale.connectors import PostgresSink
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_batch
-from streamscale.engine.sink_repair import get_rewind_variable
+from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
 from streamscale.engine.worker.publisher import Publisher
 from tests.checkpoint.logs import SHARD, commit_entry
 from tests.support.manifest_log import take_over_log
@@ -32,6 +33,7 @@ class PublishingJob:
         self.log = take_over_log(objects)
         store.put(objects.get_job_marker_path("job"), b"")
         run_sql(dsn, "CREATE TABLE events (sequence serial, worker int, epoch int)")
+        self.queue = PublicationQueue({})
         self.restart_workers()
 
     def restart_workers(self):
@@ -46,19 +48,31 @@ class PublishingJob:
 
     def commit_epoch(self):
         self.epoch, outputs = self.epoch + 1, []
+        self.announced_receipts = dict(self.queue.receipts)
         for index, publisher in enumerate(self.publishers):
             content = encode_batch(Batch.from_records([index], 0, [{"worker": index, "epoch": self.epoch}]))
             info = OutputInfo("output", self.epoch, index, 1, xxhash.xxh3_64_intdigest(content))
             outputs.append(OutputRef(info, content))
             publisher.add_part(outputs[-1])
             publisher.committed_epoch = self.epoch
-        commit_entry(self.log, [JobCommit("job", 1, 0, checkpoint=Checkpoint(self.epoch, 1, 0, [], outputs=outputs))])
+        commit_entry(
+            self.log, [JobCommit("job", 1, 0, checkpoint=Checkpoint(self.epoch, 1, self.epoch, [], outputs=outputs))]
+        )
         return outputs
+
+    def publish_next(self, publisher):
+        """Exchange receipts with the publisher as a coordinator does."""
+        publisher.receipts = self.announced_receipts
+        epoch = publisher.publish_next()
+        if publisher.new_receipt:
+            self.queue.add_receipt(*publisher.new_receipt)
+        return epoch
 
     def publish_part(self, publisher):
         def publish_next():
-            self.dead_letters += publisher.take_dead_letters(self.epoch)
-            return publisher.publish_next() == self.epoch
+            if letters := publisher.take_dead_letters(self.epoch):
+                self.commit_dead_letters(letters)
+            return self.publish_next(publisher) == self.epoch
 
         wait_until(publish_next, interval_s=0)
 
@@ -67,6 +81,18 @@ class PublishingJob:
             self.commit_epoch()
             for publisher in self.publishers:
                 self.publish_part(publisher)
+
+    def expire_output(self):
+        progress_store, sequence = ProgressStore(self.store), self.log.state.sequence
+        progress_store.progress.marks[SHARD] = {"job": ExpiryMark(sequence, sequence, 1, self.epoch)}
+        progress_store.save_progress()
+
+    def commit_dead_letters(self, letters):
+        self.dead_letters += letters
+        content = encode_batch(Batch.from_records([0] * len(letters), 0, letters))
+        info = OutputInfo(DEAD_LETTER_OUTPUT, self.epoch, 0, len(letters), xxhash.xxh3_64_intdigest(content))
+        checkpoint = Checkpoint(self.epoch, 1, self.epoch, [], outputs=[OutputRef(info, content)])
+        commit_entry(self.log, [JobCommit("job", 1, 0, checkpoint=checkpoint)])
 
     def create_replica(self):
         self.run_statements(f"CREATE DATABASE {self.database}_replica TEMPLATE {self.database}")
@@ -118,7 +144,7 @@ def test_rollback_does_not_end_the_repetition_of_lost_rows(job, rollback_count):
     outputs = job.commit_epoch()
     for _ in range(rollback_count):
         for publisher in job.publishers * 3:
-            publisher.publish_next()
+            job.publish_next(publisher)
         job.start_attempt()
         for publisher, output in zip(job.publishers, outputs, strict=True):
             publisher.add_part(output)
@@ -141,10 +167,13 @@ def test_rewind_that_the_replica_lacks_is_repeated(job, monkeypatch):
     assert run_sql(job.dsn, "SELECT epoch FROM streamscale_cursors WHERE cluster_id = 'id/abandoned'") == [(0,)]
 
 
-def test_replica_without_any_output_gets_all_of_it(job):
+@pytest.mark.parametrize("restarts_workers", [False, True])
+def test_replica_without_any_output_gets_all_of_it(job, restarts_workers):
     job.create_replica()
     job.run_epochs(2)
     job.promote_replica()
+    if restarts_workers:
+        job.restart_workers()
     job.run_epochs(1)
     assert job.list_epochs() == [[1, 2, 3]] * WORKER_COUNT
 
@@ -153,9 +182,117 @@ def test_lost_rows_that_retention_has_deleted_are_reported(job):
     job.run_epochs(1)
     job.create_replica()
     job.run_epochs(2)
-    progress_store, sequence = ProgressStore(job.store), job.log.state.sequence
-    progress_store.progress.marks[SHARD] = {"job": ExpiryMark(sequence, sequence, 1, 3)}
-    progress_store.save_progress()
+    job.expire_output()
     job.promote_replica()
     job.run_epochs(1)
     assert "from epoch 1 on, and output retention has deleted it up to epoch 3" in job.dead_letters[0].reason
+
+
+def test_lost_part_of_the_last_expired_epoch_is_reported(job):
+    job.commit_epoch()
+    job.publish_part(job.publishers[0])
+    job.create_replica()
+    job.publish_part(job.publishers[1])
+    job.expire_output()
+    job.promote_replica()
+    job.run_epochs(1)
+    assert "output retention has deleted it up to epoch 1" in job.dead_letters[0].reason
+
+
+def test_failover_without_loss_reports_none(job):
+    job.run_epochs(1)
+    job.epoch += 5  # Only other sinks have output in these.
+    job.expire_output()
+    job.create_replica()
+    job.promote_replica()
+    job.run_epochs(1)
+    assert (job.list_epochs(), job.dead_letters) == ([[1, 7]] * WORKER_COUNT, [])
+
+
+def test_rows_that_a_data_only_restore_lost_are_published_again(job):
+    job.run_epochs(2)
+    run_sql(job.dsn, "CREATE TABLE rows AS TABLE events; CREATE TABLE cursors AS TABLE streamscale_cursors")
+    job.run_epochs(2)
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    run_sql(job.dsn, "INSERT INTO events TABLE rows; INSERT INTO streamscale_cursors TABLE cursors")
+    job.restart_workers()
+    job.commit_epoch()
+    wait_until(lambda: job.publish_next(job.publishers[0]) or not job.publishers[0].stall_reason, interval_s=0)
+    assert job.publishers[0].lost_since_s == 2
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    assert job.list_epochs() == [[1, 2, 3, 4, 5]] * WORKER_COUNT
+
+
+def test_sink_creates_no_cursor_table_before_a_dump_is_restored(job):
+    job.run_epochs(1)
+    run_sql(job.dsn, "DROP TABLE events, streamscale_cursors")
+    job.restart_workers()
+    job.commit_epoch()
+    assert job.publish_next(job.publishers[0]) is None
+    assert run_sql(job.dsn, "SELECT to_regclass('streamscale_cursors')") == [(None,)]
+
+
+def test_table_with_rows_but_without_cursors_stalls_until_the_user_decides(job, monkeypatch):
+    job.run_epochs(2)
+    run_sql(job.dsn, "TRUNCATE streamscale_cursors; UPDATE events SET worker = -1")
+    job.restart_workers()
+    job.commit_epoch()
+    assert job.publish_next(job.publishers[0]) is None
+    assert "--rewind lost_3`" in job.publishers[0].stall_reason
+    monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "lost_3"})
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    run_sql(job.dsn, "DELETE FROM events WHERE worker = -1")
+    assert job.list_epochs() == [[1, 2, 3]] * WORKER_COUNT
+
+
+@pytest.mark.parametrize(("copied_epoch_count", "expected"), [(0, [4, 5]), (1, [1, 2, 3, 4, 5])])
+def test_database_at_another_address_gets_earlier_output_only_if_it_is_a_copy(job, copied_epoch_count, expected):
+    job.run_epochs(copied_epoch_count)
+    job.create_replica()
+    job.run_epochs(3 - copied_epoch_count)
+    job.dsn += "_replica"
+    job.restart_workers()
+    job.run_epochs(1)
+    assert job.list_epochs() == [expected[:-1]] * WORKER_COUNT
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    job.run_epochs(1)
+    assert job.list_epochs() == [expected] * WORKER_COUNT
+
+
+def test_failover_is_detected_before_the_first_receipt_of_an_upgraded_job(job):
+    job.run_epochs(1)
+    run_sql(job.dsn, "DELETE FROM streamscale_cursors WHERE key_group < 0")
+    run_sql(job.dsn, "INSERT INTO streamscale_cursors VALUES ('server:id', 'job', 'output', -1, 123)")
+    job.create_replica()
+    job.run_epochs(2)
+    job.promote_replica()
+    job.queue.receipts.clear()
+    job.restart_workers()
+    job.run_epochs(2)
+    assert job.list_epochs() == [[1, 2, 3, 4, 5]] * WORKER_COUNT
+
+
+@pytest.mark.parametrize("loses_rejected_part", [False, True])
+def test_failover_repeats_no_dead_letter(job, monkeypatch, loses_rejected_part):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "99"})
+    run_sql(job.dsn, "ALTER TABLE events ADD CHECK (epoch <> 2)")
+    job.run_epochs(2 - loses_rejected_part)
+    job.create_replica()
+    job.run_epochs(loses_rejected_part)
+    job.promote_replica()
+    job.run_epochs(2)
+    assert (job.list_epochs(), len(job.dead_letters)) == ([[1, 3, 4]] * WORKER_COUNT, WORKER_COUNT)
+
+
+def test_crash_after_a_dead_letter_does_not_repeat_it(job, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "99"})
+    run_sql(job.dsn, "ALTER TABLE events ADD CHECK (epoch <> 1)")
+    outputs = job.commit_epoch()
+    job.publish_next(job.publishers[0])
+    job.commit_dead_letters(job.publishers[0].take_dead_letters(1))
+    job.restart_workers()
+    job.publishers[0].add_inherited_part(outputs[0])
+    job.publish_part(job.publishers[0])
+    assert len(job.dead_letters) == 1

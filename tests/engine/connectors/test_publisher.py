@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 import xxhash
 
-from streamscale import Batch, get_context
+from streamscale import Batch, Sink, get_context
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors import JsonLinesSink, PostgresSink
@@ -96,3 +96,29 @@ def test_rewind_deletes_exactly_the_rows_of_lost_commits(postgres_dsn, variables
     # Epoch 9 was committed before the backup and published after it, so it is sent again.
     assert [publish_ids(restored, 9, 9), publish_ids(restored, 10, 10)] == [9, 10]
     assert run_sql(postgres_dsn, "SELECT id FROM output ORDER BY id") == [(0,), (9,), (10,)]
+
+
+def test_newer_backup_restores_the_files_that_an_older_one_withdrew(tmp_path, variables):
+    sink, lineage = JsonLinesSink(tmp_path), Lineage("id").enter_term("a1", 0)
+    for epoch in (1, 2, 3):
+        publish_ids(create_publisher(sink, lineage), epoch, epoch)
+    variables[get_rewind_variable("output")] = "a1"
+    assert publish_ids(create_publisher(sink, lineage.enter_term("b2", 1)), 2, 2) == 2
+    variables[get_rewind_variable("output")] = "b2"
+    assert publish_ids(create_publisher(sink, lineage.enter_term("c3", 2)), 3, 3) == 3
+    assert [json.loads(path.read_text())["id"] for path in sorted(tmp_path.glob("*.jsonl"))] == [1, 2, 3]
+
+
+async def publish_asynchronously(_sink, _part):
+    pass
+
+
+def publish_lazily(_sink, part):
+    yield part
+
+
+@pytest.mark.parametrize("method", [publish_asynchronously, publish_lazily])
+def test_part_is_not_published_by_a_method_whose_body_has_not_run(method):
+    publisher = create_publisher(type("CustomSink", (Sink,), {"publish": method})(), Lineage("id"))
+    assert publish_ids(publisher, 1, 1) is None
+    assert "without async and yield" in publisher.stall_reason

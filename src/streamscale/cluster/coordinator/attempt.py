@@ -7,6 +7,7 @@ from collections.abc import Collection
 import msgspec
 
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, RescaleRecord
+from streamscale.checkpoint.receipts import select_unpublished
 from streamscale.cluster.coordinator import attempt_phases as phases
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.deploys import Deployer, PreviousAttempt, build_deploy
@@ -17,7 +18,7 @@ from streamscale.cluster.coordinator.publication import (
     distribute_parts,
 )
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
-from streamscale.engine.protocol import CancelPrefetch, Commit, EpochDone, SourceBacklog, StartEpoch
+from streamscale.engine.protocol import CancelPrefetch, Commit, EpochDone, PartPublished, SourceBacklog, StartEpoch
 from streamscale.graph.assignment import Assignment, Slot
 
 STALL_REPORT_DELAY_S = 10.0
@@ -38,7 +39,7 @@ class Attempt:
         self.phase: phases.Phase = phases.Steady()
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context
-        self._publications = PublicationQueue()
+        self._publications = PublicationQueue(committed.receipts)
         self._logged_published_epoch = 0
         self._committed_epoch = committed.epoch
         self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
@@ -73,6 +74,13 @@ class Attempt:
 
     def has_unpublished_output(self) -> bool:
         return bool(self._publications)
+
+    def has_unconfirmed_checkpoint(self) -> bool:
+        return bool(self._unconfirmed)
+
+    def list_unpublished_sinks(self) -> set[str]:
+        outputs = select_unpublished(self._context.committed.unpublished, self._publications.receipts)
+        return {output.info.sink for output in outputs}
 
     def get_oldest_unpublished_epoch(self) -> int | None:
         return self._publications.get_oldest_epoch()
@@ -149,6 +157,12 @@ class Attempt:
             self._stall_reasons.pop(slot, None)
 
     def take_durable_checkpoint(self) -> CheckpointDraft | None:
+        """Call confirm_checkpoint, and count the result in the job's freshness."""
+        if draft := self.confirm_checkpoint():
+            self._context.freshness.record_checkpoint(draft, draft.epoch == self.restored_epoch + 1)
+        return draft
+
+    def confirm_checkpoint(self) -> CheckpointDraft | None:
         """Announce the next checkpoint that the log has confirmed, and return it."""
         if not self._unconfirmed or not self._context.is_confirmed(self._unconfirmed[0][0] or 0):
             return None
@@ -168,11 +182,13 @@ class Attempt:
                 self._publications.add_parts((writers[output.info.part_index], output) for output in outputs)
             self._announce_commit()
             self._release_leaving_workers()
-        self._context.freshness.record_checkpoint(draft, draft.epoch == self.restored_epoch + 1)
         return draft
 
     def allow_checkpoint(self) -> None:
         self._publications.allow_checkpoint()
+
+    def handle_part_published(self, event: PartPublished) -> None:
+        self._context.unlogged_receipts[event.sink] = self._publications.add_receipt(event.sink, event.receipt)
 
     def handle_published(self, slot: Slot, epoch: int) -> None:
         if self._publications.record_published(slot, epoch):
@@ -321,7 +337,8 @@ class Attempt:
             recipients = group_by_node(self._committed_slots | self._publications.get_holders())
         publish_epoch = self._publications.get_publish_epoch(self._committed_epoch)
         generation = self._committed_assignment.generation
-        commit = Commit(self._context.attempt, self._committed_epoch, generation, publish_epoch)
+        receipts = {sink: receipt for sink, receipt in self._publications.receipts.items() if receipt.destination_id}
+        commit = Commit(self._context.attempt, self._committed_epoch, generation, publish_epoch, receipts)
         self._context.workers.broadcast_command(recipients, commit)
 
     def _release_leaving_workers(self) -> None:

@@ -1,6 +1,7 @@
 """What the parts of one job's state machine share, and the only way in which they write to the manifest log."""
 
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, RescaleRecord, SubtaskLoad
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.cluster.coordinator.freshness import FreshnessTracker
@@ -41,6 +42,7 @@ class JobContext:
         self.deployment = self.committed.deployment
         self.rescale = self.committed.rescale
         self.loads = self.deployment.loads  # updated from measurements
+        self.unlogged_receipts: dict[str, SinkReceipt] = {}  # by sink; the next commit includes them
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
         self.measurements = JobMeasurements(self.committed.state_bytes, self.committed.checkpoint_time_s)
@@ -78,8 +80,19 @@ class JobContext:
         if deployment is not None:
             self.deployment, self.loads = deployment, deployment.loads
         self.rescale = rescale or self.rescale
+        receipts, self.unlogged_receipts = self.unlogged_receipts, {}
         self.instructions.commits[self.record.shard].append(
-            JobCommit(self.name, self.attempt, now_s, checkpoint, deployment, rescale, published_epoch, self.revision)
+            JobCommit(
+                self.name,
+                self.attempt,
+                now_s,
+                checkpoint,
+                deployment,
+                rescale,
+                published_epoch,
+                self.revision,
+                receipts,
+            )
         )
         self._submitted_count += 1
         return self._submitted_count

@@ -40,6 +40,10 @@ class FreshnessTracker:
             until_s = min(until_s, self._checkpoints[-1].until_s if is_inherited else draft.due_since_s)
         self._checkpoints.append(_Coverage(draft.epoch, until_s))
 
+    def record_lost_output(self, covered_until_s: float) -> None:
+        """A sink lacks later output. It publishes that before it completes the oldest unpublished checkpoint."""
+        self._checkpoints[0] = self._checkpoints[0]._replace(until_s=min(self.covered_until_s, covered_until_s))
+
     def record_publication(self, oldest_unpublished_epoch: int | None) -> None:
         checkpoints = self._checkpoints
         while len(checkpoints) > 1 and (

@@ -12,6 +12,7 @@ from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.planning import AssignmentPlanner
+from streamscale.cluster.coordinator.publication_drain import PublicationDrain
 from streamscale.cluster.coordinator.requests import (
     WITHDRAWAL_REASON,
     clear_request,
@@ -66,6 +67,7 @@ class JobMachine:
         self._planner: AssignmentPlanner | None = None  # the partial result for a request that is not logged yet
         self._retries = RetryPolicy(context)
         self._cancel_deadline_s = math.inf
+        self._drain: PublicationDrain | None = None  # while it is set, the state stays Waiting
         self._failed_at_s: float | None = None  # the first failure since the last attempt that committed
         self._reservation_updater = ReservationUpdater(context, now_s)
         self._outcomes = OutcomeReporter(context)
@@ -79,11 +81,11 @@ class JobMachine:
             self._retries.reset_backoff()
             self._cancel_deadline_s = now_s + CANCEL_TIMEOUT_S
             if record.desired_state == "running":
-                self._apply_event(AttemptEnded("the job was submitted again", is_failure=False), now_s)
+                self._drain_attempt("the job was submitted again", now_s)
         if _get_attempt_settings(record) != _get_attempt_settings(previous) or self._get_graph() != previous_graph:
             self._retries.reset_backoff()
             context.pacer.bounds.forget_failures()
-            self._apply_event(AttemptEnded("the job's code or configuration changed", is_failure=False), now_s)
+            self._drain_attempt("the job's code or configuration changed", now_s)
         if record.variables != previous.variables and isinstance(self.state, WithAttempt):
             command = protocol.SetVariables(context.attempt, record.variables)
             context.workers.broadcast_command(group_by_node(context.workers.addresses), command)
@@ -110,6 +112,8 @@ class JobMachine:
         elif isinstance(event, protocol.PeerUnreachable):
             self._handle_broken_link(slot, event.address, now_s)
         elif self._is_current_attempt(event.attempt):
+            if self._drain:
+                self._drain.handle_worker_event(slot, event)
             self._handle_attempt_event(slot, event, now_s)
 
     def handle_node_lost(self, node_id: str, reason: str, now_s: float) -> bool:
@@ -129,7 +133,7 @@ class JobMachine:
 
     def handle_internal_error(self, reason: str, now_s: float) -> float:
         """Start over from the log after an exception, as a new coordinator would. Return the time of the retry."""
-        self.state, self._planner = Waiting(), None
+        self.state, self._planner, self._drain = Waiting(), None, None
         self._outcomes.close_lag_window(now_s)
         end_orphaned_rescale(self.context, reason, now_s)
         if request := self.context.get_new_request():
@@ -149,6 +153,8 @@ class JobMachine:
             self._check_progress(state.attempt, now_s)
         if context.record.desired_state != "running":
             self._advance_cancellation(now_s)
+        if self._drain and self._drain.advance(now_s):
+            self._drain = None
         if (request := context.record.rescale) and request.is_withdrawn and is_abortable(self.state):
             self._apply_event(RescaleFailed(WITHDRAWAL_REASON), now_s)
         while event := poll_state(context, self.state, now_s) or self._plan_recovery(now_s):
@@ -222,6 +228,11 @@ class JobMachine:
                 attempt.handle_backlog(slot.node_id, backlog)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
+            case protocol.PartPublished() as published, WithAttempt(attempt=attempt):
+                attempt.handle_part_published(published)
+            case protocol.OutputLost(covered_until_s=covered_until_s), WithAttempt():
+                self.context.freshness.record_lost_output(covered_until_s)
+                self.context.instructions.changed_jobs.add(self.context.name)
             case protocol.Published(epoch=epoch), WithAttempt(attempt=attempt):
                 attempt.handle_published(slot, epoch)
             case protocol.CheckpointRequest(), WithAttempt(attempt=attempt) if slot in attempt.slots:
@@ -290,11 +301,18 @@ class JobMachine:
             state.attempt.stop_after_checkpoint()
             if not state.attempt.is_stopped() or state.attempt.has_unpublished_output():
                 return
-        self._apply_event(AttemptEnded("the job was cancelled", is_failure=False), now_s)
+        self._drain_attempt("the job was cancelled", now_s)
+        if now_s >= self._cancel_deadline_s:
+            self._drain = None
+
+    def _drain_attempt(self, reason: str, now_s: float) -> None:
+        if isinstance(self.state, WithAttempt) and self.context.deployment.publishing_sinks:
+            self._drain = PublicationDrain(self.context, self.state.attempt, now_s)
+        self._apply_event(AttemptEnded(reason, is_failure=False), now_s)
 
     def _plan_recovery(self, now_s: float) -> RecoveryPlanned | None:
         context, placement = self.context, self.context.deployment.assignment.placement
-        if not isinstance(self.state, Waiting) or not placement:
+        if not isinstance(self.state, Waiting) or not placement or self._drain:
             return None
         graph = self._get_graph()
         if context.record.desired_state != "running" or find_bounds_violation(placement, graph):
@@ -309,7 +327,7 @@ class JobMachine:
     def _plan_rescale(self, now_s: float) -> RescalePlanned | None:
         context, request = self.context, self.context.get_new_request()
         planner, self._planner = self._planner, None
-        if request is None or isinstance(self.state, WithRescale):
+        if request is None or isinstance(self.state, WithRescale) or self._drain:
             return None
         if error := find_request_error(request, context.record, context.deployment.assignment.generation):
             self._outcomes.close_lag_window(now_s)

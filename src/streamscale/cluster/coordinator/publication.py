@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputRef
 from streamscale.graph.assignment import Placement, Slot
 from streamscale.graph.spec import JobGraph
@@ -12,7 +13,8 @@ MAX_UNPUBLISHED_CHECKPOINT_COUNT = 2
 class PublicationQueue:
     """The committed checkpoints of one attempt that workers have yet to publish."""
 
-    def __init__(self) -> None:
+    def __init__(self, receipts: dict[str, SinkReceipt]) -> None:
+        self.receipts = dict(receipts)  # by sink
         self.published_epoch = 0
         self._holders: dict[int, set[Slot]] = {}  # by epoch, oldest first
         self._max_checkpoint_count = MAX_UNPUBLISHED_CHECKPOINT_COUNT
@@ -40,6 +42,11 @@ class PublicationQueue:
 
     def get_holders(self) -> set[Slot]:
         return {slot for slots in self._holders.values() for slot in slots}
+
+    def add_receipt(self, sink: str, receipt: SinkReceipt) -> SinkReceipt:
+        """Return the receipt for everything that sink has published."""
+        self.receipts[sink] = self.receipts.get(sink, SinkReceipt()).merge_receipt(receipt)
+        return self.receipts[sink]
 
     def record_published(self, slot: Slot, epoch: int) -> bool:
         """Return whether that completes the oldest checkpoint."""

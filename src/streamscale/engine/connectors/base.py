@@ -153,6 +153,16 @@ class Source(ABC):
         """
 
 
+class PreviousOutput(NamedTuple):
+    """The parts that a sink published last. A destination that has them has all earlier ones."""
+
+    term_id: str
+    epoch: int
+    part_indexes: tuple[int, ...]  # if empty, any part of epoch or of a later one suffices
+    first_epoch: int  # the first that their destination received
+    is_same_destination: bool  # whether Sink.get_receipt_destination_id had its current result
+
+
 @dataclass
 class OutputPart:
     """Committed records of one sink, in source order.
@@ -171,6 +181,7 @@ class OutputPart:
     cluster_id: str  # differs for a job of the same name in another store, or that was deleted and submitted again
     term_id: str = ""  # of the commit; a store that was restored from a backup repeats epochs, but in a new term
     max_rejection_count: int = 1  # a sink need not search for more rejected records than this
+    previous: PreviousOutput | None = None  # see Sink.get_receipt_destination_id
 
 
 class RejectedRecordsError(ValueError):
@@ -192,6 +203,10 @@ class SinkBehindError(Exception):
         self.incident_id = incident_id
 
 
+class CursorsLostError(SinkBehindError):
+    """The destination has records but no cursors, so a repetition may duplicate them. The user must allow it."""
+
+
 class Sink(ABC):
     @abstractmethod
     def publish(self, part: OutputPart) -> None:
@@ -208,3 +223,14 @@ class Sink(ABC):
     def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
         """Lower the cursor of each term ID in last_epochs, and withdraw the output after it if that is possible."""
         raise NotImplementedError(f"{type(self).__name__} implements list_cursors but not rewind_cursors")
+
+    def restore_withdrawn_output(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        """Undo rewind_cursors for the output up to each term ID's epoch, which a newer backup has committed."""
+        return None
+
+    def get_receipt_destination_id(self) -> str:
+        """Return a name for the configured destination if publish verifies OutputPart.previous, or else "".
+
+        Such a sink also gets a part whose records are all rejected, with an empty batch.
+        """
+        return ""

@@ -54,12 +54,21 @@ class FileSink(Sink):
                     os.replace(self._directory / name, self._directory / f".{name}.abandoned")
         sync_directory(self._directory)
 
-    def _list_files(self, part: OutputPart) -> Iterator[tuple[str, str, int]]:
-        """Yield the name, the term ID and the epoch of each file of the job and sink of part."""
-        pattern = re.compile(rf"{re.escape(_format_prefix(part))}(\d+)\+\d+\+?(\w*){re.escape(self._suffix)}")
+    def restore_withdrawn_output(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        files = self._list_files(part, is_abandoned=True)
+        if names := sorted(name for name, term_id, epoch in files if epoch <= last_epochs.get(term_id, 0)):
+            for name in names:
+                with suppress(FileNotFoundError):
+                    os.replace(self._directory / f".{name}.abandoned", self._directory / name)
+            sync_directory(self._directory)
+
+    def _list_files(self, part: OutputPart, is_abandoned: bool = False) -> Iterator[tuple[str, str, int]]:
+        """Yield the published name, the term ID and the epoch of each file of the job and sink of part."""
+        expression = rf"({re.escape(_format_prefix(part))}(\d+)\+\d+\+?(\w*){re.escape(self._suffix)})"
+        pattern = re.compile(rf"\.{expression}\.abandoned" if is_abandoned else expression)
         for name in os.listdir(self._directory) if self._directory.is_dir() else ():
             if match := pattern.fullmatch(name):
-                yield name, match[2], int(match[1])
+                yield match[1], match[3], int(match[2])
 
     def _encode_part(self, part: OutputPart) -> Buffer:
         records = part.batch.to_records()

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING
 
 from streamscale.engine.connectors.base import OutputPart, Sink, SinkBehindError
 from streamscale.engine.connectors.extras import require_extra
-from streamscale.engine.connectors.postgres_progress import PublicationProgress
 
 if TYPE_CHECKING:
     from streamscale.engine.connectors.postgres_session import PostgresSession
@@ -24,7 +23,7 @@ class PostgresSink(Sink):
         self._table = table
         self._conflict_columns = [upsert_on] if isinstance(upsert_on, str) else list(upsert_on)
         self._session: PostgresSession | None = None
-        self._progress = PublicationProgress()
+        self._owner: tuple[str, ...] = ()  # the session's cluster ID, job and sink
 
     def publish(self, part: OutputPart) -> None:
         with self._use_session(part) as session:
@@ -38,14 +37,19 @@ class PostgresSink(Sink):
         with self._use_session(part) as session:
             session.rewind_cursors(part, last_epochs, self._table, self._conflict_columns)
 
+    def get_receipt_destination_id(self) -> str:
+        from streamscale.engine.connectors.postgres_session import compute_destination_id
+
+        return compute_destination_id(self._dsn, self._table)
+
     @contextmanager
     def _use_session(self, part: OutputPart) -> Iterator["PostgresSession"]:
         from streamscale.engine.connectors.postgres_session import PostgresSession
 
-        if self._progress.owner != (owner := (part.cluster_id, part.job_name, part.sink)):
+        if self._owner != (owner := (part.cluster_id, part.job_name, part.sink)):
             self._close_session()
-            self._progress = PublicationProgress(owner)
-        session = self._session = self._session or PostgresSession(self._dsn, part, self._progress)
+            self._owner = owner
+        session = self._session = self._session or PostgresSession(self._dsn, part, self._table)
         try:
             yield session
         except SinkBehindError:

@@ -1,16 +1,18 @@
 """One connection of a PostgreSQL sink: its cursors and transactions. See journal/postgres-sink.md."""
 
+import secrets
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
 
+import numpy as np
 import psycopg
+import xxhash
 from psycopg import errors
 from psycopg.sql import SQL, Composable, Identifier
 
-from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, SinkBehindError
-from streamscale.engine.connectors.postgres_progress import Cursor, PublicationProgress
+from streamscale.engine.connectors.base import CursorsLostError, OutputPart, RejectedRecordsError, SinkBehindError
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, InsertBuilder
 from streamscale.engine.connectors.rejections import find_rejections
 
@@ -88,21 +90,47 @@ EXISTS (
     AND job = {job} AND sink = {sink} AND key_group = ANY({key_groups}::integer[]) AND epoch >= {epoch}
 )
 """
-# It differs on a promoted replica and in a restored database, and also after a restart that lost nothing.
-_SERVER_ID = """
-(SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + oid::bigint + {table}::regclass::oid::bigint
-FROM pg_database WHERE datname = current_database())
+_HAS_PARTS = """
+(
+    SELECT count(*) = cardinality({key_groups}::integer[]) FROM {cursors}
+    WHERE cluster_id = concat_ws('/', {cluster_id}, nullif({term_id}, ''))
+    AND job = {job} AND sink = {sink} AND key_group = ANY({key_groups}::integer[]) AND epoch >= {epoch}
+)
 """
-# One more row of the table has the ID of the server that is known to have all published output.
-_SELECT_SERVER_IDS = """
-SELECT {server_id},
-    (SELECT epoch FROM {cursors} WHERE (cluster_id, job, sink) = ('server:' || {cluster_id}, {job}, {sink}))
+_HAS_EPOCH_BETWEEN = f"EXISTS (SELECT FROM {{cursors}} WHERE {_IS_OWN_CURSOR} AND epoch BETWEEN {{}} AND {{}})"
+# Up to release 0.4 the log had no receipts. One row named the server that had all published output instead.
+_IS_LEGACY_SERVER_UNCHANGED = """
+NOT EXISTS (
+    SELECT FROM {cursors} AS stored, pg_database
+    WHERE (cluster_id, job, sink) = ('server:' || {cluster_id}, {job}, {sink}) AND datname = current_database()
+    AND epoch <> (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + oid::bigint + stored.tableoid::bigint
+)
 """
-_STORE_SERVER_ID = """
-INSERT INTO {cursors} (cluster_id, job, sink, key_group, epoch)
-SELECT 'server:' || {cluster_id}, {job}, {sink}, -1, {server_id} WHERE {is_intact}
-ON CONFLICT (cluster_id, job, sink, key_group) DO UPDATE SET epoch = excluded.epoch
+# The lock shows a load that has not committed yet.
+_MAY_HAVE_ROWS = """
+SELECT EXISTS (
+    SELECT FROM pg_locks JOIN pg_database ON pg_database.oid = database
+    WHERE datname = current_database() AND relation = {name}::regclass AND mode = 'RowExclusiveLock'
+) OR row_security_active({name}::regclass) OR EXISTS (SELECT FROM {table})
 """
+
+
+def compute_destination_id(dsn: str, table: str) -> str:
+    """Credentials and connection options do not change the result."""
+    options = psycopg.conninfo.conninfo_to_dict(dsn)
+    address = [options.get(name) for name in ("service", "host", "hostaddr", "port", "dbname")]
+    return xxhash.xxh3_64_hexdigest(repr([*address, table]).encode())
+
+
+def _get_part_cursor(part_index: int) -> int:
+    """Return the value of the column key_group in the row with the latest epoch that had a part of this index."""
+    return -1 - part_index
+
+
+def _build_cursor_values(part: OutputPart) -> dict[str, Any]:
+    # Sorted, so that concurrent publishers lock the rows in the same order.
+    key_groups = [_get_part_cursor(part.part_index), *np.unique(part.key_groups).tolist()]
+    return {"term_id": part.term_id, "epoch": part.epoch, "key_groups": key_groups}
 
 
 def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
@@ -120,13 +148,11 @@ def _convert_row_check_errors() -> Iterator[None]:
 
 
 class PostgresSession:
-    def __init__(self, dsn: str, part: OutputPart, progress: PublicationProgress) -> None:
+    def __init__(self, dsn: str, part: OutputPart, table: str) -> None:
         """Connect, and find the table with the cursors of the job and sink of part."""
         options: dict[str, Any] = {**_CONNECTION_DEFAULTS, **psycopg.conninfo.conninfo_to_dict(dsn)}
         options["client_encoding"] = "UTF8"
-        self._progress = progress
-        self._server_id = 0  # until the first part
-        self._is_server_id_stored = False
+        self._table = Identifier(*table.split("."))
         self._connection = psycopg.connect(autocommit=True, prepare_threshold=None, **options)
         try:
             self._locate_cursors(part)
@@ -144,68 +170,73 @@ class PostgresSession:
         self, part: OutputPart, last_epochs: Mapping[str, int], table: str, conflict_columns: list[str]
     ) -> None:
         builder = InsertBuilder(self._connection, table, conflict_columns)
-        self._progress.last_cursor = None
         for term_id, epoch in last_epochs.items():
             rewind = self._format_query(_REWIND_CURSORS, part, term_id=term_id, epoch=epoch)
             commit_ids = (_format_commit_id(part, term_id, each) for each in (epoch + 1, sys.maxsize))
             self._connection.execute(rewind + builder.build_deletion(*commit_ids))
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str]) -> None:
-        if not self._server_id:
-            self._verify_server(part)
-        if part.epoch <= self._progress.repeated_until_epoch:
-            if self._select_row("SELECT {}", part, self._build_published_check(part, Cursor.from_part(part)))[0]:
-                return  # The table may no longer have the columns of an old part.
-        elif not self._is_server_id_stored:
-            self._store_server_id(part)
-        self._insert_part(part, table, conflict_columns)
-        self._progress.record_part(part)
+        values = _build_cursor_values(part)
+        published_check = self._compose_sql(_IS_PUBLISHED, part, **values)
+        is_published, is_intact = self._select_row(
+            "SELECT {}, {}", part, published_check, self._build_intact_check(part)
+        )
+        if is_published:
+            # The table may no longer have the part's columns. An earlier release wrote no row for its index.
+            values["key_groups"] = [_get_part_cursor(part.part_index)]
+            self._commit_message(self._build_advance(part, values, published_check))
+        elif is_intact:
+            self._insert_part(part, table, conflict_columns)
+        else:
+            raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
-    def _verify_server(self, part: OutputPart) -> None:
-        """Raise SinkBehindError unless the server is known to have all published output."""
-        progress = self._progress
-        self._server_id, stored_id = self._select_row(_SELECT_SERVER_IDS, part)
-        self._is_server_id_stored = stored_id == self._server_id
-        (is_intact,) = self._select_row("SELECT {}", part, self._build_intact_check(part))
-        if is_intact and stored_id in (None, self._server_id):
-            return
+    def _build_loss_error(self, part: OutputPart, is_idempotent: bool) -> SinkBehindError:
+        cursors, incident_id = self.list_cursors(part), secrets.token_hex(8)
         # A server loses a suffix of its transactions, so it has all epochs before its latest one.
-        first_epoch = max(self.list_cursors(part).values(), default=progress.first_epoch)
-        lost_cursor, progress.last_cursor = None if is_intact else progress.last_cursor, None
-        progress.repeated_until_epoch = max(progress.repeated_until_epoch, part.epoch)
-        lost_epoch = lost_cursor.epoch if lost_cursor else sys.maxsize
-        raise SinkBehindError(min(first_epoch, lost_epoch), f"{self._server_id}/{lost_epoch}")
+        first_epoch = max(cursors.values(), default=0) or (part.previous.first_epoch if part.previous else 0)
+        if cursors or is_idempotent or not self._may_have_rows(part):
+            return SinkBehindError(first_epoch, incident_id)
+        return CursorsLostError(first_epoch, incident_id)
 
-    def _store_server_id(self, part: OutputPart) -> None:
-        self._connection.execute(self._format_query(_STORE_SERVER_ID, part, is_intact=self._build_intact_check(part)))
-        self._is_server_id_stored = True
+    def _may_have_rows(self, part: OutputPart) -> bool:
+        query = self._format_query(_MAY_HAVE_ROWS, part, table=self._table, name=self._table.as_string())
+        try:
+            return bool(self._fetch_rows(query)[0][0])
+        except errors.InsufficientPrivilege:
+            return True
 
     def _build_intact_check(self, part: OutputPart) -> Composable:
         """Every write includes it, because a pooler can change the server without closing the connection."""
-        cursor = self._progress.last_cursor
-        has_cursor = self._build_published_check(part, cursor) if cursor else True
-        return self._compose_sql("({server_id} = {} AND {})", part, self._server_id, has_cursor)
+        if (previous := part.previous) is None:
+            return self._compose_sql(_IS_LEGACY_SERVER_UNCHANGED, part)
+        if not previous.epoch:
+            return SQL("true")
+        if not previous.part_indexes:
+            return self._compose_sql(_HAS_EPOCH_BETWEEN, part, previous.epoch, sys.maxsize)
+        rows = sorted(set(map(_get_part_cursor, previous.part_indexes)))
+        check = self._compose_sql(_HAS_PARTS, part, term_id=previous.term_id, epoch=previous.epoch, key_groups=rows)
+        if previous.is_same_destination:
+            return check
+        # A database at another address is a copy if it has earlier output of the sink, and otherwise a new destination.
+        return SQL("({} OR NOT {})").format(check, self._compose_sql(_HAS_EPOCH_BETWEEN, part, 1, part.epoch - 1))
 
-    def _build_published_check(self, part: OutputPart, cursor: Cursor) -> Composable:
-        return self._compose_sql(_IS_PUBLISHED, part, **cursor._asdict())
+    def _build_advance(self, part: OutputPart, cursor_values: dict[str, Any], condition: Composable) -> bytes:
+        return self._format_query(
+            _ADVANCE_CURSORS, part, **cursor_values, setting=KEY_GROUPS_SETTING, is_intact=condition
+        )
+
+    def _commit_message(self, message: bytes) -> None:
+        """message starts with a result of _build_advance."""
+        # One message is one transaction: the server never holds a cursor's lock while it waits for a paused worker.
+        if not self._fetch_rows(message)[0][0]:
+            raise ConnectionError("the server has changed, or has lost published output")
 
     def _insert_part(self, part: OutputPart, table: str, conflict_columns: list[str]) -> None:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
         builder = InsertBuilder(connection, table, conflict_columns)
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
-        advance_cursors = self._format_query(
-            _ADVANCE_CURSORS,
-            part,
-            **Cursor.from_part(part)._asdict(),
-            setting=KEY_GROUPS_SETTING,
-            is_intact=self._build_intact_check(part),
-        )
+        advance_cursors = self._build_advance(part, _build_cursor_values(part), self._build_intact_check(part))
         accepted_statements = []
-
-        def commit_statements(statements: bytes) -> None:
-            # One message is one transaction: the server never holds a cursor's lock while it waits for a paused worker.
-            if not self._fetch_rows(advance_cursors + statements)[0][0]:
-                raise ConnectionError("the server has changed, or has lost published output")
 
         def try_rows(rows: slice) -> None:
             with _convert_row_check_errors(), connection.transaction():
@@ -214,7 +245,7 @@ class PostgresSession:
 
         try:
             with _convert_row_check_errors():
-                commit_statements(builder.build_statements(records, key_groups, commit_id))
+                self._commit_message(advance_cursors + builder.build_statements(records, key_groups, commit_id))
         except _RECORD_ERRORS:
             with connection.transaction(force_rollback=True):
                 connection.execute(advance_cursors + b"SET CONSTRAINTS ALL IMMEDIATE")
@@ -222,11 +253,13 @@ class PostgresSession:
             if reasons:
                 raise RejectedRecordsError(reasons) from None
             # One statement merges upserts, which can violate a constraint that the records' own order does not.
-            commit_statements(b"".join(accepted_statements))
+            self._commit_message(advance_cursors + b"".join(accepted_statements))
 
     def _locate_cursors(self, part: OutputPart) -> None:
         """Search every schema, because search_path may have changed since the cursors were written."""
         if not (schemas := self._connection.execute(_LIST_CURSOR_SCHEMAS).fetchall()):
+            # Raise if the sink's table is absent too: a dump that is about to be restored creates both.
+            self._connection.execute(SQL("SELECT {}::regclass").format(self._table.as_string()))
             with suppress(errors.DuplicateTable, errors.DuplicateObject, errors.UniqueViolation):
                 self._connection.execute(_APPLY_SETTINGS + _CREATE_CURSOR_TABLE)
             if not (schemas := self._connection.execute(_LIST_CURSOR_SCHEMAS).fetchall()):
@@ -255,7 +288,6 @@ class PostgresSession:
             *arguments,
             **values,
             cursors=self._cursor_table,
-            server_id=SQL(_SERVER_ID).format(table=self._cursor_table.as_string()),
             cluster_id=part.cluster_id,
             job=part.job_name,
             sink=part.sink,

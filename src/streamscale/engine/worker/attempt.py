@@ -12,7 +12,17 @@ from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.asynchronous import get_call_thread
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.protocol import CheckpointRequest, Commit, Deploy, EpochDone, Prefetch, Published, StartEpoch
+from streamscale.engine.protocol import (
+    CheckpointRequest,
+    Commit,
+    Deploy,
+    EpochDone,
+    OutputLost,
+    PartPublished,
+    Prefetch,
+    Published,
+    StartEpoch,
+)
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import FIRST_EPOCH, Executor
@@ -93,7 +103,7 @@ class Attempt:
         for part in deploy.unpublished:
             if part.info.sink not in sinks:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
-            self._publisher.add_part(part)
+            self._publisher.add_inherited_part(part)
         self._executor = Executor(
             environment,
             self.readers,
@@ -152,6 +162,7 @@ class Attempt:
     def apply_commit(self, command: Commit) -> None:
         self.committed_epoch = self._publisher.committed_epoch = command.epoch
         self._publisher.publish_epoch = max(self._publisher.publish_epoch, command.publish_epoch)
+        self._publisher.receipts = command.receipts
         for store in self._environment.stores.values():
             store.commit(command.epoch)
         if command.generation != self._committed_generation:
@@ -305,7 +316,12 @@ class Attempt:
             self._environment.job.vertices[index].implementation,
         )
         self._start_task(info.sink, counters, start_s)
-        if (completed_epoch := self._publisher.publish_next()) is not None:
+        completed_epoch = self._publisher.publish_next()
+        if self._publisher.lost_since_s < math.inf:
+            self._environment.emit(OutputLost(self.number, self._publisher.lost_since_s))
+        if self._publisher.new_receipt:
+            self._environment.emit(PartPublished(self.number, *self._publisher.new_receipt))
+        if completed_epoch is not None:
             self._environment.emit(Published(self.number, completed_epoch))
         self._environment.marker.set_operator("")
         if not self._publisher.stall_reason:

@@ -1,13 +1,14 @@
 """Publishes committed output to external systems. See journal/sink-cursors.md."""
 
 import dataclasses
+import inspect
 import math
 import sys
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -15,14 +16,24 @@ from streamscale.backoff import compute_backoff_s
 from streamscale.checkpoint.identity import load_cluster_id
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.reader import read_output
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.engine.batch import Array
-from streamscale.engine.connectors.base import DeadLetter, OutputPart, RejectedRecordsError, Sink, SinkBehindError
+from streamscale.engine.connectors.base import (
+    CursorsLostError,
+    DeadLetter,
+    OutputPart,
+    PreviousOutput,
+    RejectedRecordsError,
+    Sink,
+    SinkBehindError,
+)
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
 from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.worker.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
 from streamscale.error_messages import get_error_message
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.redaction import mark_private, reveal_text
@@ -34,6 +45,8 @@ _MAX_RETRY_DELAY_S = 4.0
 _MAX_REJECTION_COUNT = 2000
 _SEARCH_WAIT_S = 2.0
 _LEGACY_TERM_NAME = "initial"
+
+Result = TypeVar("Result")
 
 
 class _RepairRequiredError(Exception):
@@ -66,6 +79,10 @@ class Publisher:
     ) -> None:
         """repetitions has the worker's unfinished ones, by sink."""
         self.stall_reason = ""
+        self.receipts: Mapping[str, SinkReceipt] = {}  # see Commit
+        # The results of the latest publish_next call, for PartPublished and OutputLost.
+        self.new_receipt: tuple[str, SinkReceipt] | None = None
+        self.lost_since_s = math.inf
         self._job_name = job_name
         self._key_group_count = key_group_count
         self._sinks = sinks
@@ -78,6 +95,12 @@ class Publisher:
         self._repetitions = repetitions
         self._incidents: set[tuple[str, str]] = set()  # the sink and the ID of each SinkBehindError
         self._search: tuple[SinkBehindError, Future[RecentOutput]] | None = None  # for the parts to publish again
+        self._inherited_infos: set[OutputInfo] = set()  # an earlier attempt may have started to publish these parts
+        self._repeated_infos: set[OutputInfo] = set()  # the queued parts that a search found
+        # By sink: the last epoch of its latest repetition, and what replaces its receipt up to that epoch.
+        self._repetition_receipts: dict[str, tuple[int, SinkReceipt]] = {}
+        self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
+        self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
         # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
         self._rejected_indexes: list[int] = []
         self._dead_letters: list[DeadLetter] = []
@@ -93,6 +116,10 @@ class Publisher:
         if part.info.sink in self._sinks:
             self._parts.append(part)
             self._parts.sort(key=lambda queued: queued.info.epoch)
+
+    def add_inherited_part(self, part: OutputRef) -> None:
+        self._inherited_infos.add(part.info)
+        self.add_part(part)
 
     def take_dead_letters(self, checkpoint_epoch: int) -> list[DeadLetter]:
         """Return the dead letters that the caller must add to the checkpoint."""
@@ -110,7 +137,7 @@ class Publisher:
 
     def publish_next(self) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
-        info = self._parts[0].info
+        info, self.new_receipt, self.lost_since_s = self._parts[0].info, None, math.inf
         try:
             is_published = self._publish_oldest_part()
         except _SearchFailedError:
@@ -132,6 +159,7 @@ class Publisher:
             self._request_checkpoint()
             return None
         self.stall_reason, self._rejected_indexes = "", []
+        self._repeated_infos.discard(self._parts[0].info)
         epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
         if self._parts and self._parts[0].info.epoch == epoch:
             return None
@@ -157,13 +185,22 @@ class Publisher:
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
+        sink = self._sinks[part.sink]
+        destination_id = sink.get_receipt_destination_id()
+        part.previous = self._get_previous_output(part, destination_id)
         try:
-            if len(indexes):
-                self._sinks[part.sink].publish(part)
+            if len(indexes) or destination_id:
+                _require_synchronous_call(sink.publish, part)
         except RejectedRecordsError as error:
+            if self._omit_earlier_rejections(part):
+                return self._publish_oldest_part()
+            if self._is_part_of_other_worker():
+                return True  # That worker commits the dead letters.
             self._reject_records(part, indexes, error.reasons)
             return False
         except SinkBehindError as error:
+            if isinstance(error, CursorsLostError):
+                _require_repetition_consent(part)
             if (part.sink, error.incident_id) in self._incidents:
                 raise
             previous = self._repetitions.get(part.sink, Repetition(error, 0))
@@ -171,16 +208,65 @@ class Publisher:
             self._repetitions[part.sink] = Repetition(merged, max(part.epoch, previous.last_epoch))
             self._verified_sinks.remove(part.sink)  # It may also have lost a rewind.
             return self._publish_oldest_part()
+        self._record_receipt(part, destination_id)
         return True
 
+    def _get_previous_output(self, part: OutputPart, destination_id: str) -> PreviousOutput | None:
+        last_epoch, repeated = self._repetition_receipts.get(part.sink, (0, None))
+        receipt = repeated if part.epoch <= last_epoch else self.receipts.get(part.sink)
+        if not (receipt and destination_id):
+            return None
+        term_id, is_same = self._lineage.get_term_id(receipt.epoch), receipt.destination_id == destination_id
+        return PreviousOutput(term_id, receipt.epoch, receipt.part_indexes, receipt.first_epoch, is_same)
+
+    def _record_receipt(self, part: OutputPart, destination_id: str) -> None:
+        first_epoch = part.epoch
+        if part.previous and (part.previous.is_same_destination or part.sink in self._continued_sinks):
+            first_epoch = part.previous.first_epoch
+        elif part.sink in self._continued_sinks:
+            first_epoch = 0  # An earlier release logged no receipts.
+        receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch)
+        if part.sink in self._repetition_receipts:
+            self._repetition_receipts[part.sink] = self._repetition_receipts[part.sink][0], receipt
+        if self._parts[0].info not in self._repeated_infos:
+            self.new_receipt = part.sink, receipt
+
+    def _is_part_of_other_worker(self) -> bool:
+        """Return whether the oldest part is a repeated one of the epoch that workers are publishing."""
+        info = self._parts[0].info
+        return info in self._repeated_infos and info.epoch == self._repetition_receipts[info.sink][0]
+
+    def _omit_earlier_rejections(self, part: OutputPart) -> bool:
+        """Leave out the records of part that are dead letters already. Return whether there were any."""
+        info = self._parts[0].info
+        if info not in self._inherited_infos and info not in self._repeated_infos:
+            return False
+        if part.sink not in self._rejection_searches:
+            self._rejection_searches[part.sink] = _start_thread(
+                lambda: find_rejected_indexes(self._store, part.job_name, part.sink, part.epoch)
+            )
+        if not wait([search := self._rejection_searches[part.sink]], _SEARCH_WAIT_S).done:
+            raise TimeoutError("it rejects records, and the log is being searched for their dead letters")
+        if search.exception():
+            del self._rejection_searches[part.sink]
+        indexes = search.result().get(format_part_name(part.epoch, part.part_index), set())
+        self._rejected_indexes += (added := indexes.difference(self._rejected_indexes))
+        return bool(added)
+
     def _start_search(self, part: OutputPart, error: SinkBehindError) -> None:
-        rewound_epoch = max(self._sinks[part.sink].list_cursors(part).values(), default=error.first_epoch)
+        sink, receipt = self._sinks[part.sink], self.receipts.get(part.sink, SinkReceipt())
+        cursors = sink.list_cursors(part).values()
+        rewound_epoch = max(cursors, default=error.first_epoch) or receipt.first_epoch
         error = SinkBehindError(min(error.first_epoch, rewound_epoch), error.incident_id)
         self._incidents.add((part.sink, error.incident_id))
-        # A sink that rarely has output needs a long search, which must not look like a hung worker.
-        executor, epochs = ThreadPoolExecutor(1, "output-search"), range(error.first_epoch, part.epoch + 1)
-        self._search = error, executor.submit(find_output, self._store, part.job_name, part.sink, epochs)
-        executor.shutdown(wait=False)
+        # If a repetition is interrupted by another, part is an earlier one than the worker's own.
+        last_epoch = max(part.epoch, self._repetition_receipts.get(part.sink, (0, None))[0])
+        stored_epoch = error.first_epoch if any(cursors) or error.first_epoch > receipt.first_epoch else 0
+        start = SinkReceipt(stored_epoch, (), sink.get_receipt_destination_id(), receipt.first_epoch)
+        self._repetition_receipts[part.sink] = last_epoch, start
+        self._rejection_searches.pop(part.sink, None)
+        epochs = range(error.first_epoch, part.epoch + 1)
+        self._search = error, _start_thread(lambda: find_output(self._store, part.job_name, part.sink, epochs))
 
     def _queue_repeated_parts(self, error: SinkBehindError, search: Future[RecentOutput]) -> None:
         if not wait([search], _SEARCH_WAIT_S).done:
@@ -188,10 +274,12 @@ class Publisher:
         sink, self._search = self._parts[0].info.sink, None
         if failure := search.exception():
             raise _SearchFailedError(f"sink {sink!r}: {error}, and the log cannot be read: {failure}") from failure
-        parts, expired_epoch = search.result()
-        unique_parts = {part.info: part for part in [*parts, *self._parts]}
-        self._parts, self._rejected_indexes = sorted(unique_parts.values(), key=lambda part: part.info.epoch), []
-        if expired_epoch > error.first_epoch:
+        parts, expired_epoch, self.lost_since_s = search.result()
+        queued_infos = {part.info for part in self._parts}
+        parts = [part for part in parts if part.info not in queued_infos]
+        self._repeated_infos.update(part.info for part in parts)
+        self._parts, self._rejected_indexes = sorted(parts + self._parts, key=lambda part: part.info.epoch), []
+        if expired_epoch >= max(1, error.first_epoch):
             reason = f"{error}, and output retention has deleted it up to epoch {expired_epoch}"
             self._dead_letters.append(DeadLetter(reason, None, operator=sink))
 
@@ -214,11 +302,16 @@ class Publisher:
         sink, lineage = self._sinks[part.sink], self._lineage
         term_ends = [*(term.first_epoch - 1 for term in lineage.terms), sys.maxsize]
         last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
-        ahead = {term: epoch for term, epoch in sink.list_cursors(part).items() if epoch > last_epochs.get(term, 0)}
-        if not ahead:
-            return
+        cursors = sink.list_cursors(part)
+        if any(0 < epoch < part.epoch for epoch in cursors.values()):
+            self._continued_sinks.add(part.sink)
+        if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
+            self._rewind_sink(part, ahead, last_epochs)
+        sink.restore_withdrawn_output(part, {term: min(epoch, part.epoch) for term, epoch in last_epochs.items()})
+
+    def _rewind_sink(self, part: OutputPart, ahead: Mapping[str, int], last_epochs: Mapping[str, int]) -> None:
         names = {term or _LEGACY_TERM_NAME for term in ahead}
-        if not names.issubset(get_context().variables.get(get_rewind_variable(part.sink), "").split(",")):
+        if not names.issubset(_list_rewind_names(part.sink)):
             raise _RepairRequiredError(
                 f"is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
                 f"epoch {max(ahead.values())} from commits that the store lacks. To publish that input again, run "
@@ -226,7 +319,8 @@ class Publisher:
                 "Output that the sink cannot withdraw is then repeated, as in a PostgreSQL table without upsert_on or "
                 "a streamscale_commit column"
             )
-        sink.rewind_cursors(part, {term: last_epochs.get(term, 0) for term in ahead})
+        rewound_epochs = {term: last_epochs.get(term, 0) for term in ahead}
+        _require_synchronous_call(self._sinks[part.sink].rewind_cursors, part, rewound_epochs)
 
     def _reject_records(self, part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> None:
         """indexes has the index in the committed part of each record of part."""
@@ -237,10 +331,44 @@ class Publisher:
                 f"destination, or run `streamscale repair-sink {part.job_name} {part.sink} --dead-letter "
                 f"{self.committed_epoch}`. The cause: {mark_private(reason)}"
             )
-        records, part_name = part.batch.to_records(), f"epoch {part.epoch} part {part.part_index}"
+        records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)
         for index, reason in sorted(reasons.items()):
             self._rejected_indexes.append(offset := int(indexes[index]))
             self._dead_letters.append(DeadLetter(reveal_text(reason), records[index], part_name, offset, part.sink))
+
+
+def _start_thread(search: Callable[[], Result]) -> Future[Result]:
+    """A sink that rarely has output needs a long search, which must not look like a hung worker."""
+    executor = ThreadPoolExecutor(1, "output-search")
+    future = executor.submit(search)
+    executor.shutdown(wait=False)
+    return future
+
+
+def _require_synchronous_call(method: Callable[..., object], *arguments: object) -> None:
+    """Call a sink's method, and raise if its body has not run."""
+    result = method(*arguments)
+    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        if inspect.iscoroutine(result):
+            result.close()
+        raise TypeError(
+            f"a method of the sink returned an object of type {type(result).__name__} instead of doing its work. "
+            "Define it without async and yield; asyncio.run calls async code"
+        )
+
+
+def _list_rewind_names(sink: str) -> list[str]:
+    return get_context().variables.get(get_rewind_variable(sink), "").split(",")
+
+
+def _require_repetition_consent(part: OutputPart) -> None:
+    if (name := f"lost_{part.epoch}") not in _list_rewind_names(part.sink):
+        raise _RepairRequiredError(
+            "has lost its cursors, but its destination is not empty, so it cannot tell which output is missing. "
+            "Restore streamscale_cursors from the same backup as the table, or empty the table. If the table has none "
+            f"of the sink's output, run `streamscale repair-sink {part.job_name} {part.sink} --rewind {name}` to "
+            "publish all of it again. If it has all of it, submit the sink under a new name"
+        )
 
 
 def _allows_dead_letters(sink: str, epoch: int) -> bool:

@@ -10,6 +10,7 @@ from collections import defaultdict, deque
 import msgspec
 import numpy as np
 
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.engine import protocol
 from streamscale.engine.deploy_bases import DeployBases
@@ -45,6 +46,7 @@ class DataPlane:
         self.process_ids = itertools.count()
         self.segments = {}
         self.published = defaultdict(list)  # by key group
+        self.published_parts = []  # including those that the cursors skip
         self.cursors = defaultdict(int)
         self.nodes_without_sink = set()
         self.announced_commits = set()  # (attempt, epoch)
@@ -237,5 +239,7 @@ class ModelWorker:
         for record in records:
             data.published[record[0]].append(record)
             data.cursors[record[0]] = epoch
+        data.published_parts.append(part.info)
+        self._emit(protocol.PartPublished(self.attempt, part.info.sink, SinkReceipt(epoch, (part.info.part_index,))))
         if not self._parts or self._parts[0].info.epoch != epoch:
             self._emit(protocol.Published(self.attempt, epoch))
