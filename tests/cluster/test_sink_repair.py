@@ -5,8 +5,11 @@ import json
 import re
 
 import duckdb
+import pytest
 
 from streamscale.cli import repair_sink
+from streamscale.cluster.api import RollbackRequest
+from streamscale.errors import InvalidInputError
 from tests.support.cluster import OutputReader, start_cluster, submit_file
 from tests.support.waiting import wait_until
 
@@ -49,3 +52,20 @@ def test_rejected_record_stalls_the_job_until_it_is_sent_to_dead_letters(tmp_pat
         wait_until(lambda: duckdb.sql(query).fetchall() == expected_rows, interval_s=0.2)
         letters = OutputReader(client, "copy", "dead-letters").read_records()
         assert [(letter["operator"], letter["record"]) for letter in letters] == [("table", {"id": "order-7731"})]
+
+
+def test_rollback_that_removes_a_stalled_sink_needs_drop_state(tmp_path):
+    (tmp_path / "job.py").write_text(JOB_SOURCE.replace('"table"', '"first"'))
+    with start_cluster(tmp_path) as cluster:
+        client = cluster.create_client()
+        submit_file(client, tmp_path / "job.py", {"root": str(tmp_path)})
+        wait_until(lambda: not client.list_versions("copy")[-1].is_pending)
+        (tmp_path / "job.py").write_text(JOB_SOURCE)
+        submit_file(client, tmp_path / "job.py", {"root": str(tmp_path)})
+        wait_until(lambda: not client.list_versions("copy")[-1].is_pending)
+        (tmp_path / "events.jsonl").write_text('{"id": "order-7731"}\n')
+        wait_until(lambda: "rejects" in client.get_job("copy").status.reason)
+        with pytest.raises(InvalidInputError, match=r"publishes 1 committed records.*--drop-state table"):
+            client.roll_back_job("copy", RollbackRequest(expected_version=2, version=1))
+        client.roll_back_job("copy", RollbackRequest(expected_version=2, version=1, dropped_state=("table",)))
+        wait_until(lambda: client.get_job("copy").status.state == "running")

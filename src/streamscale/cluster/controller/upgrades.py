@@ -16,6 +16,7 @@ from streamscale.cluster import api
 from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.compatibility import (
     DataChange,
+    accept_data_losses,
     get_removed_operators,
     plan_data_change,
     plan_restore,
@@ -29,6 +30,7 @@ from streamscale.cluster.controller.job_changes import (
     validate_bounds_fit,
 )
 from streamscale.cluster.controller.job_table import JobTable
+from streamscale.cluster.controller.unpublished_output import find_output_losses
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.logged_records import LoggedJob, is_outdated, load_logged_job, recover_record
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
@@ -165,6 +167,9 @@ class Upgrades:
             change = plan_data_change(base, logged, target.graph, dropped, kept, is_rollback=True)
             dropped_paths = change.dropped_fields + _select_uncomparable_fields(target.graph, dropped)
             program = replace(program, dropped_state=base.origin.dropped_state + dropped_paths)
+        summary = job.summary if (job := self._table.jobs.get(base.name)) else None
+        losses = find_output_losses(logged.committed, summary, target.graph, time.time())
+        accept_data_losses(base.name, losses, request.dropped_state)
         restricted = replace(base, settings=restrict_settings(base.settings, target.graph))
         self.validate_bounds(base, apply_code(restricted, target.program, target.graph, target.origin))
         names = target.graph.operators_by_name.keys()
