@@ -2,7 +2,6 @@
 
 import math
 import time
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -18,6 +17,7 @@ from streamscale.engine.connectors.base import (
     SourceBatch,
 )
 from streamscale.engine.operators.source_cut import START_POSITION, CombinedCut, CutProposal, MergePosition
+from streamscale.engine.operators.source_dead_letters import assign_dead_letters
 from streamscale.engine.operators.source_merge import EventTimeMerger
 from streamscale.engine.operators.source_partition import (
     Partition,
@@ -370,9 +370,7 @@ class SourceReader:
             self._recent_offsets = _RECORD_SIZE_DECAY * self._recent_offsets + offset_count
             self._recent_records = _RECORD_SIZE_DECAY * self._recent_records + record_count
         partitions = [partition for partition, _ in ranges]
-        if not len(result.dead_letter_counts):
-            letter_counts = Counter(letter.partition for letter in result.dead_letters)
-            result.dead_letter_counts = [letter_counts[partition.name] for partition in partitions]
+        assign_dead_letters(self._source, [offset_range for _, offset_range in ranges], result)
         self._times.add_records(partitions, result)
         return result
 
