@@ -28,15 +28,27 @@ fan_out_check = ContextVar[Callable[[int], None] | None]("fan_out_check", defaul
 
 def build_keys(keys: Iterable[Key] | Array) -> Array:
     """Return an int64 array or, if any key is a string, an object array."""
-    if isinstance(keys, np.ndarray) and keys.dtype.kind in "iu":
+    if (
+        isinstance(keys, np.ndarray)
+        and keys.dtype.kind in "iu"
+        and (keys.dtype != np.uint64 or keys.max(initial=0) < 2**63)
+    ):
         return np.asarray(keys, np.int64)
-    values = keys.tolist() if isinstance(keys, np.ndarray) else list(keys)
+    values: list[Any] = keys.tolist() if isinstance(keys, np.ndarray) else list(keys)
     key_types = set(map(type, values))
     if any(issubclass(key_type, np.integer | np.str_) for key_type in key_types):
         return build_keys([key.item() if isinstance(key, np.generic) else key for key in values])
     if not key_types <= {int, str}:
         invalid_key = next(key for key in values if type(key) not in (int, str))
         raise TypeError(f"key {invalid_key!r} has type {type(invalid_key).__name__}; expected int or str")
+    if str in key_types:
+        try:
+            "".join(values if len(key_types) == 1 else [key for key in values if type(key) is str]).encode()
+        except UnicodeEncodeError:
+            raise TypeError("a key has a lone surrogate; expected text that UTF-8 can encode") from None
+    integers = [key for key in values if type(key) is int] if len(key_types) > 1 else values
+    if int in key_types and not -(2**63) <= min(integers) <= max(integers) < 2**63:
+        raise OverflowError("a key is outside the range of a signed 64-bit integer")
     return build_object_array(values) if str in key_types else np.array(values, np.int64)
 
 

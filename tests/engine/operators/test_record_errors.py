@@ -1,5 +1,6 @@
 import collections
 
+import numpy as np
 import pytest
 
 from tests.engine.operators.test_operators import define_job
@@ -141,3 +142,21 @@ def test_dead_letter_keeps_the_text_of_a_record_that_cannot_be_stored(start_work
     harness = start_workers(define_job(EVENTS[:1], add_operators))
     harness.checkpoint()
     assert [letter["record"] for letter in harness.output["dead-letters"]["bad"]] == ["deque([1])"]
+
+
+@pytest.mark.parametrize("invalid_key", [2**63, "\ud83d"], ids=["overflow", "surrogate"])
+def test_invalid_key_among_string_keys_is_a_dead_letter(start_workers, invalid_key):
+    def add_operator(stream):
+        keyed = stream.key_by(lambda record: "new" if record else invalid_key)
+        return keyed.process("bad", collect_records, state=list[int], on_error="dead_letter")
+
+    harness = start_workers(define_job(EVENTS, add_operator))
+    harness.checkpoint()
+    assert harness.output["output"] == {"new": [[1], [1, 2]]}
+    assert len(harness.output["dead-letters"]["bad"]) == 2
+
+
+def test_unsigned_batch_key_does_not_wrap_around(start_workers):
+    job = define_job(EVENTS, lambda stream: stream.key_batches_by(lambda batch: np.full(len(batch), 2**63, np.uint64)))
+    with pytest.raises(WorkerFailedError, match="signed 64-bit"):
+        start_workers(job).checkpoint()

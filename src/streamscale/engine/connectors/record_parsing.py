@@ -11,7 +11,7 @@ from typing import Any, Literal
 import msgspec
 import numpy as np
 
-from streamscale.engine.batch import Key
+from streamscale.engine.batch import Key, build_keys
 from streamscale.engine.connectors.base import DeadLetter
 
 MAX_RECORD_BYTES = 4 << 20
@@ -103,8 +103,9 @@ def decode_json(block: RecordBlock) -> None:
 
 def extract_keys(block: RecordBlock, selector: FieldSelector) -> None:
     keys = block.keys = _select_fields(block, selector, "key")
-    key_types = set(map(type, keys))
-    if not (key_types == {str} or (key_types == {int} and -(2**63) <= min(keys) <= max(keys) < 2**63)):
+    try:
+        build_keys(keys)
+    except (TypeError, OverflowError):
         block.map_values(_verify_key, keys)
 
 
@@ -138,8 +139,10 @@ def _select_fields(block: RecordBlock, selector: FieldSelector, purpose: str) ->
 
 
 def _verify_key(key: Any) -> None:
-    if type(key) is not str and not (type(key) is int and -(2**63) <= key < 2**63):
-        raise ValueError(f"the key is {key!r}; expected a string or a signed 64-bit integer")
+    try:
+        build_keys([key])
+    except (TypeError, OverflowError):
+        raise ValueError(f"the key is {key!r}; expected a string or a signed 64-bit integer") from None
 
 
 def _parse_time_ms(time_format: str, limit_ms: int, value: Any) -> int:
