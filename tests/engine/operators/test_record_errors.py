@@ -85,6 +85,7 @@ async def pop_and_divide_asynchronously(record):
         lambda stream: stream.map("bad", pop_and_divide, on_error="dead_letter"),
         lambda stream: stream.map("bad", pop_and_divide_asynchronously, on_error="dead_letter"),
         lambda stream: stream.process("bad", pop_and_divide, state=int, on_error="dead_letter"),
+        lambda stream: stream.key_by(lambda record: pop_and_divide(record)[0]).map("bad", len, on_error="dead_letter"),
     ],
 )
 def test_dead_letter_has_the_record_as_it_was_before_the_call(start_workers, add_operator):

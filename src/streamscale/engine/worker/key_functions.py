@@ -1,5 +1,7 @@
 """Applies the key function of an edge. It runs in the sender, with the receiver's on_error."""
 
+from operator import itemgetter
+
 from streamscale.engine.api import KeyFunction, RecordKeyFunction, Vertex
 from streamscale.engine.batch import Array, Batch, build_keys
 from streamscale.engine.operators.stateless import REJECTED, call_per_record
@@ -28,10 +30,17 @@ def replace_keys(
     return OrderedBatch(batch, records.positions, records.paths) or None
 
 
+def may_modify_records(get_keys: KeyFunction | RecordKeyFunction) -> bool:
+    return not (isinstance(get_keys, RecordKeyFunction) and isinstance(get_keys.get_key, itemgetter))
+
+
 def _build_record_keys(
     function: RecordKeyFunction, records: OrderedBatch, step: OperatorStep, on_error: ErrorPolicy
 ) -> tuple[OrderedBatch, Array]:
     """Return the records that have a valid key, and their keys."""
+    step.input_snapshot = None
+    if may_modify_records(function):
+        step.save_input(records, on_error)
     keys = call_per_record(function.get_key, records, step, on_error)
     try:
         return records, build_keys(keys)
