@@ -21,7 +21,10 @@ class RecordSnapshot:
     def copy_record(self, index: int) -> Any:
         return copy_value(self._records[index])
 
+    def copy_batch(self) -> Batch:
+        columns = {name: decode_column(*encoded) for name, encoded in self._encoded_columns.items()}
+        return Batch(self._batch.keys, self._batch.times_ms, columns)
+
     @cached_property
     def _records(self) -> list[Any]:
-        columns = {name: decode_column(*encoded) for name, encoded in self._encoded_columns.items()}
-        return Batch(self._batch.keys, self._batch.times_ms, columns).to_records()
+        return self.copy_batch().to_records()

@@ -284,7 +284,7 @@ class Executor:
         counters.records_out += len(output or ())
         vertices, step.input_snapshot = self._environment.job.vertices, None
         outputs = [
-            replace_keys(output, edge.get_keys, vertices[edge.operator_index], step)
+            replace_keys(output, edge.get_keys, vertices[edge.operator_index], step, len(plan.outputs) > 1)
             if output and edge.get_keys
             else output or None
             for edge in plan.outputs

@@ -4,15 +4,22 @@ from operator import itemgetter
 
 from streamscale.engine.api import KeyFunction, RecordKeyFunction, Vertex
 from streamscale.engine.batch import Array, Batch, build_keys
+from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.operators.stateless import REJECTED, call_per_record
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, RecordError
 from streamscale.engine.ordering import OrderedBatch
 
 
 def replace_keys(
-    records: OrderedBatch, get_keys: KeyFunction | RecordKeyFunction, receiver: Vertex, step: OperatorStep
+    records: OrderedBatch,
+    get_keys: KeyFunction | RecordKeyFunction,
+    receiver: Vertex,
+    step: OperatorStep,
+    is_shared: bool,
 ) -> OrderedBatch | None:
-    """Return None if every record became a dead letter."""
+    """Return None if every record became a dead letter. is_shared says that other edges have the same records."""
+    if is_shared and may_modify_records(get_keys):
+        records = OrderedBatch(RecordSnapshot(records.batch).copy_batch(), records.positions, records.paths)
     if isinstance(get_keys, RecordKeyFunction):
         letter_count, on_error = len(step.dead_letters), getattr(receiver.implementation, "on_error", None)
         try:
