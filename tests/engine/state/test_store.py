@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from streamscale.engine.state import arrays, checkpoints, loading, sources, values
+from streamscale.engine.state.undo import ChangedRows, UndoLog
 from streamscale.engine.state.value_files import LocalFile
 from streamscale.errors import InvalidInputError
 from streamscale.graph.watermark import Watermark
@@ -428,3 +429,22 @@ def test_restore_of_one_key_group_reads_little_else(cluster, monkeypatch):
     cluster.restore((np.arange(KEY_GROUP_COUNT) == 3).astype(np.int64), lazy=False)
     cluster.verify_state()
     assert 0 < sum(lengths) < 0.2 * segment.location.length
+
+
+def test_delta_of_release_0_4_with_repeated_rows_is_restored(cluster, monkeypatch):
+    close_interval = UndoLog.close_interval
+
+    def repeat_rows(log, epoch):
+        return ChangedRows(*(np.tile(column, 50) for column in close_interval(log, epoch)))
+
+    cluster.run_checkpoint(range(400), payload_bytes=2000)
+    with monkeypatch.context() as patch:
+        patch.setattr(UndoLog, "close_interval", repeat_rows)
+        cluster.run_epoch(range(20), payload_bytes=2000, rewrite_fraction=0.5, delete_fraction=0.2)
+        cluster.checkpoint(allow_new_bases=False)
+    cluster.commit()
+    live_bytes = cluster.get_live_bytes()
+    cluster.replace_all_stores()
+    cluster.restore(cluster.owners)
+    cluster.verify_state()
+    assert cluster.get_live_bytes() == live_bytes

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from streamscale.engine.batch import Array, build_keys
-from streamscale.engine.columns import convert_exactly
+from streamscale.engine.columns import build_object_array, convert_exactly
 from streamscale.engine.encoding import encode_value
 from streamscale.engine.grouping import Grouping, group_identities
 from streamscale.engine.state.patched_values import PatchedValues
@@ -86,17 +86,23 @@ class BatchState:
         self.update(name, slice(None), values)
 
     def update(self, name: str, selection: Array | slice, values: Any) -> None:
-        """Store values for the keys that selection (indexes into keys, or a mask) picks."""
+        """Store values for the keys that selection (indexes into keys, or a mask) picks. A key gets its last value."""
         rows = self._rows[selection]
         if len(rows) == 0:
             return
+        last_indexes = None
+        if np.asarray(selection).dtype.kind in "iu":  # The store requires distinct rows.
+            last_indexes = len(rows) - 1 - np.unique(rows[::-1], return_index=True)[1]
         if self._schema[name] != BYTES_TYPE:
-            self._store.write(
-                name, rows, convert_exactly(values, np.dtype(self._schema[name]), f"state column {name!r}")
-            )
+            values = convert_exactly(values, np.dtype(self._schema[name]), f"state column {name!r}")
+            if last_indexes is not None:
+                rows, values = rows[last_indexes], np.broadcast_to(values, len(rows))[last_indexes]
+            self._store.write(name, rows, values)
         elif other_types := set(map(type, values)) - {bytes, bytearray, np.bytes_}:
             raise TypeError(f"state column {name!r} has type bytes, which cannot hold a {other_types.pop().__name__}")
         elif len(values) == len(rows):
+            if last_indexes is not None:
+                rows, values = rows[last_indexes], build_object_array(values)[last_indexes].tolist()
             self._store.write_bytes(name, rows, values)
             self._operator.max_written_bytes = max(self._operator.max_written_bytes, sum(map(len, values)))
         else:

@@ -8,6 +8,7 @@ from functools import partial
 import numpy as np
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef
+from streamscale.engine.grouping import group_identities
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import OFFSET_MASK, Records, view_opaque
@@ -106,7 +107,10 @@ class SegmentLoader:
         source = ByteSource(description, read_ranges)
         if is_whole:
             source = create_memory_source(description, source.read_ranges([(0, location.length)])[0])
-        return read_rows(source, location.length, segment.info, key_groups, self._table.layout)
+        rows = read_rows(source, location.length, segment.info, key_groups, self._table.layout)
+        # Releases up to 0.4 stored a row once for each time that the selection of BatchState.update named it.
+        indexes = group_identities(rows.records["hash"], rows.records["tag"]).get_first_indexes()
+        return rows if len(indexes) == len(rows.records) else rows._replace(records=rows.records.take(np.sort(indexes)))
 
     def _resolve_references(
         self, segment: SegmentRows, records: Records, previous_records: Records, is_stored: bool
