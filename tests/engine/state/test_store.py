@@ -5,6 +5,7 @@ import threading
 import numpy as np
 import pytest
 
+from streamscale.engine.operators.batch_state import compute_identities
 from streamscale.engine.state import arrays, checkpoints, loading, sources, values
 from streamscale.engine.state.undo import ChangedRows, UndoLog
 from streamscale.engine.state.value_files import LocalFile
@@ -448,3 +449,18 @@ def test_delta_of_release_0_4_with_repeated_rows_is_restored(cluster, monkeypatc
     cluster.restore(cluster.owners)
     cluster.verify_state()
     assert cluster.get_live_bytes() == live_bytes
+
+
+def test_windows_of_one_key_do_not_share_a_probe_sequence(cluster, monkeypatch):
+    take_elements, read_counts = arrays.SpillingArray.take, []
+
+    def count_reads(array, indexes):
+        read_counts.append(len(indexes))
+        return take_elements(array, indexes)
+
+    monkeypatch.setattr(arrays.SpillingArray, "take", count_reads)
+    identities = compute_identities(np.zeros(2000, np.int64), np.arange(2000) * 1000)
+    store = cluster.stores[0]
+    store.begin_epoch(1)
+    assert store.find_rows(*identities)[0].tolist() == store.find_rows(*identities)[0].tolist()
+    assert sum(read_counts) < 20 * 2000

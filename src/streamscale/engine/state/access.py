@@ -90,7 +90,7 @@ class StateAccess:
         if is_new.any():
             is_missing = rows == NO_ROW
             self._undo_log.stamp_rows(rows[is_new & ~is_missing], self._epoch)
-            rows[is_missing] = created_rows = self._table.allocate_rows(hashes[is_missing])
+            rows[is_missing] = created_rows = self._table.allocate_rows(hashes[is_missing], tags[is_missing])
             self._undo_log.record_created(created_rows, get_key_groups(hashes[is_missing], len(self._owned)))
             self._table.reset_rows(rows[is_new], hashes[is_new], tags[is_new], self._epoch, LIVE)
             self._table.cache_rows(rows)

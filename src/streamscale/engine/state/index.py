@@ -44,9 +44,9 @@ class HashIndex:
         if self._used_slot_count + added_count > _MAX_LOAD_FACTOR * len(self._slots):
             self._start_rehash(existing_row_count, added_count)
 
-    def insert_rows(self, rows: Rows, hashes: Hashes) -> None:
+    def insert_rows(self, rows: Rows, hashes: Hashes, tags: Hashes) -> None:
         self._used_slot_count += len(rows)
-        _fill_slots(self._slots, rows, hashes)
+        _fill_slots(self._slots, rows, hashes, tags)
         self.continue_rehash(2 * len(rows))
 
     def continue_rehash(self, row_count: int = REHASH_STEP_ROW_COUNT) -> bool:
@@ -56,7 +56,7 @@ class HashIndex:
         step, self._unmigrated_rows = self._unmigrated_rows[:row_count], self._unmigrated_rows[row_count:]
         records = self._records.take(np.arange(step.start, step.stop))
         indexes = np.flatnonzero(records["status"] != FREE)
-        _fill_slots(self._slots, step.start + indexes, records["hash"][indexes])
+        _fill_slots(self._slots, step.start + indexes, records["hash"][indexes], records["tag"][indexes])
         if not self._unmigrated_rows:
             self._previous_slots.delete_files()
             self._previous_slots = None
@@ -72,9 +72,14 @@ class HashIndex:
         self._unmigrated_rows = range(len(self._records))
 
 
+def _compute_first_positions(hashes: Hashes, tags: Hashes, mask: int) -> Rows:
+    """The windows of a key differ only in their tags."""
+    return (hashes + tags).view(np.int64) & mask
+
+
 def _probe_slots(slots: SpillingArray, records: SpillingArray, hashes: Hashes, tags: Hashes) -> tuple[Rows, Records]:
     mask = len(slots) - 1
-    positions = hashes.view(np.int64) & mask
+    positions = _compute_first_positions(hashes, tags, mask)
     rows = slots.take(positions).astype(np.int64)
     candidates, pending, step = rows, np.arange(len(rows)), 0
     found = stored = records.take(rows)
@@ -91,9 +96,9 @@ def _probe_slots(slots: SpillingArray, records: SpillingArray, hashes: Hashes, t
         found.put(pending, stored := records.take(candidates))
 
 
-def _fill_slots(slots: SpillingArray, rows: Rows, hashes: Hashes) -> None:
+def _fill_slots(slots: SpillingArray, rows: Rows, hashes: Hashes, tags: Hashes) -> None:
     mask = len(slots) - 1
-    positions, step = hashes.view(np.int64) & mask, 0
+    positions, step = _compute_first_positions(hashes, tags, mask), 0
     while len(rows):
         (empty,) = (slots.take(positions) == NO_ROW).nonzero()
         slots.put(positions[empty], rows[empty].astype(np.uint32))

@@ -67,8 +67,8 @@ class RowTable:
         if 1 + self.row_count + added_count > len(self._records):
             self._grow_records(1 + self.row_count + added_count)
 
-    def allocate_rows(self, hashes: Hashes) -> Rows:
-        """Return an indexed row for each hash. The caller must fill them with replace_records."""
+    def allocate_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
+        """Return an indexed row for each identity. The caller must fill them with replace_records."""
         self.reserve_rows(len(hashes))
         end_row = max(self._end_row, 1 + self.row_count + len(hashes))
         parts: list[Rows] = [np.arange(self._end_row, end_row)]
@@ -85,12 +85,13 @@ class RowTable:
         key_groups = get_key_groups(hashes, self.layout.key_group_count)
         np.add.at(self.key_group_row_counts, key_groups, 1)
         self._row_labels.put(rows, (key_groups + 1).astype(np.uint16))
-        self.index.insert_rows(rows, hashes)
+        self.index.insert_rows(rows, hashes, tags)
         return rows
 
     def insert_records(self, records: Records) -> None:
         """Add rows whose identities the table lacks."""
-        self.replace_records(self.allocate_rows(records["hash"].copy()), records, np.zeros(len(records), records.dtype))
+        rows = self.allocate_rows(records["hash"].copy(), records["tag"])
+        self.replace_records(rows, records, np.zeros(len(records), records.dtype))
 
     def free_rows(self, rows: Rows) -> None:
         if len(rows):
