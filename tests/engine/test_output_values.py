@@ -2,6 +2,7 @@
 
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
+from enum import Enum
 from uuid import UUID
 
 import numpy as np
@@ -9,7 +10,7 @@ import pandas as pd
 import pytest
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import decode_batch, encode_batch
+from streamscale.engine.encoding import decode_batch, encode_batch, encode_json_lines
 
 
 def commit_record(record):
@@ -49,3 +50,24 @@ def test_time_of_numpy_or_pandas_becomes_a_python_time():
 def test_value_without_an_equal_python_value_is_refused(value, name):
     with pytest.raises((TypeError, ValueError), match=name):
         commit_record(value)
+
+
+@pytest.mark.parametrize("dtype", [np.complex128, np.longdouble])
+def test_column_that_cannot_be_printed_is_refused(dtype):
+    with pytest.raises(TypeError, match=f"'spectrum'.*{np.dtype(dtype)}"):
+        encode_batch(Batch.from_columns([0], 0, spectrum=np.ones(1, dtype)))
+
+
+@pytest.mark.parametrize(
+    "record", [10**5000, {Enum("Shape", {"SQUARE": [1, 1]}).SQUARE: 1}], ids=["long_integer", "list_as_key"]
+)
+def test_record_that_cannot_be_printed_is_refused(record):
+    with pytest.raises(TypeError, match="could not be read"):
+        commit_record(record)
+
+
+def test_deep_record_with_a_null_is_printed():
+    record = None
+    for _ in range(600):
+        record = {"child": record}
+    assert encode_json_lines([commit_record(record)]).count(b"child") == 600

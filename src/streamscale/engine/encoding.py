@@ -86,13 +86,27 @@ def list_columns(batch: Batch) -> list[Array]:
     return [batch.keys, batch.times_ms, *batch.columns.values()]
 
 
+def encode_output_values(values: list[Any]) -> bytes:
+    """Raise TypeError if a reader could not decode and print the result."""
+    return encode_tagged(values, _verify_readable)
+
+
+def _verify_readable(content: bytes) -> None:
+    try:
+        encode_json_lines(decode_tagged(content))
+    except (TypeError, ValueError) as error:
+        raise TypeError(f"cannot commit a record that could not be read as JSON: {error}") from error
+
+
 def encode_batch(batch: Batch) -> bytes:
     """Return the content of an output part."""
     columns = list_columns(batch)
-    for column in columns:
+    for name, column in batch.columns.items():
         if column.dtype.kind in "mM":
             list_values(column)  # refuses, before the commit, a value that no reader could convert
-    buffers = [encode_column_ranges(column, [(0, len(batch))], encode_tagged)[0] for column in columns]
+        elif column.dtype.kind == "c" or column.dtype.type is np.longdouble:
+            raise TypeError(f"output column {name!r} has dtype {column.dtype}, which has no standard type")
+    buffers = [encode_column_ranges(column, [(0, len(batch))], encode_output_values)[0] for column in columns]
     types = [get_column_type(column) for column in columns]
     return encode_value(_StoredBatch(OUTPUT_FORMAT_VERSION, list(batch.columns), types, buffers))
 
@@ -125,7 +139,8 @@ def _convert_for_json(value: Any) -> Any:
     if isinstance(value, float) and not math.isfinite(value):
         return "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"
     if isinstance(value, dict):
-        return {_convert_json_key(key): _convert_for_json(element) for key, element in value.items()}
+        # A comprehension would add a frame per level, and halve the depth that can be printed.
+        return dict(zip(map(_convert_json_key, value), list(map(_convert_for_json, value.values())), strict=True))
     if isinstance(value, list | tuple | set | frozenset):
         return list(map(_convert_for_json, value))
     return value

@@ -81,15 +81,21 @@ def _decode_extension(code: int, content: memoryview) -> Any:
 decode_tagged = msgspec.msgpack.Decoder(ext_hook=_decode_extension).decode
 
 
-def encode_tagged(value: Any) -> bytes:
-    """Raise TypeError, naming the type, if a part of value has no encoding."""
+def encode_tagged(value: Any, verify_content: Callable[[bytes], None] | None = None) -> bytes:
+    """Raise TypeError, naming the type, if a part of value has no encoding.
+
+    verify_content receives the result, unless value consists of MessagePack's own types.
+    """
     try:
         content = _encode_plain(value)  # this also refuses a cycle, on which _are_plain would not end
         if _are_plain([value]):
             return content
     except (TypeError, OverflowError):
         pass
-    return _encode_plain(_tag_value(value))
+    content = _encode_plain(_tag_value(value))
+    if verify_content:
+        verify_content(content)
+    return content
 
 
 def _are_plain(values: list[Any]) -> bool:

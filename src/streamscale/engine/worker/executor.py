@@ -10,7 +10,7 @@ import xxhash
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
 from streamscale.engine.batch import Batch, fan_out_check
 from streamscale.engine.connectors.base import DeadLetter
-from streamscale.engine.encoding import encode_batch
+from streamscale.engine.encoding import encode_batch, encode_output_values
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
@@ -28,7 +28,6 @@ from streamscale.engine.ordering import (
 )
 from streamscale.engine.protocol import EpochWatermark, PartitionNames
 from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
-from streamscale.engine.tagged_values import encode_tagged
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.key_functions import replace_keys
@@ -326,7 +325,7 @@ class Executor:
 
 def _complete_dead_letter(letter: DeadLetter, operator: str) -> DeadLetter:
     try:
-        encode_tagged(record := letter.record)
+        encode_output_values([record := letter.record])
     except (TypeError, ValueError, RecursionError):
         record = ascii(letter.record)
     return msgspec.structs.replace(letter, record=record, operator=letter.operator or operator)
