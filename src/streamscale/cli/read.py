@@ -55,22 +55,18 @@ def _print_output(reader: "CommitReader", sink: str, follow: bool, with_metadata
     """Return the number of parts printed. Report each gap where it occurs, and fail at the end if there was one."""
     from streamscale.checkpoint.output_stream import EncodedPart, OutputStart, OutputStream
     from streamscale.checkpoint.reader import OutputGapError
-    from streamscale.engine.encoding import decode_batch, encode_json_lines
 
     part_count = gap_count = 0
     for item in OutputStream(reader, sink, follow):
         match item:
             case EncodedPart(epoch, content):
-                batch = decode_batch(content)
-                records = batch.to_records()
-                if with_metadata:
-                    records = [
-                        {"key": key, "time_ms": time_ms, "epoch": epoch, "record": record}
-                        for key, time_ms, record in zip(
-                            batch.keys.tolist(), batch.times_ms.tolist(), records, strict=True
-                        )
-                    ]
-                sys.stdout.buffer.write(encode_json_lines(records))
+                try:
+                    lines = _format_part(epoch, content, with_metadata)
+                except (TypeError, ValueError, RecursionError) as error:
+                    print(f"streamscale: gap in the output: a part of epoch {epoch}: {error}", file=sys.stderr)
+                    gap_count += 1
+                    continue
+                sys.stdout.buffer.write(lines)
                 sys.stdout.flush()
                 part_count += 1
             case OutputStart(expired_epoch):
@@ -83,3 +79,16 @@ def _print_output(reader: "CommitReader", sink: str, follow: bool, with_metadata
     if gap_count:
         raise ClusterUnavailableError(f"the output is incomplete; gaps: {gap_count}")
     return part_count
+
+
+def _format_part(epoch: int, content: bytes, with_metadata: bool) -> bytes:
+    from streamscale.engine.encoding import decode_batch, encode_json_lines
+
+    batch = decode_batch(content)
+    records = batch.to_records()
+    if with_metadata:
+        records = [
+            {"key": key, "time_ms": time_ms, "epoch": epoch, "record": record}
+            for key, time_ms, record in zip(batch.keys.tolist(), batch.times_ms.tolist(), records, strict=True)
+        ]
+    return encode_json_lines(records)

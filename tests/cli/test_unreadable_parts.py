@@ -1,0 +1,22 @@
+"""Releases up to 0.4 could commit a part that cannot be decoded or printed. `read` continues after it."""
+
+import pytest
+
+from streamscale.checkpoint import output_stream
+from streamscale.cli.read import _print_output
+from streamscale.engine.batch import Batch
+from streamscale.engine.encoding import encode_batch
+from streamscale.errors import ClusterUnavailableError
+from tests.support.unreadable_parts import encode_unreadable_part
+
+
+@pytest.mark.parametrize("dtype", ["numbers", "<c8"])
+def test_unreadable_part_is_a_gap(monkeypatch, capfd, dtype):
+    contents = [encode_unreadable_part(dtype), encode_batch(Batch.from_records([0], 0, ["later"]))]
+    parts = [output_stream.EncodedPart(epoch, content) for epoch, content in enumerate(contents, 7)]
+    monkeypatch.setattr(output_stream, "OutputStream", lambda *_: parts)
+    with pytest.raises(ClusterUnavailableError, match="gaps: 1"):
+        _print_output(None, "sink", follow=False, with_metadata=False)
+    stdout, stderr = capfd.readouterr()
+    assert stdout == '"later"\n'
+    assert "gap in the output: a part of epoch 7" in stderr
