@@ -6,20 +6,21 @@ An instance of the job's own classes is encoded as its fields, and a NumPy value
 import dataclasses
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable
-from datetime import UTC, date, datetime, time, timedelta
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
-from functools import cache, cached_property, reduce
+from functools import cache, cached_property, partial, reduce
 from itertools import chain
 from operator import iadd
+from types import MemberDescriptorType
 from typing import Any, NamedTuple
 from uuid import UUID
-from zoneinfo import ZoneInfo
 
 import msgspec
 import numpy as np
 
 from streamscale.engine.base_values import convert_numpy_value, convert_subclass
+from streamscale.engine.time_values import decode_time, encode_time
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _PLAIN_TYPES = SCALAR_TYPES | {list, dict}
@@ -40,12 +41,6 @@ def _list_items(mapping: dict[Any, Any]) -> list[list[Any]]:
     return list(map(list, mapping.items()))
 
 
-def _build_datetime(content: list[Any]) -> datetime:
-    text, zone, fold = content
-    value = datetime.fromisoformat(text)
-    return value.replace(tzinfo=ZoneInfo(zone) if zone else value.tzinfo, fold=fold)
-
-
 _EXTENSIONS: dict[type, _Extension] = {
     tuple: _Extension(1, list, tuple),
     set: _Extension(2, list, set),
@@ -56,10 +51,8 @@ _EXTENSIONS: dict[type, _Extension] = {
     Decimal: _Extension(7, str, Decimal),
     UUID: _Extension(8, str, UUID),
     date: _Extension(9, date.isoformat, date.fromisoformat),
-    time: _Extension(10, time.isoformat, time.fromisoformat),
-    datetime: _Extension(
-        11, lambda value: [value.isoformat(), getattr(value.tzinfo, "key", None), value.fold], _build_datetime
-    ),
+    time: _Extension(10, encode_time, partial(decode_time, time)),
+    datetime: _Extension(11, encode_time, partial(decode_time, datetime)),
     timedelta: _Extension(
         12, lambda value: [value.days, value.seconds, value.microseconds], lambda content: timedelta(*content)
     ),
@@ -71,6 +64,7 @@ _EXTENSIONS: dict[type, _Extension] = {
         lambda content: defaultdict(_DEFAULT_FACTORIES[content[0]], content[1]),
     ),
 }
+STANDARD_TYPES = _PLAIN_TYPES.union(_EXTENSIONS)
 _BUILDERS = {extension.code: extension.build_value for extension in _EXTENSIONS.values()}
 
 
@@ -114,15 +108,6 @@ def _are_plain(values: list[Any]) -> bool:
     return True
 
 
-def list_nested_types(values: list[Any]) -> list[list[type]]:
-    """Return the types of acyclic values, those of their elements, and so on. No Python code runs per scalar."""
-    levels = []
-    while values:
-        levels.append(types := list(map(type, values)))
-        values = list_elements(values, set(types))
-    return levels
-
-
 def list_elements(values: list[Any], distinct_types: set[type]) -> list[Any]:
     """Return the elements of those values that are containers. distinct_types are the types of all values."""
     elements: list[Any] = []
@@ -140,9 +125,15 @@ def get_attributes(instance: Any) -> dict[str, Any] | None:
         return None
     return {
         name: getattr(instance, name)
-        for name in (*names, *getattr(instance, "__dict__", ()))
+        for name in (*names, *_find_slot_names(instance_type), *getattr(instance, "__dict__", ()))
         if not isinstance(getattr(instance_type, name, None), cached_property) and hasattr(instance, name)
     }
+
+
+@cache
+def _find_slot_names(value_type: type) -> list[str]:
+    members = (item for base in value_type.__mro__ for item in vars(base).items())
+    return [name for name, member in members if type(member) is MemberDescriptorType]
 
 
 @cache
@@ -160,8 +151,6 @@ def _find_element_getters(value_type: Any) -> list[Callable[[Any], Iterable[Any]
         return [iter, dict.values]
     if issubclass(value_type, list | tuple | set | frozenset):
         return [iter]
-    if issubclass(value_type, datetime):
-        return [lambda value: () if value.tzinfo is UTC else (value.tzinfo,)]
     if _find_field_names(value_type) is None:
         return []
     if issubclass(value_type, msgspec.Struct):

@@ -3,8 +3,10 @@
 Paths are those of `engine/state/schema.py`.
 """
 
+import pickle
 from collections.abc import Collection, Iterable
 from copy import copy
+from datetime import datetime, time
 from itertools import chain, repeat
 from typing import Any
 
@@ -16,6 +18,7 @@ from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import CLASS_TYPES, is_positional, list_union_members
 from streamscale.engine.tagged_values import get_attributes
+from streamscale.engine.time_values import encode_time, is_zone_stored
 
 _ANY = inspect.AnyType()
 
@@ -127,7 +130,7 @@ def _create_instance(member: Any, stored_fields: dict[str, Any]) -> Any:
 
 def find_difference(written: Any, restored: Any, path: str) -> str | None:
     """Describe the first part of written that restored does not reproduce."""
-    if isinstance(written, np.generic):
+    if isinstance(written, np.generic) and not isinstance(restored, np.generic):
         written = convert_numpy_value(written)
     if type(written) is not type(restored):
         return f"{path} has type {type(written).__name__}, but would be read back as {type(restored).__name__}"
@@ -136,12 +139,31 @@ def find_difference(written: Any, restored: Any, path: str) -> str | None:
         if undeclared := [name for name in attributes if not hasattr(restored, name)]:
             return f"{path}.{undeclared[0]} is not a field of {type(written).__name__}"
         parts = [(value, getattr(restored, name), f"{path}.{name}") for name, value in attributes.items()]
+    elif isinstance(written, tuple) and (undeclared := list(getattr(written, "__dict__", ()))):
+        return f"{path}.{undeclared[0]} is not a field of {type(written).__name__}"
     elif isinstance(written, dict | list | tuple) and len(written) == len(restored):
         if isinstance(written, dict):
             written, restored = [*written, *written.values()], [*restored, *restored.values()]
         parts = zip(written, restored, repeat(f"{path}[]"))
-    elif written == restored or repr(written) == repr(restored):  # NaN is unequal to itself
+    elif isinstance(written, set | frozenset) and len(written) == len(restored):
+        elements = {element: element for element in restored}
+        parts = [(element, elements[element], f"{path}[]") for element in written if element in elements]
+        # NaN, and an instance that is compared by identity, are unequal to their copies.
+        parts += zip(sorted(written - restored, key=repr), sorted(restored - written, key=repr), repeat(f"{path}[]"))
+    elif isinstance(written, datetime | time) and not is_zone_stored(written):
+        return f"{path} has a tzinfo of type {type(written.tzinfo).__name__}; use a ZoneInfo or a fixed offset"
+    elif _is_same_value(written, restored):
         return None
     else:
         return f"{path} would be read back as a different {type(written).__name__}"
     return next(filter(None, (find_difference(*part) for part in parts)), None)
+
+
+def _is_same_value(written: Any, restored: Any) -> bool:
+    if isinstance(written, datetime | time):
+        return encode_time(written) == encode_time(restored)
+    # An undeclared attribute can have any type, whose `==` and repr need not show its content.
+    try:
+        return written is restored or pickle.dumps(written) == pickle.dumps(restored)
+    except (pickle.PicklingError, AttributeError, TypeError):
+        return False

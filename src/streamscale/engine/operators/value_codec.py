@@ -17,9 +17,10 @@ from streamscale.engine.encoding import encode_value
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
 from streamscale.engine.operators.set_order import build_set_sorter
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
+from streamscale.engine.operators.value_identity import are_identical
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import has_class_fields
-from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged, list_nested_types
+from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
 
 VALUE_COLUMN = "value"
 VALUE_SCHEMA = {VALUE_COLUMN: BYTES_TYPE}
@@ -86,9 +87,9 @@ class ValueCodec:
             return prefixed
         # A value of the wrong type must fail now: once committed, it would fail every later read.
         decoded = self._decode_typed(contents)
-        if not _are_identical(values, decoded):
+        if not are_identical(values, decoded):
             for index, value in enumerate(values):
-                if not _are_identical([value], [decoded[index]]):
+                if not are_identical([value], [decoded[index]]):
                     prefixed[index] = self._encode_checked(value)
         return prefixed
 
@@ -118,7 +119,3 @@ class ValueCodec:
             return [decode(content) if content else None for content in contents]
         except msgspec.ValidationError as error:
             raise TypeError(f"a key's state does not match the operator's state type: {error}") from error
-
-
-def _are_identical(written: list[Any], decoded: list[Any]) -> bool:
-    return list_nested_types(written) == list_nested_types(decoded) and written == decoded

@@ -1,0 +1,92 @@
+"""Equality does not show that a state value was kept: types, time zones and undeclared attributes count too."""
+
+import re
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, time, timedelta, timezone
+from enum import StrEnum
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+from dateutil import tz
+
+from tests.engine.test_values import Point, store_value
+
+Quality = StrEnum("Quality", ["HIGH"])
+
+
+@dataclass
+class Session:
+    user: str = ""
+
+    def __post_init__(self):
+        self.count, self.pattern = 0, re.compile(self.user)
+
+
+@dataclass
+class UncomparedSession:
+    count: int = field(init=False, compare=False)
+
+    def __post_init__(self):
+        self.count = 0
+
+
+@dataclass
+class SlottedSession:
+    __slots__ = ("count",)
+
+    def __post_init__(self):
+        self.count = 0
+
+
+@dataclass
+class Histogram:
+    def __post_init__(self):
+        self.counts = np.zeros(2000)
+
+
+@pytest.mark.parametrize("state_type", [Session, UncomparedSession, SlottedSession])
+def test_attribute_that_post_init_resets_is_refused_once_it_has_changed(state_type):
+    (session,) = store_value(list[state_type], [state_type()])
+    session.count += 1
+    with pytest.raises(TypeError, match=r"sum\[\]\.count"):
+        store_value(list[state_type], [session])
+
+
+def test_change_inside_an_undeclared_object_is_refused():
+    histogram = store_value(Histogram, Histogram())
+    histogram.counts[1000] = 1
+    with pytest.raises(TypeError, match=r"sum\.counts"):
+        store_value(Histogram, histogram)
+
+
+@pytest.mark.parametrize(
+    ("state_type", "value", "name"),
+    [
+        (set, {Point(1, 2)}, "Point"),
+        (frozenset[str], frozenset({Quality.HIGH, "low"}), "Quality"),
+        (datetime, datetime(2024, 7, 1, tzinfo=tz.tzstr("CET-1CEST")), "tzstr"),
+    ],
+)
+def test_equal_value_of_another_type_is_refused(state_type, value, name):
+    with pytest.raises(TypeError, match=name):
+        store_value(state_type, value)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(datetime(2024, 10, 27, fold=1), datetime(2024, 10, 27, fold=1, tzinfo=UTC), time(2, fold=1)),
+        time(2, tzinfo=ZoneInfo("Europe/Paris")),
+        datetime(2024, 7, 1, tzinfo=timezone(timedelta(hours=2), "CEST")),
+        time(2, tzinfo=timezone(timedelta(hours=2), "CEST")),
+    ],
+    ids=repr,
+)
+def test_time_keeps_its_zone_and_fold(value):
+    assert repr(store_value(type(value), value)) == repr(value)
+
+
+def test_fixed_offset_of_another_library_becomes_a_timezone():
+    restored = store_value(datetime, datetime(2024, 7, 1, tzinfo=tz.tzoffset("CEST", 7200)))
+    assert repr(restored.tzinfo) == repr(timezone(timedelta(hours=2), "CEST"))
