@@ -17,6 +17,7 @@ import numpy as np
 from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.batch import RECORD_COLUMN, Batch
 from streamscale.engine.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
+from streamscale.engine.instance_keys import UntypedKey
 from streamscale.engine.tagged_values import decode_tagged, encode_tagged
 from streamscale.engine.value_copies import pickle_records
 
@@ -41,7 +42,9 @@ class _StoredBatch(msgspec.Struct):
     buffers: list[memoryview] = []
 
 
-encode_value = msgspec.msgpack.Encoder(enc_hook=convert_numpy_value).encode
+encode_value = msgspec.msgpack.Encoder(
+    enc_hook=lambda value: value.value if type(value) is UntypedKey else convert_numpy_value(value)
+).encode
 
 
 def get_column_type(column: Array) -> ColumnType:

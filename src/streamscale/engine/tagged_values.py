@@ -20,6 +20,7 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.base_values import convert_numpy_value, convert_subclass
+from streamscale.engine.instance_keys import UntypedKey
 from streamscale.engine.time_values import decode_time, encode_time
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
@@ -63,6 +64,7 @@ _EXTENSIONS: dict[type, _Extension] = {
         lambda value: [value.default_factory.__name__, dict(value)],
         lambda content: defaultdict(_DEFAULT_FACTORIES[content[0]], content[1]),
     ),
+    UntypedKey: _Extension(16, lambda key: key.value, UntypedKey),  # only in state
 }
 STANDARD_TYPES = _PLAIN_TYPES.union(_EXTENSIONS)
 _BUILDERS = {extension.code: extension.build_value for extension in _EXTENSIONS.values()}
@@ -86,10 +88,15 @@ def encode_tagged(value: Any, verify_content: Callable[[bytes], None] | None = N
             return content
     except (TypeError, OverflowError):
         pass
-    content = _encode_plain(_tag_value(value))
+    content = _encode_plain(_tag_value(value, is_state=False))
     if verify_content:
         verify_content(content)
     return content
+
+
+def encode_tagged_state(value: Any) -> bytes:
+    """Like encode_tagged, for a reader that has the declared type."""
+    return _encode_plain(_tag_value(value, is_state=True))
 
 
 def _are_plain(values: list[Any]) -> bool:
@@ -161,24 +168,26 @@ def _find_element_getters(value_type: Any) -> list[Callable[[Any], Iterable[Any]
     return [lambda value: (get_attributes(value) or {}).values()]
 
 
-def _tag_value(value: Any) -> Any:
+def _tag_value(value: Any, is_state: bool) -> Any:
     """Return value with an extension in place of each part that MessagePack would change."""
     value_type = type(value)
     if value_type in SCALAR_TYPES and (value_type is not int or -(2**63) <= value < 2**64):
         return value
     if value_type is list:
-        return [_tag_value(element) for element in value]
+        return [_tag_value(element, is_state) for element in value]
     if value_type is dict and all(type(key) is str for key in value):
-        return {key: _tag_value(element) for key, element in value.items()}
+        return {key: _tag_value(element, is_state) for key, element in value.items()}
     extension = _EXTENSIONS.get(value_type)
     if extension is None or (value_type is defaultdict and value.default_factory not in _DEFAULT_FACTORIES.values()):
-        return _tag_value(_convert_to_standard_type(value))
+        return _tag_value(_convert_to_standard_type(value), is_state)
     if value_type in (set, frozenset, dict) and (instance := _find_instance(value)) is not None:
         # The dictionary of an instance's fields is not hashable.
-        if value_type is dict:
+        if value_type is not dict:
+            return _tag_value(list(value), is_state)
+        if not is_state:
             raise TypeError(f"cannot serialize a dictionary key of type {type(instance).__name__}; use a tuple")
-        return _tag_value(list(value))
-    return msgspec.msgpack.Ext(extension.code, _encode_plain(_tag_value(extension.get_content(value))))
+        value = {UntypedKey(key): element for key, element in value.items()}
+    return msgspec.msgpack.Ext(extension.code, _encode_plain(_tag_value(extension.get_content(value), is_state)))
 
 
 def _find_instance(keys: Iterable[Any]) -> Any:

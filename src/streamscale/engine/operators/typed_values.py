@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import inspect
 
 from streamscale.engine.base_values import convert_numpy_value
+from streamscale.engine.instance_keys import UntypedKey
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import CLASS_TYPES, is_positional, list_union_members
 from streamscale.engine.tagged_values import get_attributes
@@ -33,6 +34,13 @@ class ValueBuilder:
         self._enclosing_paths: dict[type, str] = {}
 
     def build_value(self, value: Any, type_info: inspect.Type, path: str) -> Any:
+        if type(value) is UntypedKey:
+            key = self.build_value(value.value, type_info, path)
+            if not self._builds_classes:
+                return UntypedKey(key)
+            if isinstance(key, dict):
+                raise TypeError(f"state {path} has a dictionary key of a class that the state type does not declare")
+            return key
         members = list_union_members(type_info)
         member = next((member for member in members if _is_stored_form(value, member)), _ANY)
         if isinstance(member, CLASS_TYPES):

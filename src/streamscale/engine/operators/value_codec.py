@@ -14,13 +14,14 @@ from msgspec import inspect
 
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_value
+from streamscale.engine.instance_keys import decode_untyped
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
 from streamscale.engine.operators.set_order import build_set_sorter
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.operators.value_identity import are_identical
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import has_class_fields
-from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged
+from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged_state
 
 VALUE_COLUMN = "value"
 VALUE_SCHEMA = {VALUE_COLUMN: BYTES_TYPE}
@@ -94,7 +95,7 @@ class ValueCodec:
         return prefixed
 
     def _encode_checked(self, value: Any) -> bytes:
-        content = _HEADER.pack(_MARKER, True, len(self._dropped_paths)) + encode_tagged(value)
+        content = _HEADER.pack(_MARKER, True, len(self._dropped_paths)) + encode_tagged_state(value)
         if difference := find_difference(value, self._decode_checked(content), self._operator):
             raise TypeError(f"cannot store a key's state: {difference}")
         return content
@@ -110,7 +111,7 @@ class ValueCodec:
             value = builder.build_value(decode_tagged(content), self._type_info, self._operator)
             self._decode_typed([encode_value(value)])
             return value
-        untyped = builder.build_value(msgspec.msgpack.decode(content), self._type_info, self._operator)
+        untyped = builder.build_value(decode_untyped(content), self._type_info, self._operator)
         return self._decode_typed([encode_value(untyped)])[0]
 
     def _decode_typed(self, contents: list[bytes]) -> list[Any]:
