@@ -90,3 +90,17 @@ def test_time_keeps_its_zone_and_fold(value):
 def test_fixed_offset_of_another_library_becomes_a_timezone():
     restored = store_value(datetime, datetime(2024, 7, 1, tzinfo=tz.tzoffset("CEST", 7200)))
     assert repr(restored.tzinfo) == repr(timezone(timedelta(hours=2), "CEST"))
+
+
+@dataclass
+class Node:
+    children: "list[Node]"
+
+    def __post_init__(self):
+        for child in self.children:
+            child.parent = self
+
+
+def test_cycle_that_post_init_rebuilds_is_kept():
+    root = store_value(Node, Node([Node([])]))
+    assert root.children[0].parent is root

@@ -18,7 +18,7 @@ from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.instance_keys import UntypedKey
 from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.schema import CLASS_TYPES, is_positional, list_union_members
-from streamscale.engine.tagged_values import get_attributes
+from streamscale.engine.tagged_values import SCALAR_TYPES, get_attributes
 from streamscale.engine.time_values import encode_time, is_zone_stored
 
 _ANY = inspect.AnyType()
@@ -136,7 +136,7 @@ def _create_instance(member: Any, stored_fields: dict[str, Any]) -> Any:
     return instance
 
 
-def find_difference(written: Any, restored: Any, path: str) -> str | None:
+def find_difference(written: Any, restored: Any, path: str, enclosing_ids: tuple[int, ...] = ()) -> str | None:
     """Describe the first part of written that restored does not reproduce."""
     if isinstance(written, np.generic) and not isinstance(restored, np.generic):
         written = convert_numpy_value(written)
@@ -144,6 +144,10 @@ def find_difference(written: Any, restored: Any, path: str) -> str | None:
         return f"{path} has type {type(written).__name__}, but would be read back as {type(restored).__name__}"
     parts: Iterable[tuple[Any, Any, str]]
     if (attributes := get_attributes(written)) is not None:
+        if id(written) in enclosing_ids:
+            is_same_cycle = enclosing_ids[enclosing_ids.index(id(written)) + 1] == id(restored)
+            return None if is_same_cycle else f"{path} would refer to another {type(written).__name__}"
+        enclosing_ids = (*enclosing_ids, id(written), id(restored))
         if undeclared := [name for name in attributes if not hasattr(restored, name)]:
             return f"{path}.{undeclared[0]} is not a field of {type(written).__name__}"
         parts = [(value, getattr(restored, name), f"{path}.{name}") for name, value in attributes.items()]
@@ -164,10 +168,12 @@ def find_difference(written: Any, restored: Any, path: str) -> str | None:
         return None
     else:
         return f"{path} would be read back as a different {type(written).__name__}"
-    return next(filter(None, (find_difference(*part) for part in parts)), None)
+    return next(filter(None, (find_difference(*part, enclosing_ids) for part in parts)), None)
 
 
 def _is_same_value(written: Any, restored: Any) -> bool:
+    if type(written) in SCALAR_TYPES and written == restored:
+        return True
     if isinstance(written, datetime | time):
         return encode_time(written) == encode_time(restored)
     # An undeclared attribute can have any type, whose `==` and repr need not show its content.

@@ -11,9 +11,10 @@ from streamscale.engine.time_values import encode_time, is_zone_stored
 
 
 def are_identical(written: list[Any], decoded: list[Any]) -> bool:
-    """Compare acyclic values level by level. False is inconclusive: typed_values.find_difference then decides."""
+    """Compare values level by level. False is inconclusive: typed_values.find_difference then decides."""
     # Equality is tested last, since only then is every type known to have a boolean `==`.
     comparisons = [(written, decoded)]
+    instance_ids: set[int] = set()
     while written or decoded:
         if (types := list(map(type, written))) != list(map(type, decoded)):
             return False
@@ -25,6 +26,9 @@ def are_identical(written: list[Any], decoded: list[Any]) -> bool:
             if is_time:
                 comparisons.append((list(map(_describe_zone, first)), list(map(_describe_zone, second))))
             elif get_attributes(first[0]) is not None:
+                if not instance_ids.isdisjoint(map(id, second)):
+                    return False  # __post_init__ may have built a cycle.
+                instance_ids.update(map(id, second))
                 # A class's own `==` may ignore attributes.
                 comparisons.append((list_elements(first, {value_type}), list_elements(second, {value_type})))
             elif not issubclass(value_type, tuple) or any(getattr(each, "__dict__", None) for each in first):
