@@ -1,4 +1,5 @@
 from dataclasses import dataclass, field, make_dataclass
+from decimal import Decimal
 from enum import Enum
 from typing import Any, Literal, NamedTuple
 
@@ -54,7 +55,10 @@ def create_codec(monkeypatch):
         (set[int], list[int | str], []),
         (Literal["a"], Literal["a", "b"], []),
         (Enum("Kind", {"A": "a"}), str, []),
-        (define_class(a=int), Any, []),
+        (dict[str, list[int | None]], dict, []),
+        (Literal["a"], Any, []),
+        *((dict[str, each], dict, [""]) for each in (Decimal, define_class(a=int), Enum("Kind", ["A"]), set[int])),
+        *((list[each], Any, [""]) for each in (tuple[int, ...], bytearray, list[Decimal])),
         (define_class(a=int), define_class(b=str, a=int), []),
         (define_class(a=int), msgspec.defstruct("Renamed", [("a", int | None)]), []),
         (define_tuple("a", "b"), define_tuple("a", "c"), []),

@@ -13,6 +13,7 @@ from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import OperatorSpec
 
 CLASS_TYPES = (inspect.StructType, inspect.DataclassType, inspect.TypedDictType, inspect.NamedTupleType)
+_PLAIN_KINDS = {"any", "none", "bool", "int", "float", "str", "bytes", "list", "dict"}
 
 # The indexes of the nodes of a union's members.
 _Union = list[int]
@@ -30,6 +31,7 @@ class _Node(msgspec.Struct, omit_defaults=True):
     fields: list[_Field] = []
     tag: str = ""
     members: list[tuple[str, Any]] = []  # the name and value of each member of an "enum"
+    needs_type: bool = False  # for a tuple of kind "list" and a bytearray of kind "bytes"
 
 
 class _Schema(msgspec.Struct):
@@ -79,7 +81,10 @@ def encode_schema(state_type: Any) -> str:
     def build_node(member: inspect.Type) -> _Node:
         match member:
             case inspect.ListType() | inspect.VarTupleType():
-                return _Node("list", [_Field("", add_type(member.item_type))])
+                is_tuple = isinstance(member, inspect.VarTupleType)
+                return _Node("list", [_Field("", add_type(member.item_type))], needs_type=is_tuple)
+            case inspect.ByteArrayType():
+                return _Node("bytes", needs_type=True)
             case inspect.SetType() | inspect.FrozenSetType():
                 return _Node("set", [_Field("", add_type(member.item_type))])
             case inspect.DictType():
@@ -94,7 +99,7 @@ def encode_schema(state_type: Any) -> str:
                 return _Node("any")
             case inspect.CustomType():
                 raise TypeError(f"{member.cls.__name__} is not a dataclass, a Struct or a supported standard type")
-        return _Node(type(member).__name__.removesuffix("Type").lower().replace("bytearray", "bytes"))
+        return _Node(type(member).__name__.removesuffix("Type").lower())
 
     try:
         root = add_type(inspect.type_info(state_type))
@@ -167,10 +172,21 @@ class _Comparison:
             self._compare_objects(old, new, path)
         elif new.kind == "array":
             self._compare_arrays(old, new, path)
+        elif new.kind == "any":
+            self._require_plain_values(old, path)
         else:
             for position, new_field in enumerate(new.fields):
                 old_type = [old_index] if old.kind == "any" else old.fields[position].type
                 self.compare_unions(old_type, new_field.type, f"{path}[]")
+
+    def _require_plain_values(self, old: _Node, path: str) -> None:
+        """Other values are stored as plain ones, from which only their declared type rebuilds them."""
+        is_literal = old.kind == "enum" and all(name == repr(value) for name, value in old.members)
+        if old.needs_type or not (old.kind in _PLAIN_KINDS or is_literal):
+            raise _IncompatibleTypeError(f"{path} must remain declared as {_describe_node(old)} to be read")
+        for field in old.fields:
+            for index in field.type:
+                self._require_plain_values(self._old_nodes[index], f"{path}[]")
 
     def _compare_objects(self, old: _Node, new: _Node, path: str) -> None:
         added_fields = {field.name: field for field in new.fields}
