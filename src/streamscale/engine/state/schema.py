@@ -208,6 +208,8 @@ class _Comparison:
         for position, old_field in enumerate(old.fields):
             if position >= len(new.fields) or new_positions.get(old_field.name, position) != position:
                 raise _IncompatibleTypeError(f"{path}.{old_field.name or position} was removed or has another position")
+            if old_field.name and new.fields[position].name not in ("", old_field.name):
+                raise _IncompatibleTypeError(f"{path}.{old_field.name} was replaced by {new.fields[position].name}")
             self.compare_unions(old_field.type, new.fields[position].type, f"{path}[]")
         _require_defaults(new.fields[len(old.fields) :], path)
 
