@@ -179,7 +179,7 @@ def _tag_value(value: Any, is_state: bool) -> Any:
         return {key: _tag_value(element, is_state) for key, element in value.items()}
     extension = _EXTENSIONS.get(value_type)
     if extension is None or (value_type is defaultdict and value.default_factory not in _DEFAULT_FACTORIES.values()):
-        return _tag_value(_convert_to_standard_type(value), is_state)
+        return _tag_value(_convert_to_standard_type(value, is_state), is_state)
     if value_type in (set, frozenset, dict) and (instance := _find_instance(value)) is not None:
         # The dictionary of an instance's fields is not hashable.
         if value_type is not dict:
@@ -201,7 +201,7 @@ def _find_instance(keys: Iterable[Any]) -> Any:
     return None
 
 
-def _convert_to_standard_type(value: Any) -> Any:
+def _convert_to_standard_type(value: Any, is_state: bool) -> Any:
     value_type: type = type(value)
     if isinstance(value, np.generic | np.ndarray):
         return convert_numpy_value(value)
@@ -210,18 +210,20 @@ def _convert_to_standard_type(value: Any) -> Any:
     if isinstance(value, memoryview):
         return bytes(value)
     if isinstance(value, msgspec.Struct):
-        return _convert_struct(value)
+        return _convert_struct(value, is_state)
     if (names := _find_field_names(value_type)) is not None:
         fields = {name: getattr(value, name, msgspec.UNSET) for name in names}
         return {name: field for name, field in fields.items() if field is not msgspec.UNSET}
     return convert_subclass(value)
 
 
-def _convert_struct(value: Any) -> Any:
+def _convert_struct(value: Any, is_state: bool) -> Any:
     config = value.__struct_config__
     fields = {config.tag_field: config.tag} if config.tag_field else {}
     fields.update(zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True))
     if config.array_like:
         return list(fields.values())
+    if is_state:  # A later version of the class may have other defaults.
+        return {name: field for name, field in fields.items() if field is not msgspec.UNSET}
     # msgspec decides which fields omit_defaults and UNSET leave out.
     return {name: fields[name] for name in msgspec.to_builtins(value, enc_hook=lambda _: None)}

@@ -131,3 +131,8 @@ def test_field_removed_under_release_0_1_is_skipped_only_in_the_values_of_that_r
     assert values == codec.decode_values(codec.encode_values(values)) == [[state_type(1)]]
     with pytest.raises(TypeError, match=r"sum\[\]\.kept"):
         create_codec(list[define_class()], *dropped_paths).decode_values(codec.encode_values(values))
+
+
+def test_changed_default_does_not_change_a_value_of_a_struct_that_omits_defaults(create_codec):
+    old, new = (msgspec.defstruct("State", [("credit", int, default)], omit_defaults=True) for default in (100, 0))
+    assert create_codec(list[new]).decode_values(create_codec(list[old]).encode_values([[old(100)]])) == [[new(100)]]

@@ -25,6 +25,8 @@ def are_identical(written: list[Any], decoded: list[Any]) -> bool:
             first, second = ([each for each in values if type(each) is value_type] for values in (written, decoded))
             if is_time:
                 comparisons.append((list(map(_describe_zone, first)), list(map(_describe_zone, second))))
+            elif issubclass(value_type, msgspec.Struct) and value_type.__struct_config__.omit_defaults:
+                return False  # Its defaults were not encoded.
             elif get_attributes(first[0]) is not None:
                 if not instance_ids.isdisjoint(map(id, second)):
                     return False  # __post_init__ may have built a cycle.
