@@ -4,6 +4,7 @@ from enum import Enum
 from typing import Any, Literal, NamedTuple
 
 import msgspec
+import numpy as np
 import pytest
 
 from streamscale.engine.context import get_context
@@ -136,3 +137,26 @@ def test_field_removed_under_release_0_1_is_skipped_only_in_the_values_of_that_r
 def test_changed_default_does_not_change_a_value_of_a_struct_that_omits_defaults(create_codec):
     old, new = (msgspec.defstruct("State", [("credit", int, default)], omit_defaults=True) for default in (100, 0))
     assert create_codec(list[new]).decode_values(create_codec(list[old]).encode_values([[old(100)]])) == [[new(100)]]
+
+
+def define_struct(name, *field_names):
+    return msgspec.defstruct(name, [(each, int, 0) for each in field_names], tag=True, frozen=True)
+
+
+@pytest.mark.parametrize("amount", [250, np.int64(250)], ids=["typed", "tagged"])
+@pytest.mark.parametrize(
+    ("build_type", "build_value", "expected_path"),
+    [
+        (lambda first, second: list[first | second], list, "sum[][type=Click].amount"),
+        (lambda first, second: tuple[first, second], tuple, "sum[0][type=Click].amount"),
+        (lambda first, second: dict[first, second], lambda pair: dict([pair]), "sum[key][type=Click].amount"),
+    ],
+)
+def test_dropped_field_of_one_class_remains_in_another(create_codec, build_type, build_value, expected_path, amount):
+    old, new, other = define_struct("Click", "amount"), define_struct("Click"), define_struct("Purchase", "amount")
+    stored = create_codec(build_type(old, other)).encode_values([build_value([old(1), other(amount)])])
+    (change,) = compare_types(build_type(old, other), build_type(new, other))
+    assert create_codec(build_type(new, other), change.path).decode_values(stored) == [build_value([new(), other(250)])]
+    assert change.path == expected_path
+    (change,) = compare_types(build_type(old, other), build_type(new, define_struct("Purchase")))
+    assert change.path == "sum[].amount"

@@ -1,13 +1,10 @@
-"""Rebuilds the classes of a state value from its untyped form, and applies or detects dropped fields.
-
-Paths are those of `engine/state/schema.py`.
-"""
+"""Rebuilds the classes of a state value from its untyped form, and applies or detects dropped fields."""
 
 import pickle
 from collections.abc import Collection, Iterable
 from copy import copy
 from datetime import datetime, time
-from itertools import chain, repeat
+from itertools import chain, count, repeat
 from typing import Any
 
 import msgspec
@@ -17,7 +14,8 @@ from msgspec import inspect
 from streamscale.engine.base_values import convert_numpy_value
 from streamscale.engine.instance_keys import UntypedKey
 from streamscale.engine.protocol import UNDECLARED_FIELDS
-from streamscale.engine.state.schema import CLASS_TYPES, is_positional, list_union_members
+from streamscale.engine.state.field_paths import DICTIONARY_POSITIONS, FieldPath
+from streamscale.engine.state.schema import CLASS_TYPES, format_tag, is_positional, list_union_members
 from streamscale.engine.tagged_values import SCALAR_TYPES, get_attributes
 from streamscale.engine.time_values import encode_time, is_zone_stored
 
@@ -28,12 +26,12 @@ class ValueBuilder:
     """Unlike msgspec, it converts no standard value to its declared type, and skips no unknown field."""
 
     def __init__(self, dropped_paths: Collection[str], builds_classes: bool) -> None:
-        self._dropped_paths = dropped_paths
+        self._dropped_paths = set(dropped_paths)
         self._skips_undeclared = UNDECLARED_FIELDS in dropped_paths
         self._builds_classes = builds_classes
-        self._enclosing_paths: dict[type, str] = {}
+        self._enclosing_paths: dict[type, FieldPath] = {}
 
-    def build_value(self, value: Any, type_info: inspect.Type, path: str) -> Any:
+    def build_value(self, value: Any, type_info: inspect.Type, path: FieldPath) -> Any:
         if type(value) is UntypedKey:
             key = self.build_value(value.value, type_info, path)
             if not self._builds_classes:
@@ -44,27 +42,29 @@ class ValueBuilder:
         members = list_union_members(type_info)
         member = next((member for member in members if _is_stored_form(value, member)), _ANY)
         if isinstance(member, CLASS_TYPES):
+            path = path.append_tag(format_tag(member))
             return (self._build_array if is_positional(member) else self._build_object)(value, member, path)
         match member:
             case inspect.DictType():
-                keys = self._build_elements(value, repeat(member.key_type), path)
-                elements = self._build_elements(value.values(), repeat(member.value_type), path)
+                key_path, value_path = map(path.append_element, DICTIONARY_POSITIONS)
+                keys = self._build_elements(value, member.key_type, key_path)
+                elements = self._build_elements(value.values(), member.value_type, value_path)
                 mapping = copy(value)
                 mapping.clear()
                 mapping.update(dict(zip(keys, elements, strict=True)))
                 return mapping
             case inspect.TupleType():
-                return type(value)(self._build_elements(value, member.item_types, path))
+                return type(value)(self._build_positions(value, member.item_types, path))
             case inspect.SetType() | inspect.FrozenSetType() if type(value) is list:
                 # Most reads of a set get here, since its order changes. Scalars therefore skip the recursion.
                 is_flat = isinstance(member.item_type, inspect.StrType | inspect.IntType | inspect.BytesType)
-                elements = value if is_flat else self._build_elements(value, repeat(member.item_type), path)
+                elements = value if is_flat else self._build_elements(value, member.item_type, path.append_element())
                 if len(set(value if is_flat else map(repr, value))) < len(value):
                     raise TypeError(f"state field {path} is declared as a set, but holds a list with duplicates")
                 set_type = set if isinstance(member, inspect.SetType) else frozenset
                 return set_type(elements) if self._builds_classes else elements
             case inspect.CollectionType():
-                return type(value)(self._build_elements(value, repeat(member.item_type), path))
+                return type(value)(self._build_elements(value, member.item_type, path.append_element()))
             case inspect.EnumType() if self._builds_classes:
                 return member.cls(value)
         is_read_as_float = {inspect.FloatType} == {inspect.FloatType, inspect.IntType} & set(map(type, members))
@@ -72,25 +72,28 @@ class ValueBuilder:
             raise TypeError(f"state field {path} is declared as float, which cannot hold the stored int {value}")
         return value
 
-    def _build_elements(self, values: Iterable[Any], types: Iterable[inspect.Type], path: str) -> list[Any]:
-        return list(map(self.build_value, values, chain(types, repeat(_ANY)), repeat(f"{path}[]")))
+    def _build_elements(self, values: Iterable[Any], type_info: inspect.Type, path: FieldPath) -> list[Any]:
+        return list(map(self.build_value, values, repeat(type_info), repeat(path)))
 
-    def _build_array(self, value: Any, member: Any, path: str) -> Any:
+    def _build_positions(self, values: Iterable[Any], types: Iterable[inspect.Type], path: FieldPath) -> list[Any]:
+        return list(map(self.build_value, values, chain(types, repeat(_ANY)), map(path.append_element, count())))
+
+    def _build_array(self, value: Any, member: Any, path: FieldPath) -> Any:
         tag_count = int(bool(getattr(member, "tag_field", None)))
         if len(value) - tag_count > len(member.fields) and not self._skips_undeclared:
             raise TypeError(f"stored state {path} has more fields than the {len(member.fields)} of its class")
-        elements = self._build_elements(value[tag_count:], [field.type for field in member.fields], path)
+        elements = self._build_positions(value[tag_count:], [field.type for field in member.fields], path)
         fields = {field.name: element for field, element in zip(member.fields, elements, strict=False)}
         return member.cls(**fields) if self._builds_classes else (*value[:tag_count], *elements)
 
-    def _build_object(self, value: dict[Any, Any], member: Any, path: str) -> Any:
+    def _build_object(self, value: dict[Any, Any], member: Any, path: FieldPath) -> Any:
         is_outermost = member.cls not in self._enclosing_paths
         path = self._enclosing_paths.setdefault(member.cls, path)
         types = {field.encode_name: field.type for field in member.fields} | {getattr(member, "tag_field", None): _ANY}
         fields = {}
         for name, element in value.items():
-            field_path = f"{path}.{name}"
-            if field_path in self._dropped_paths or (self._skips_undeclared and name not in types):
+            field_path = path.append_field(name)
+            if self._dropped_paths.intersection(field_path) or (self._skips_undeclared and name not in types):
                 continue
             if name not in types:
                 raise TypeError(

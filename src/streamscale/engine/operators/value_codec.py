@@ -20,6 +20,7 @@ from streamscale.engine.operators.set_order import build_set_sorter
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.operators.value_identity import are_identical
 from streamscale.engine.protocol import UNDECLARED_FIELDS
+from streamscale.engine.state.field_paths import FieldPath
 from streamscale.engine.state.schema import has_class_fields
 from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged_state
 
@@ -41,6 +42,7 @@ class ValueCodec:
         )
         self._scalar_types = {state_type, type(None)} if state_type in tuple(SCALAR_TYPES) else set()
         self._operator = operator
+        self._path = FieldPath(operator, operator)
         self._has_unstable_encodings = False  # until a value is not known to encode to the bytes that it was read from
         self._dropped_paths = get_context().dropped_state
         has_dropped_fields = any(path.startswith((f"{operator}.", f"{operator}[")) for path in self._dropped_paths)
@@ -108,10 +110,10 @@ class ValueCodec:
             content = content[_HEADER.size :]
         builder = ValueBuilder(self._dropped_paths[applied_drop_count:], builds_classes=is_tagged)
         if is_tagged:
-            value = builder.build_value(decode_tagged(content), self._type_info, self._operator)
+            value = builder.build_value(decode_tagged(content), self._type_info, self._path)
             self._decode_typed([encode_value(value)])
             return value
-        untyped = builder.build_value(decode_untyped(content), self._type_info, self._operator)
+        untyped = builder.build_value(decode_untyped(content), self._type_info, self._path)
         return self._decode_typed([encode_value(untyped)])[0]
 
     def _decode_typed(self, contents: list[bytes]) -> list[Any]:

@@ -1,6 +1,5 @@
 """Describes the state= type of a per-record operator, and finds the stored data that another type would drop.
 
-A path names a field: the operator, then ".field" for each class and "[]" for each container on the way to it.
 A recursive class has the path of its outermost occurrence at every depth.
 """
 
@@ -9,6 +8,7 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec import inspect
 
+from streamscale.engine.state.field_paths import DICTIONARY_POSITIONS, FieldPath
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import OperatorSpec
 
@@ -56,6 +56,10 @@ def is_positional(type_info: inspect.Type) -> bool:
     return isinstance(type_info, inspect.NamedTupleType) or getattr(type_info, "array_like", False)
 
 
+def format_tag(member: inspect.Type) -> str:
+    return f"{member.tag_field}={member.tag!r}" if isinstance(member, inspect.StructType) and member.tag_field else ""
+
+
 def encode_schema(state_type: Any) -> str:
     nodes: list[_Node] = []
     indexes: dict[Any, int] = {}  # by class, which ends a recursion, or by encoded node
@@ -74,8 +78,7 @@ def encode_schema(state_type: Any) -> str:
             indexes[member.cls] = len(nodes)
             nodes.append(node := _Node("array" if is_positional(member) else "object"))
             node.fields = [_Field(field.encode_name, add_type(field.type), field.required) for field in member.fields]
-            if isinstance(member, inspect.StructType) and member.tag_field:
-                node.tag = f"{member.tag_field}={member.tag!r}"
+            node.tag = format_tag(member)
         return indexes[member.cls]
 
     def build_node(member: inspect.Type) -> _Node:
@@ -117,15 +120,16 @@ def has_class_fields(state_type: Any) -> bool:
 
 def find_state_changes(before: OperatorSpec, after: OperatorSpec) -> list[StateChange]:
     """Return the changes by which after would drop, misread or fail to read state that before has stored."""
-    descriptions: dict[str, str] = {}
+    descriptions: dict[FieldPath, str] = {}
     try:
         if before.state_signature != after.state_signature:
             raise _IncompatibleTypeError(f"it changed from {before.state_signature!r} to {after.state_signature!r}")
         if not (before.state_schema and after.state_schema) or before.state_schema == after.state_schema:
             return []
         old, new = (msgspec.json.decode(spec.state_schema, type=_Schema) for spec in (before, after))
-        _Comparison(old.nodes, new.nodes, descriptions).compare_unions(old.root, new.root, before.name)
-        return [StateChange(*change) for change in descriptions.items()]
+        comparison = _Comparison(old.nodes, new.nodes, descriptions)
+        comparison.compare_unions(old.root, new.root, FieldPath(before.name, before.name))
+        return comparison.list_changes()
     except _IncompatibleTypeError as error:
         causes = ", and ".join([*descriptions.values(), str(error)])
         description = (
@@ -142,14 +146,23 @@ class _IncompatibleTypeError(Exception):
 
 
 class _Comparison:
-    def __init__(self, old_nodes: list[_Node], new_nodes: list[_Node], descriptions: dict[str, str]) -> None:
+    def __init__(self, old_nodes: list[_Node], new_nodes: list[_Node], descriptions: dict[FieldPath, str]) -> None:
         """descriptions receives the path and the description of each field to drop."""
         self._descriptions = descriptions
         self._old_nodes = old_nodes
         self._new_nodes = new_nodes
-        self._enclosing_paths: dict[tuple[int, int], str] = {}  # by (old index, new index), outermost first
+        self._enclosing_paths: dict[tuple[int, int], FieldPath] = {}  # by (old index, new index), outermost first
+        self._kept_paths: set[str] = set()  # the short paths of the fields that keep their values
 
-    def compare_unions(self, old: _Union, new: _Union, path: str) -> None:
+    def list_changes(self) -> list[StateChange]:
+        """Use a field's short path, unless that would also drop a field of another class."""
+        changes = {}
+        for path, description in self._descriptions.items():
+            name = path.qualified if path.short in self._kept_paths else path.short
+            changes[name] = StateChange(name, description.replace(f" {path}", f" {name}", 1))
+        return list(changes.values())
+
+    def compare_unions(self, old: _Union, new: _Union, path: FieldPath) -> None:
         for old_index in old:
             old_node = self._old_nodes[old_index]
             readers = [index for index in new if _can_read(old_node, self._new_nodes[index])]
@@ -160,13 +173,14 @@ class _Comparison:
                 if (old_index, new_index) not in self._enclosing_paths:
                     outer_paths = [each for (_, index), each in self._enclosing_paths.items() if index == new_index]
                     is_recursive = outer_paths and self._new_nodes[new_index].kind == "object"
-                    node_path = self._enclosing_paths[old_index, new_index] = outer_paths[0] if is_recursive else path
+                    node_path = outer_paths[0] if is_recursive else path.append_tag(old_node.tag)
+                    self._enclosing_paths[old_index, new_index] = node_path
                     try:
                         self._compare_nodes(old_index, self._new_nodes[new_index], node_path)
                     finally:
                         del self._enclosing_paths[old_index, new_index]
 
-    def _compare_nodes(self, old_index: int, new: _Node, path: str) -> None:
+    def _compare_nodes(self, old_index: int, new: _Node, path: FieldPath) -> None:
         old = self._old_nodes[old_index]
         if new.kind == "object":
             self._compare_objects(old, new, path)
@@ -177,44 +191,46 @@ class _Comparison:
         else:
             for position, new_field in enumerate(new.fields):
                 old_type = [old_index] if old.kind == "any" else old.fields[position].type
-                self.compare_unions(old_type, new_field.type, f"{path}[]")
+                element_path = path.append_element(DICTIONARY_POSITIONS[position] if new.kind == "dict" else "")
+                self.compare_unions(old_type, new_field.type, element_path)
 
-    def _require_plain_values(self, old: _Node, path: str) -> None:
+    def _require_plain_values(self, old: _Node, path: FieldPath) -> None:
         """Other values are stored as plain ones, from which only their declared type rebuilds them."""
         is_literal = old.kind == "enum" and all(name == repr(value) for name, value in old.members)
         if old.needs_type or not (old.kind in _PLAIN_KINDS or is_literal):
             raise _IncompatibleTypeError(f"{path} must remain declared as {_describe_node(old)} to be read")
         for field in old.fields:
             for index in field.type:
-                self._require_plain_values(self._old_nodes[index], f"{path}[]")
+                self._require_plain_values(self._old_nodes[index], path.append_element())
 
-    def _compare_objects(self, old: _Node, new: _Node, path: str) -> None:
+    def _compare_objects(self, old: _Node, new: _Node, path: FieldPath) -> None:
         added_fields = {field.name: field for field in new.fields}
         for old_field in old.fields:
-            field_path = f"{path}.{old_field.name}"
+            field_path = path.append_field(old_field.name)
             if (new_field := added_fields.pop(old_field.name, None)) is None:
                 self._descriptions[field_path] = f"state field {field_path} was removed or renamed"
                 continue
             try:
                 self.compare_unions(old_field.type, new_field.type, field_path)
+                self._kept_paths.add(field_path.short)
             except _IncompatibleTypeError as error:
                 if new_field.is_required:
                     raise
                 self._descriptions[field_path] = f"state field {error}"
         _require_defaults(list(added_fields.values()), path)
 
-    def _compare_arrays(self, old: _Node, new: _Node, path: str) -> None:
+    def _compare_arrays(self, old: _Node, new: _Node, path: FieldPath) -> None:
         new_positions = {field.name: position for position, field in enumerate(new.fields) if field.name}
         for position, old_field in enumerate(old.fields):
             if position >= len(new.fields) or new_positions.get(old_field.name, position) != position:
                 raise _IncompatibleTypeError(f"{path}.{old_field.name or position} was removed or has another position")
             if old_field.name and new.fields[position].name not in ("", old_field.name):
                 raise _IncompatibleTypeError(f"{path}.{old_field.name} was replaced by {new.fields[position].name}")
-            self.compare_unions(old_field.type, new.fields[position].type, f"{path}[]")
+            self.compare_unions(old_field.type, new.fields[position].type, path.append_element(position))
         _require_defaults(new.fields[len(old.fields) :], path)
 
 
-def _require_defaults(added_fields: list[_Field], path: str) -> None:
+def _require_defaults(added_fields: list[_Field], path: FieldPath) -> None:
     for field in added_fields:
         if field.is_required:
             raise _IncompatibleTypeError(f"{path} gained {field.name or 'an element'}, which has no default")
