@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from operator import itemgetter
 from typing import Any
 
+from streamscale.engine.operators.held_records import encode_held_record
 from streamscale.engine.operators.key_calls import KeyContext
 
 WaitingRecords = list[tuple[int, bytes]]
@@ -13,7 +14,7 @@ WaitingRecords = list[tuple[int, bytes]]
 
 def hold_record(record: Any, context: KeyContext[WaitingRecords]) -> None:
     context.state = waiting = context.state or []
-    insort(waiting, (context.time_ms, pickle.dumps(record)), key=itemgetter(0))
+    insort(waiting, (context.time_ms, encode_held_record(record)), key=itemgetter(0))
     context.timer_ms = waiting[0][0]
 
 

@@ -39,6 +39,6 @@ def are_identical(written: list[Any], decoded: list[Any]) -> bool:
     return all(first == second for first, second in comparisons)
 
 
-def _describe_zone(value: datetime | time) -> Any:
+def _describe_zone(value: Any) -> Any:
     """Return what `==` ignores."""
     return value.fold if value.tzinfo is None or value.tzinfo is UTC else (encode_time(value), is_zone_stored(value))

@@ -1,0 +1,83 @@
+"""The records that sort_by_time holds are read by later versions of the job's classes."""
+
+import pickle
+import sys
+import types
+
+import pytest
+
+from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.time_sort import hold_record, release_records
+
+HEADERS = {
+    "struct": "class {}(msgspec.Struct):",
+    "named_tuple": "class {}(typing.NamedTuple):",
+    "dataclass": "@dataclasses.dataclass\nclass {}:",
+    "slots": "@dataclasses.dataclass(frozen=True, slots=True)\nclass {}:",
+}
+
+
+@pytest.fixture
+def load_module(monkeypatch):
+    def load_code(code):
+        module = types.ModuleType("held_job")
+        monkeypatch.setitem(sys.modules, "held_job", module)
+        exec(f"import dataclasses, enum, msgspec, typing\n{code}", vars(module))
+        return module
+
+    return load_code
+
+
+@pytest.fixture(params=HEADERS)
+def define_classes(request, load_module):
+    def load_classes(**bodies):
+        return load_module("\n".join(f"{HEADERS[request.param].format(name)} {body}" for name, body in bodies.items()))
+
+    return load_classes
+
+
+def create_context(record):
+    hold_record(record, context := KeyContext("a", None))
+    return context
+
+
+@pytest.mark.parametrize(
+    ("name", "body", "expected"),
+    [
+        ("Transfer", "payee: str; payer: str", "Transfer(payee='bob', payer='ada')"),
+        ("Payment", "payer: str; payee: str", "Payment(payer='ada', payee='bob')"),
+        ("Transfer", "payer: str; fee: int = 1; payee: str = ''", "Transfer(payer='ada', fee=1, payee='bob')"),
+        ("Transfer", "payee: str", "Transfer(payee='bob')"),
+    ],
+)
+def test_fields_keep_their_values(define_classes, name, body, expected):
+    context = create_context([define_classes(Transfer="payer: str; payee: str").Transfer("ada", "bob")])
+    define_classes(**{name: body})
+    assert repr(list(release_records(context))) == f"[[{expected}]]"
+
+
+@pytest.mark.parametrize(
+    "bodies", [{"Order": "number: int = 0"}, {"Order": "id: int; total: int"}, {"Refund": "id: int"}]
+)
+def test_ambiguous_change_fails_the_job(define_classes, bodies):
+    context = create_context(define_classes(Order="id: int", Refund="id: int").Order(7))
+    define_classes(**bodies)
+    with pytest.raises(TypeError, match="sort_by_time holds a record of class Order"):
+        list(release_records(context))
+
+
+def test_renumbered_enum_keeps_its_member(load_module):
+    context = create_context(load_module("class Kind(enum.Enum): A = 1; B = 2").Kind.A)
+    module = load_module("class Kind(enum.Enum): B = 1; A = 2")
+    assert list(release_records(context)) == [module.Kind.A]
+
+
+def test_cycle_and_undeclared_attribute_are_kept(load_module):
+    span = load_module("@dataclasses.dataclass\nclass Span: name: str").Span("root")
+    span.parent = span
+    (released,) = release_records(create_context(span))
+    assert released.parent is released and released.name == "root"
+
+
+def test_pickle_of_release_0_4_is_released():
+    assert list(release_records(KeyContext("a", [(0, pickle.dumps({"id": 1}))]))) == [{"id": 1}]
