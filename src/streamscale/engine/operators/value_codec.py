@@ -120,5 +120,5 @@ class ValueCodec:
         decode = self._decode
         try:
             return [decode(content) if content else None for content in contents]
-        except msgspec.ValidationError as error:
+        except msgspec.DecodeError as error:
             raise TypeError(f"a key's state does not match the operator's state type: {error}") from error
