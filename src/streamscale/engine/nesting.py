@@ -14,33 +14,38 @@ _MARGIN_DEPTH = 20
 _DEDUPLICATED_DEPTH = 4
 
 
-def find_nesting_errors(values: list[Any]) -> dict[int, Exception]:
+def find_nesting_errors(values: list[Any], feeds_sink: bool) -> dict[int, Exception]:
     """Return the error of each value that an edge or a sink would fail on for its depth, by index."""
-    if not _exceeds_safe_depth(values):
+    if not _exceeds_safe_depth(values, follows_cycles=True):
         return {}
     return {
         index: RecursionError("the function's result is nested too deeply to be serialized")
         for index, value in enumerate(values)
-        if _exceeds_safe_depth([value]) and not _is_serializable(value)
+        if _exceeds_safe_depth([value], follows_cycles=feeds_sink) and not _is_serializable(value)
     }
 
 
-def validate_nesting(records: list[Any]) -> list[Any]:
+def validate_nesting(records: list[Any], feeds_sink: bool) -> list[Any]:
     """Return the records of one call, or raise the error of find_nesting_errors."""
     for record in records:
         if not SCALAR_TYPES.issuperset(map(type, record.values()) if type(record) is dict else (type(record),)):
-            for error in find_nesting_errors(records).values():
+            for error in find_nesting_errors(records, feeds_sink).values():
                 raise error
             break
     return records
 
 
-def _exceeds_safe_depth(values: list[Any]) -> bool:
+def _exceeds_safe_depth(values: list[Any], follows_cycles: bool) -> bool:
+    """An edge accepts a cycle, but committed output does not."""
+    visited: dict[int, Any] = {}
     for depth in range(_SAFE_DEPTH):
         if not (values := list_elements(values, set(map(type, values)))):
             return False
         if depth >= _DEDUPLICATED_DEPTH:
-            values = list(dict(zip(map(id, values), values, strict=True)).values())
+            distinct = {id(value): value for value in values if id(value) not in visited}
+            values = list(distinct.values())
+            if not follows_cycles:
+                visited |= distinct
     return True
 
 

@@ -161,3 +161,25 @@ def test_unsigned_batch_key_does_not_wrap_around(start_workers):
     job = define_job(EVENTS, lambda stream: stream.key_batches_by(lambda batch: np.full(len(batch), 2**63, np.uint64)))
     with pytest.raises(WorkerFailedError, match="signed 64-bit"):
         start_workers(job).checkpoint()
+
+
+def emit_cycle(record, _context=None):
+    root = {"value": record}
+    root["children"] = [{"parent": root}]
+    yield root
+
+
+@pytest.mark.parametrize(
+    "add_operator",
+    [
+        lambda stream: stream.flat_map("cycle", emit_cycle, on_error="dead_letter"),
+        lambda stream: stream.process("cycle", emit_cycle, state=int, on_error="dead_letter"),
+    ],
+)
+def test_cyclic_result_is_a_dead_letter_only_before_a_sink(start_workers, add_operator):
+    harness = start_workers(define_job(EVENTS[:1], lambda stream: add_operator(stream).rebalance().map("size", len)))
+    harness.checkpoint()
+    assert harness.output == {"output": {"a": [2]}}
+    harness = start_workers(define_job(EVENTS[:1], add_operator))
+    harness.checkpoint()
+    assert list(harness.output) == ["dead-letters"]

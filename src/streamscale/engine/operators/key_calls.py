@@ -107,7 +107,7 @@ class UndoableKeyCalls(KeyCalls):
             self._take_snapshot(key_index)
         time_ms, start_s = context.time_ms, time.perf_counter()
         try:
-            outputs = validate_nesting(self._step.copy_emitted(function(record, context)))
+            outputs = validate_nesting(self._step.copy_emitted(function(record, context)), self._step.feeds_sink)
         except Exception as error:
             self._replay_calls(key_index)
             self._reject_call(error, context.key, index, time_ms, self._copy_record(index))
@@ -170,7 +170,9 @@ class UndoableKeyCalls(KeyCalls):
     def _repeat_call(self, key_index: int, call: _Call) -> None:
         context = self._contexts[key_index]
         function, index, context.time_ms, outputs = call
-        outputs[:] = validate_nesting(self._step.copy_emitted(function(self._copy_record(index), context)))
+        outputs[:] = validate_nesting(
+            self._step.copy_emitted(function(self._copy_record(index), context)), self._step.feeds_sink
+        )
         self._step.report_progress()
 
     def _copy_record(self, index: int | None) -> Any:

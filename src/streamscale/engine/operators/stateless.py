@@ -74,7 +74,7 @@ def build_output(
             results = [result is not REJECTED and result for result in results]
         is_kept = np.frombuffer(bytes(map(truth, results)), bool)
         return records.order_output(records.batch.take(is_kept), step.operator_index)
-    if on_error != "fail" and (errors := find_nesting_errors(results)):
+    if on_error != "fail" and (errors := find_nesting_errors(results, step.feeds_sink)):
         inputs = records.batch.to_records()
         for index, error in errors.items():
             step.reject_record(error, on_error, records, index, inputs[index])

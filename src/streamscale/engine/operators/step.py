@@ -43,6 +43,7 @@ class OperatorStep:
     # Receives the number of calls that the current loop has completed, before each report_progress.
     count_calls: Callable[[int], None] | None = None
     dead_letters: list[DeadLetter] = field(default_factory=list)
+    feeds_sink: bool = False
     input_snapshot: RecordSnapshot | None = None  # if set, dead letters take their records from it
     # The calls for records, windows and timers: completed, in total, and completed before the current loop.
     call_count: int = 0

@@ -185,7 +185,9 @@ class Executor:
 
     def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:
         watermark = epoch.command.watermarks.get(epoch.plan.operators[index].name, EpochWatermark())
-        return OperatorStep(index, watermark, self._locate_record, self._report_progress)
+        operators, edges = self._environment.graph.operators, epoch.plan.operators[index].outputs
+        feeds_sink = any(operators[edge.operator_index].kind == "sink" for edge in edges)
+        return OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)
 
     def _locate_record(self, records: OrderedBatch, index: int) -> SourceLocation | None:
         if (position := records.locate_record(index)) is None:
