@@ -17,7 +17,17 @@ def build_report(*values):
         offsets={"events": {value: value for value in values}},
         discovered_partitions={"events": list(map(str, values))},
         source_times={
-            "events": SourceTime(30.0, max(values), 3 in values, min(values), str(min(values)), False, min(values))
+            "events": SourceTime(
+                30.0,
+                max(values),
+                3 in values,
+                min(values),
+                str(min(values)),
+                False,
+                min(values),
+                min(values),
+                max(values),
+            )
         },
         window_inputs={"count": (sum(values), len(values))},
         partition_states={"events": dict.fromkeys(values, b"state")},

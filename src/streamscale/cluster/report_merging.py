@@ -69,7 +69,14 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
     )
     latest_ms, has_input = max(first.latest_ms, second.latest_ms), first.has_input or second.has_input
     outage_ms = min([each.outage_ms for each in (first, second) if each.outage_ms is not None], default=None)
-    return msgspec.structs.replace(lowest, latest_ms=latest_ms, has_input=has_input, outage_ms=outage_ms)
+    return msgspec.structs.replace(
+        lowest,
+        latest_ms=latest_ms,
+        has_input=has_input,
+        outage_ms=outage_ms,
+        oldest_active_epoch=min(filter(None, [first.oldest_active_epoch, second.oldest_active_epoch]), default=0),
+        last_active_epoch=max(first.last_active_epoch, second.last_active_epoch),
+    )
 
 
 def _add_report(total: EpochDone, report: EpochDone) -> None:

@@ -91,10 +91,11 @@ class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
 
 
 class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Which partitions of a source do not hold its watermark back."""
+    """Which series of a source do not hold its watermark back."""
 
     first_active_epoch: int = 0  # those whose last input was in an earlier epoch
     trailing_ms: int = NO_WATERMARK_MS  # during an outage, also those with a lower watermark and no steady lag
+    merged_until_ms: int | None = None  # the last SourceTime.merged_until_ms, for a reader that missed that epoch
 
 
 class StartEpoch(Message):
@@ -212,6 +213,13 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     partition: str = ""
     has_steady_lag: bool = False
     outage_ms: int | None = None  # like active_ms, but without the partitions that IdleRule.trailing_ms excludes
+    # The lowest SeriesActivity.active_epoch of the series that are not idle, and the highest of all; 0 without any.
+    oldest_active_epoch: int = 0
+    last_active_epoch: int = 0
+    # The following are equal in all workers.
+    max_delay_ms: int = 0
+    has_append_times: bool = False  # the watermark then follows the clock, so no partition is idle
+    merged_until_ms: int | None = None  # the merge time at which the related sources were last cut
 
 
 class EpochDone(Message):

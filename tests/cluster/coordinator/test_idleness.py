@@ -1,70 +1,42 @@
 """When silent partitions and sources stop holding a watermark back, with real readers and one epoch per second."""
 
-import numpy as np
 import pytest
 
-from streamscale.checkpoint.shard_state import CommittedJob
-from streamscale.cluster.coordinator.watermarks import WatermarkTracker
-from streamscale.engine.connectors.event_clock import EventClock
 from streamscale.engine.operators import series_times
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import combine_proposals
-from streamscale.engine.protocol import EpochDone, StartEpoch
-from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
-from tests.support.workers import ListSource
+from streamscale.graph.watermark import NO_WATERMARK_MS
+from tests.support.watermark_job import SeriesSource, WatermarkJob
 
 LAYOUTS = {"one source": {"events": ["east", "west"]}, "two sources": {"events": ["east"], "catalog": ["west"]}}
 
 
-class MergedSource(ListSource):
-    merges_by_event_time = True
+@pytest.fixture(params=[None, "roll_back", "hand_over"], ids=["one attempt", "rollbacks", "handovers"])
+def create_job(request, monkeypatch):
+    def create_job(sources, **options):
+        job = WatermarkJob(monkeypatch, sources, **options)
+        job.fault = request.param
+        return job
 
-
-class WindowJob:
-    """Its partitions have one record at 1 s, and an idle timeout of 30 s."""
-
-    def __init__(self, layout):
-        self._records = {name: [(0, 1000, None)] for names in layout.values() for name in names}
-        self._readers = {
-            source: SourceReader(
-                MergedSource({name: self._records[name] for name in names}), 0, names, {}, np.ones(1, bool)
-            )
-            for source, names in layout.items()
-        }
-        window = OperatorSpec("count", "window", tuple(Edge(source, "hash") for source in layout))
-        graph = JobGraph((*(OperatorSpec(source, "source") for source in layout), window), 1)
-        self.tracker, self.time_s = WatermarkTracker(graph, CommittedJob()), 0
-
-    def append_record(self, partition, time_s):
-        self._records[partition].append((0, time_s * 1000, None))
-
-    def run_epochs(self, epoch_count, **lags_s):
-        """Append a record to each partition in lags_s in each epoch. Return the window's watermark in seconds."""
-        for _ in range(epoch_count):
-            self.time_s += 1
-            for partition, lag_s in lags_s.items():
-                self.append_record(partition, self.time_s - lag_s)
-            start, total = StartEpoch(1, self.time_s, 1, True, self._plan_epoch()), EpochDone(1, self.time_s)
-            for source, reader in self._readers.items():
-                reader.start_epoch(self.time_s, 1000, self.tracker.get_idle_rules()[source])
-            combined = combine_proposals([reader.propose_cut() for reader in self._readers.values()])
-            for source, reader in self._readers.items():
-                reader.cut_epoch(combined)
-                total.source_times[source], total.due_ranges = reader.report_time(), {"count": []}
-            self.tracker.add_report(start, total, self.time_s)
-        return self._plan_epoch()["count"].input_ms / 1000
-
-    def _plan_epoch(self):
-        return self.tracker.plan_epoch(lambda _: 100, self.time_s)
+    return create_job
 
 
 @pytest.fixture(params=LAYOUTS)
-def job(request, monkeypatch):
+def sources(request):
+    return {source: SeriesSource(names) for source, names in LAYOUTS[request.param].items()}
+
+
+@pytest.fixture
+def job(create_job, sources, monkeypatch):
+    """Its partitions have one record at 1 s, and an idle timeout of 30 s. The clock is far ahead of the records."""
     monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 0.0)
-    job = WindowJob(LAYOUTS[request.param])
-    monkeypatch.setattr(EventClock, "get_time_ms", lambda _: 10**7 + job.time_s * 1000)
-    job.run_epochs(1)
+    job = create_job(sources, clock_offset_s=10_000)
+    job.run_epochs(1, east=0, west=0)
     return job
+
+
+@pytest.fixture
+def live_job(create_job, sources):
+    """A record without a lag arrives at its event time."""
+    return create_job(sources)
 
 
 def test_silent_partition_holds_the_watermark_until_its_timeout_and_is_named(job):
@@ -103,7 +75,112 @@ def test_partition_that_stopped_shortly_before_an_outage_holds_the_watermark_aft
     assert job.run_epochs(100) == job.run_epochs(15, east=0) == 11
 
 
-def test_producer_whose_clock_is_ahead_makes_no_partition_idle_during_an_outage(job, monkeypatch):
-    monkeypatch.setattr(EventClock, "get_time_ms", lambda _: job.time_s * 1000)
-    watermark_s = job.run_epochs(10, east=-300, west=0)
-    assert job.run_epochs(200) == watermark_s
+def test_producer_whose_clock_is_ahead_makes_no_partition_idle_during_an_outage(live_job):
+    assert live_job.run_epochs(10, east=-300, west=0) == live_job.run_epochs(200) == 10
+
+
+def test_clock_that_is_ahead_makes_no_partition_idle_if_an_outage_starts_while_the_job_is_stopped(live_job):
+    live_job.run_epochs(10, east=-300, west=0)
+    live_job.advance_time(3, east=-300, west=0)
+    live_job.advance_time(60)
+    live_job.roll_back()
+    assert live_job.run_epochs(100) == 13
+
+
+def test_partition_without_any_record_becomes_idle(live_job):
+    assert live_job.run_epochs(30, east=0) == NO_WATERMARK_MS / 1000
+    assert live_job.run_epochs(5, east=0) == 35
+
+
+def test_idle_timeout_ends_although_every_attempt_is_far_shorter(create_job):
+    job = create_job({"events": SeriesSource(["east", "west"], idle_timeout_s=200)})
+    job.fault_interval_s = 2
+    job.run_epochs(1, east=0, west=0)
+    assert (job.run_epochs(199, east=0), job.run_epochs(10, east=0)) == (1, 210)
+
+
+def test_outage_while_the_job_is_stopped_counts_in_no_timeout(live_job):
+    live_job.run_epochs(10, east=0, west=0)
+    live_job.advance_time(100)
+    live_job.roll_back()
+    assert (live_job.run_epochs(29, east=0), live_job.run_epochs(6, east=0)) == (10, live_job.time_s)
+
+
+def test_series_without_a_partition_holds_the_watermark_until_its_timeout(live_job):
+    live_job.run_epochs(10, east=0, west=0)
+    for source in live_job.sources.values():
+        source.deleted_names.add("west")
+    assert (live_job.run_epochs(29, east=0), live_job.run_epochs(5, east=0)) == (10, live_job.time_s)
+
+
+def test_source_without_a_partition_holds_the_watermark_until_its_timeout(create_job):
+    job = create_job({"events": SeriesSource(["east"]), "catalog": SeriesSource([])})
+    assert job.run_epochs(30, east=0) == NO_WATERMARK_MS / 1000
+    assert job.tracker.describe_delays() == [
+        "Source 'catalog' holds back the watermark of 'count': it has no partition."
+    ]
+    assert job.run_epochs(5, east=0) == 35
+
+
+def test_previous_partition_of_a_series_does_not_hold_the_watermark(live_job):
+    live_job.run_epochs(10, east=0, west=0)
+    assert live_job.run_epochs(5, east=0, **{"west.1": 0}) == 15
+
+
+@pytest.mark.parametrize("creates_partitions", [False, True])
+def test_series_that_always_lags_holds_the_watermark_during_an_outage(live_job, creates_partitions):
+    live_job.advance_time(20)
+    for index in range(20):
+        live_job.append_record(f"west.{index}" if creates_partitions else "west", time_s := live_job.time_s - 15)
+        live_job.run_epochs(4, east=0)
+    assert live_job.run_epochs(100) == time_s
+
+
+def test_outage_keeps_the_larger_max_delay_of_two_sources(create_job):
+    job = create_job({"events": SeriesSource(["east"], 1), "catalog": SeriesSource(["west"], 20)})
+    assert job.run_epochs(30, east=0, west=0) == job.run_epochs(100) == 10
+
+
+def test_input_of_an_epoch_that_completes_after_the_next_restarts_the_timeout(live_job):
+    for _ in range(4):
+        live_job.advance_time(1, west=0)
+        time_s, reports = live_job.time_s, live_job.process_epoch(live_job.start_epoch())
+        live_job.complete_epoch(live_job.process_epoch(live_job.start_epoch()))
+        live_job.complete_epoch(reports)
+        assert live_job.run_epochs(20, east=0) == time_s
+
+
+def test_timeout_does_not_include_the_time_that_an_epoch_waited_for_its_worker(live_job):
+    live_job.run_epochs(10, east=0, west=0)
+    for _ in range(2):
+        start = live_job.start_epoch()
+        live_job.advance_time(45, east=0, west=0)
+        live_job.complete_epoch(live_job.process_epoch(start))
+        time_s = live_job.time_s
+        assert live_job.run_epochs(29, east=0) == time_s
+
+
+def test_outage_of_an_operator_does_not_depend_on_the_sources_of_another(create_job):
+    sources = {name: SeriesSource([name]) for name in ("east", "west", "other")}
+    job = create_job(sources, inputs={"count": ["east", "west"], "unrelated": ["west", "other"]})
+    job.run_epochs(10, east=0, west=0, other=0)
+    assert job.run_epochs(60, other=0) == job.run_epochs(25, east=0, other=0) == 10
+    assert job.get_watermark_s("unrelated") == job.time_s
+
+
+def test_source_without_event_times_ends_an_outage_only_with_records(create_job):
+    job = create_job({"events": SeriesSource(["east"]), "lookup": SeriesSource(["west"], has_time=False)})
+    job.run_epochs(1, west=0)
+    assert job.run_epochs(59, east=0) == job.run_epochs(100) == job.run_epochs(25, west=0) == 60
+    assert job.run_epochs(10, west=0) == job.time_s
+
+
+def test_buffered_records_fire_no_timer_until_the_other_series_resumes(live_job):
+    live_job.run_epochs(10, east=0, west=0)
+    live_job.run_epochs(14)
+    for time_s in (11, 24):
+        live_job.append_record("east", time_s)
+    live_job.run_epochs(1)
+    assert live_job.reached_times_s == [10, 10]
+    live_job.run_epochs(10, east=0)
+    assert live_job.reached_times_s == [10]

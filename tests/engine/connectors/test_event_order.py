@@ -302,18 +302,16 @@ def test_records_fire_no_timer_ahead_of_a_partition_that_lags(tmp_path):
     assert read_reached_time_s("a.jsonl", 22) == 22
 
 
-def test_first_records_of_a_new_file_do_not_make_it_lag(tmp_path):
-    append_times(tmp_path / "a.jsonl", [START_S + 1])
-    job = start_job(tmp_path)
-    job.read_records()
-    append_times(tmp_path / "b.jsonl", [START_S])
-    job.read_records()
-    (tmp_path / "b.jsonl").rename(tmp_path / "b.jsonl.1")
-    append_times(tmp_path / "b.jsonl", [START_S + 0.5])
-    job.read_records()
-    append_times(tmp_path / "a.jsonl", [START_S + 2])
-    job.read_records()
-    assert job.reached_times_ms == [(START_S + 2) * 1000]
+@pytest.mark.parametrize("rotates", [False, True])
+def test_only_the_first_records_of_a_series_do_not_make_it_lag(tmp_path, rotates):
+    job, reached_times_s = start_job(tmp_path), []
+    for name, offset_s in [("a", 1), ("b", 0), ("a", 2), ("b", 0.5), ("a", 3)]:
+        if rotates and offset_s == 0.5:
+            (tmp_path / "b.jsonl").rename(tmp_path / "b.jsonl.1")
+        append_times(tmp_path / f"{name}.jsonl", [START_S + offset_s])
+        job.read_records()
+        reached_times_s += [time_ms / 1000 - START_S for time_ms in job.reached_times_ms]
+    assert reached_times_s == [1, 0, 2, 0.5, 0.5]
 
 
 def test_records_do_not_overtake_a_file_that_follows_a_costly_discovery(tmp_path, monkeypatch):
@@ -332,7 +330,8 @@ def test_buffered_records_fire_no_timer_until_the_other_partitions_resume(tmp_pa
         append_times(tmp_path / name, [start_s])
     job.read_records()
     for reader in job.readers:
-        reader.partitions[0].arrival_delay_ms = 0  # as if they had been read 200 s ago
+        (series,) = reader._times.series_times.values()
+        series.activity.arrival_delay_ms = 0  # as if they had been read 200 s ago
     append_times(tmp_path / "a.jsonl", [start_s + 1, start_s + 100])
     job.read_records()
     assert job.reached_times_ms == [start_s * 1000] * 2

@@ -7,7 +7,7 @@ from streamscale.checkpoint.manifest import EpochCut
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.late_records import LateRecordTracker
-from streamscale.cluster.coordinator.watermarks import WatermarkTracker
+from streamscale.cluster.coordinator.watermarks import ACTIVITY_INDEX, WatermarkTracker
 from streamscale.cluster.report_merging import ReportMerger
 from streamscale.engine.protocol import EpochDone, PartitionNames, PartitionStates, StartEpoch
 from streamscale.graph.spec import JobGraph
@@ -98,7 +98,7 @@ class EpochTracker:
         epoch.total = epoch.merger.merge_reports(epoch.reports)
         if report.epoch > self.processed_epoch:
             self.processed_epoch = report.epoch
-            self.watermarks.add_report(epoch.start, epoch.total, epoch.started_at_s)
+            self.watermarks.add_report(epoch.start, epoch.total, epoch.started_at_s, now_s)
         self.late_records.add_report(epoch.total, epoch.span_s)
         self.progress_at_s = now_s
         return epoch
@@ -111,6 +111,10 @@ class EpochTracker:
             self._record_discoveries(epoch.total)
             if epoch.start.is_checkpoint:
                 draft, self._draft = self._draft, CheckpointDraft()
+                if draft.has_changes():
+                    states = self.watermarks.encode_activities(epoch.start, epoch.total, epoch.started_at_s)
+                    for source, state in states.items():
+                        draft.partition_states.setdefault(source, {})[ACTIVITY_INDEX] = state
                 return draft
         return None
 

@@ -1,11 +1,18 @@
-"""Decides which partitions and sources no longer hold a watermark back. No I/O. See journal/event-time.md.
+"""Decides which series and sources no longer hold a watermark back. No I/O. See journal/event-time.md.
 
 An input is idle once it has been silent for its idle timeout, not counting the longest time for which all of its
 peers were silent too. That was an outage, after which the input may still deliver what it has buffered.
+
+An epoch's input arrived between the start of the previous epoch and its own completion. A fault or a slow job widens
+that interval. A timeout takes the shortest silence that the intervals allow and an outage the longest, so an input is
+never idle earlier than in an undisturbed run. All times are Unix times, and checkpoints store them.
 """
 
+import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping
+from itertools import groupby
+from typing import NamedTuple
 
 import msgspec
 
@@ -14,48 +21,126 @@ from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 # An input that ends further before the latest one did not stop together with it. Once all have been silent for the idle
 # timeout, it does not keep the watermark from reaching the others, as at the end of a replay.
 _MAX_STOP_SKEW_MS = 5000
+_STORED_TIME_FRACTION = 0.03  # of the idle timeout: the precision with which checkpoints store the times of input
+
+
+class _Input(NamedTuple):
+    """The input of the epochs from first_epoch to the next _Input."""
+
+    first_epoch: int
+    arrived_by_s: float
+    max_silence_s: float  # since the previous _Input
+
+
+class _StoredActivity(msgspec.Struct, array_like=True):
+    epoch: int = 0  # of the checkpoint
+    start_s: float | None = None  # of that epoch
+    arrived_after_s: float = -math.inf
+    inputs: list[_Input] = []
+    outages_s: dict[str, float] = {}
+    merged_until_ms: int | None = None
 
 
 class SourceActivity:
-    """One attempt's knowledge of when a source had input."""
+    """When a source had input. state is a result of encode_state."""
 
-    def __init__(self) -> None:
+    def __init__(self, state: bytes | None) -> None:
+        stored = msgspec.msgpack.decode(state, type=_StoredActivity) if state else _StoredActivity()
         self.report = SourceTime(0.0, NO_WATERMARK_MS)  # the latest; during an outage its active_ms is its outage_ms
-        self.rule = IdleRule()  # for its partitions
-        self.is_idle = False  # as a whole, for the operators that also have other sources
-        self._active_epochs = deque[tuple[int, float]]()  # each with its start, from rule.first_active_epoch
-        self._silences = deque[tuple[int, float]]()  # (the next active epoch, duration_s), without shorter earlier ones
-        self._active_at_s: float | None = None
-        self._outage_s = 0.0  # the longest silence of all related sources since _active_at_s
+        first_epoch = stored.inputs[0].first_epoch if stored.inputs else 0
+        self.rule = IdleRule(first_epoch, merged_until_ms=stored.merged_until_ms)  # for its series
+        self._epoch, self._start_s = stored.epoch, stored.start_s  # of the latest report
+        self._arrived_after_s = stored.arrived_after_s  # of the last input
+        self._inputs = deque[_Input]()  # from rule.first_active_epoch
+        self._resumptions = deque[_Input]()  # those after the first whose max_silence_s exceeds that of all later ones
+        # By operator: the longest silence of all of its sources since the last input of this one.
+        self._outages_s = stored.outages_s
+        # Of the latest report. The second silence precedes its input, if it has any.
+        self._min_silence_s = self._max_silence_s = 0.0
+        self._has_input = self._has_discoveries = False
+        for each in stored.inputs:
+            self._add_input(each)
 
-    def add_report(self, epoch: int, start_s: float, report: SourceTime) -> None:
-        self.report, timeout_s = report, report.idle_timeout_s
-        epochs, silences = self._active_epochs, self._silences
-        silence_s = 0.0 if self._active_at_s is None else start_s - self._active_at_s
-        if report.has_input or self._active_at_s is None:
-            while silences and silences[-1][1] <= silence_s:
-                silences.pop()
-            if epochs:
-                silences.append((epoch, silence_s))
-            epochs.append((epoch, start_s))
-            self._active_at_s, self._outage_s, silence_s = start_s, 0.0, 0.0
-        elif silence_s > timeout_s:
-            self.rule = IdleRule(self.rule.first_active_epoch, report.latest_ms - _MAX_STOP_SKEW_MS)
+    def add_report(self, epoch: int, start_s: float, end_s: float, report: SourceTime, has_discoveries: bool) -> None:
+        """The epoch ran from start_s to end_s. Epochs that complete after a later one are left out."""
+        if self._start_s is None or start_s < self._start_s:
+            self._limit_times(start_s)
+        assert self._start_s is not None
+        self.report, self._has_discoveries, timeout_s = report, has_discoveries, report.idle_timeout_s
+        inputs, resumptions = self._inputs, self._resumptions
+        self._max_silence_s = end_s - self._arrived_after_s
+        self._has_input = report.has_input or report.last_active_epoch > self._epoch or not inputs
+        if self._has_input:
+            self._add_input(_Input(self._epoch + 1, end_s, self._max_silence_s if inputs else 0.0))
+            self._arrived_after_s, self._outages_s = self._start_s, {}
+        self._epoch, self._start_s, self._min_silence_s = epoch, start_s, start_s - inputs[-1].arrived_by_s
+        trailing_ms, silence_s = self.rule.trailing_ms, 0.0 if self._has_input else self._max_silence_s
+        if self._min_silence_s > timeout_s and not (has_discoveries or report.has_append_times):
+            trailing_ms = report.latest_ms - _MAX_STOP_SKEW_MS
             if report.active_ms is not None:
                 time_ms = report.latest_ms if report.outage_ms is None else report.outage_ms
                 self.report = msgspec.structs.replace(report, active_ms=time_ms)
-        while silences and start_s - epochs[0][1] - max(silences[0][1], silence_s) > timeout_s:
-            epochs.popleft()
-            if silences[0][0] == epochs[0][0]:
-                silences.popleft()
-            self.rule = msgspec.structs.replace(self.rule, first_active_epoch=epochs[0][0])
+        while (
+            resumptions and start_s - inputs[0].arrived_by_s - max(resumptions[0].max_silence_s, silence_s) > timeout_s
+        ):
+            inputs.popleft()
+            if resumptions[0] is inputs[0]:
+                resumptions.popleft()
+        self.rule = IdleRule(inputs[0].first_epoch, trailing_ms, report.merged_until_ms)
 
-    def compare_with(self, related: Sequence["SourceActivity"], start_s: float) -> None:
-        """Update is_idle, after add_report of all related sources. They include this one."""
-        report, timeout_s = self.report, self.report.idle_timeout_s
-        silence_s = start_s - max(each._active_at_s or 0.0 for each in related)
-        self._outage_s = max(self._outage_s, silence_s)
-        self.is_idle = report.active_ms is None or start_s - (self._active_at_s or 0.0) - self._outage_s > timeout_s
-        if silence_s > timeout_s and not report.has_steady_lag:
-            latest_ms = max(each.report.latest_ms for each in related)
-            self.is_idle |= report.latest_ms < latest_ms - _MAX_STOP_SKEW_MS
+    def encode_state(self, epoch: int, start_s: float, report: SourceTime) -> bytes:
+        """The arguments are those of the checkpoint. Later epochs may have been added, and a rollback reuses them."""
+        needed = []
+        for each in reversed(self._inputs):
+            needed.append(each)
+            if each.first_epoch <= (report.oldest_active_epoch or epoch):
+                break
+        step_s, inputs = report.idle_timeout_s * _STORED_TIME_FRACTION, []
+        for _, group in groupby(reversed(needed), lambda each: each.arrived_by_s // step_s if step_s else each):
+            epochs, times_s, silences_s = zip(*group, strict=True)
+            inputs.append(_Input(min(epochs[0], epoch + 1), max(times_s), max(silences_s)))
+        arrived_after_s = min(self._arrived_after_s, start_s)
+        stored = _StoredActivity(epoch, start_s, arrived_after_s, inputs, self._outages_s, report.merged_until_ms)
+        return msgspec.msgpack.encode(stored)
+
+    @staticmethod
+    def find_idle_sources(operator: str, activities: Mapping[str, "SourceActivity"]) -> set[str]:
+        """Return those of the operator's sources that are idle as a whole. Call it after each add_report of all."""
+        peers = activities.values()
+        min_silence_s = min(0.0 if each._has_discoveries else each._min_silence_s for each in peers)
+        max_silence_s = min(each._max_silence_s for each in peers)
+        trailing_ms = max(each._get_end_time_ms() for each in peers) - _MAX_STOP_SKEW_MS
+        names = set()
+        for name, each in activities.items():
+            report, outage_s = each.report, math.inf
+            if len(peers) > 1 and not each._has_input:
+                outage_s = max(each._outages_s.get(operator, each._min_silence_s), max_silence_s)
+                each._outages_s[operator] = outage_s
+            # A source that has never had a record holds the watermark like an empty partition.
+            is_idle = report.active_ms is None and (report.has_append_times or report.latest_ms != NO_WATERMARK_MS)
+            if not report.has_append_times:
+                is_idle |= each._min_silence_s - outage_s > report.idle_timeout_s
+                if min_silence_s > report.idle_timeout_s and not report.has_steady_lag:
+                    is_idle |= each._get_end_time_ms() < trailing_ms
+            if is_idle and not each._has_discoveries:
+                names.add(name)
+        return names
+
+    def _get_end_time_ms(self) -> float:
+        """Return the event time of the last record. The watermark of a source with append times passes it."""
+        report = self.report
+        return self._arrived_after_s * 1000 if report.has_append_times else report.latest_ms + report.max_delay_ms
+
+    def _add_input(self, added: _Input) -> None:
+        if self._inputs:
+            while self._resumptions and self._resumptions[-1].max_silence_s <= added.max_silence_s:
+                self._resumptions.pop()
+            self._resumptions.append(added)
+        self._inputs.append(added)
+
+    def _limit_times(self, now_s: float) -> None:
+        """The clock of the coordinator that stored the times may have been ahead."""
+        inputs, self._inputs, self._resumptions = self._inputs, deque(), deque()
+        for each in inputs:
+            self._add_input(each._replace(arrived_by_s=min(each.arrived_by_s, now_s)))
+        self._start_s, self._arrived_after_s = now_s, min(self._arrived_after_s, now_s)

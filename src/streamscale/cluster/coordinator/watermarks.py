@@ -1,7 +1,6 @@
 """The watermarks of one attempt. An operator's follows only its own inputs, and never decreases. No I/O."""
 
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.firing import FiringSchedule
@@ -10,12 +9,8 @@ from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, Ori
 from streamscale.graph.spec import JobGraph
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
 
+ACTIVITY_INDEX = -1  # under which a source's partition states have its SourceActivity
 _MIN_REPORTED_DELAY_S = 5.0
-
-
-class _OutputTime(NamedTuple):
-    time_ms: int
-    is_idle: bool  # it then does not hold back an operator that has an active input
 
 
 class _SourceWatermark:
@@ -46,8 +41,10 @@ class WatermarkTracker:
         # As of the latest epoch passed to close_epoch, and as of the latest passed to add_report, which can be later.
         self._closed = {name: _SourceWatermark(restored.get(name, Watermark()).time_ms) for name in graph.sources}
         self._latest = {name: _SourceWatermark(each.time_ms) for name, each in self._closed.items()}
-        self._source_times = {name: _OutputTime(each.time_ms, False) for name, each in self._closed.items()}
-        self._activities = {name: SourceActivity() for name in graph.sources}
+        self._activities = {
+            name: SourceActivity(committed.partition_states.get(name, {}).get(ACTIVITY_INDEX)) for name in graph.sources
+        }
+        self._idle_sources: dict[str, set[str]] = {}  # by operator: those that do not hold it back
         self._backlogged_origins: set[str] = set()
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
@@ -55,22 +52,19 @@ class WatermarkTracker:
             for each in graph.operators
             if each.is_stateful
         }
+        self._origins = self._find_origins()
         self._committed_at_s = committed.checkpoint_time_s  # until the first epoch is planned
 
     def plan_epoch(self, get_firing_limit: Callable[[str], int], now_s: float) -> dict[str, EpochWatermark]:
         """Return StartEpoch.watermarks for the next epoch."""
         # What the restored watermarks make due has been due since their commit.
         input_time_s, self._committed_at_s = self._committed_at_s or now_s, None
-        planned, times = {}, dict(self._source_times)
-        for operator in self._graph.operators if self._schedules else ():
-            if not (inputs := [times[edge.upstream] for edge in operator.inputs]):
-                continue
-            name = operator.name
-            times[name] = min([each for each in inputs if not each.is_idle], default=max(inputs))
-            if schedule := self._schedules.get(name):
-                planned[name] = schedule.plan_epoch(times[name].time_ms, get_firing_limit(name), input_time_s)
-                fired_ms = schedule.watermark.complete_time_ms
-                times[name] = _OutputTime(fired_ms, times[name].is_idle and fired_ms == schedule.input_ms)
+        planned = {}
+        for name, schedule in self._schedules.items():
+            times_ms = {origin: self._get_output_ms(origin) for origin in self._origins[name]}
+            active_times_ms = [time_ms for origin, time_ms in times_ms.items() if not self._is_idle(origin, name)]
+            input_ms = min(active_times_ms, default=max(times_ms.values()))
+            planned[name] = schedule.plan_epoch(input_ms, get_firing_limit(name), input_time_s)
         return planned
 
     def get_suspended_sources(self) -> set[str]:
@@ -87,38 +81,37 @@ class WatermarkTracker:
         sentences: dict[str, str] = {}
         for operator, schedule in self._schedules.items():
             activities = {name: self._activities[name] for name in self._upstream_sources[operator]}
-            active = [(self._source_times[name].time_ms, name) for name, each in activities.items() if not each.is_idle]
+            active_names = activities.keys() - self._idle_sources.get(operator, ())
+            active = [(self._latest[name].time_ms, name) for name in active_names]
             time_ms, name = min(active, default=(0, ""))
             time_ms = max(time_ms, schedule.input_ms)
             delay_s = (max(each.report.latest_ms for each in activities.values()) - time_ms) / 1000
             if name and name not in self._backlogged_origins and delay_s > _MIN_REPORTED_DELAY_S:
                 amount = "" if time_ms == NO_WATERMARK_MS else f" by {delay_s:,.0f} s"
-                cause = f"its partition {activities[name].report.partition!r} has no later records"
+                partition = activities[name].report.partition
+                cause = f"its partition {partition!r} has no later records" if partition else "it has no partition"
                 sentences.setdefault(
                     name, f"Source {name!r} holds back the watermark of {operator!r}{amount}: {cause}."
                 )
         return list(sentences.values())
 
-    def add_report(self, start: StartEpoch, total: EpochDone, started_at_s: float) -> None:
+    def add_report(self, start: StartEpoch, total: EpochDone, started_at_s: float, now_s: float) -> None:
         """Learn from the latest epoch that every worker has processed. It need not be durable."""
-        self._schedules = {name: each for name, each in self._schedules.items() if name in total.due_ranges}
+        if not self._schedules.keys() <= total.due_ranges.keys():
+            self._schedules = {name: each for name, each in self._schedules.items() if name in total.due_ranges}
+            self._origins = self._find_origins()
         if not self._schedules:
             return
         self._backlogged_origins = {name for name, origin in total.origins.items() if origin.backlog_count}
         self._backlogged_origins.update(total.discovered_partitions)
         for source, report in total.source_times.items():
-            self._activities[source].add_report(start.epoch, started_at_s, report)
+            discovered = total.discovered_partitions.get(source, ())
+            self._activities[source].add_report(start.epoch, started_at_s, now_s, report, bool(discovered))
             total.source_times[source] = self._activities[source].report  # for close_epoch too
-            self._latest[source].add_report(total.source_times[source], total.discovered_partitions.get(source, ()))
-        for source in total.source_times:
-            groups = (self._upstream_sources[name] for name in self._schedules)
-            related = {source}.union(*(group for group in groups if source in group))
-            (activity := self._activities[source]).compare_with(
-                [self._activities[each] for each in related], started_at_s
-            )
-            is_idle = activity.is_idle and not total.discovered_partitions.get(source)
-            self._source_times[source] = _OutputTime(self._latest[source].time_ms, is_idle)
+            self._latest[source].add_report(total.source_times[source], discovered)
         for name, schedule in self._schedules.items():
+            activities = {source: self._activities[source] for source in self._upstream_sources[name]}
+            self._idle_sources[name] = SourceActivity.find_idle_sources(name, activities)
             origin = total.origins.get(name, OriginReport())
             schedule.add_report(
                 start.watermarks[name], total.due_ranges[name], origin.total_count, origin.backlog_count
@@ -136,7 +129,36 @@ class WatermarkTracker:
                 due_times_s.append(due_since_s)
         return watermarks, min(due_times_s, default=None)
 
+    def encode_activities(self, start: StartEpoch, total: EpochDone, started_at_s: float) -> dict[str, bytes]:
+        """Return a checkpoint's state for the sources of each operator that has one with idle timeouts."""
+        timed = {source for source, report in total.source_times.items() if not report.has_append_times}
+        groups = [self._upstream_sources[name] for name in self._schedules]
+        sources = {source for group in groups if not group.isdisjoint(timed) for source in group}
+        return {
+            source: self._activities[source].encode_state(start.epoch, started_at_s, report)
+            for source, report in total.source_times.items()
+            if source in sources
+        }
+
     def get_lag_s(self, now_s: float) -> float | None:
         """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
         times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
         return now_s - min(times_ms) / 1000 if times_ms else None
+
+    def _find_origins(self) -> dict[str, set[str]]:
+        """Return, for each operator, the nearest sources and operators with windows or timers on its input paths."""
+        origins: dict[str, set[str]] = {}
+        for operator in self._graph.operators:
+            origins[operator.name] = set()
+            for name in (edge.upstream for edge in operator.inputs):
+                origins[operator.name] |= {name} if name in self._schedules else origins[name] or {name}
+        return origins
+
+    def _get_output_ms(self, origin: str) -> int:
+        schedule = self._schedules.get(origin)
+        return schedule.watermark.complete_time_ms if schedule else self._latest[origin].time_ms
+
+    def _is_idle(self, origin: str, operator: str) -> bool:
+        if (schedule := self._schedules.get(origin)) and schedule.watermark.complete_time_ms != schedule.input_ms:
+            return False
+        return self._upstream_sources[origin].issubset(self._idle_sources.get(operator, ()))

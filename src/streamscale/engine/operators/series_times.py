@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.batch import Array
+from streamscale.engine.operators.series_activity import SeriesActivity
 from streamscale.engine.ordering import MERGE_RANK_BITS
 
 # A record is compared with the medians of the 3, 9, 27, 81 and 243 records that start with it.
@@ -34,6 +35,7 @@ class SeriesState(msgspec.Struct, array_like=True):
     history_offsets_ms: list[int] = []  # how far the merge times of evenly spaced ones precede merge_time_ms
     saved_at_ms: int = 0  # Unix time
     read_ages_ms: list[int] = []  # how long before it those samples, and the unconfirmed records, were read
+    activity: SeriesActivity | None = None  # absent before format version 5
 
 
 class SeriesTimes:
@@ -46,6 +48,7 @@ class SeriesTimes:
 
     def __init__(self, state: SeriesState, max_delay_s: float, idle_timeout_s: float) -> None:
         self.lagged_at_ms = state.lagged_at_ms  # the Unix time at which a record last arrived behind the merge
+        self.activity = state.activity or SeriesActivity()
         self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
         self._has_outliers = state.has_outliers
@@ -126,6 +129,7 @@ class SeriesTimes:
             (self._merge_times_ms[index] - self._merge_times_ms[samples + 1]).tolist(),
             round(time.time() * 1000),
             ((time.monotonic() - read_at_s) * 1000).astype(np.int64).tolist(),
+            msgspec.structs.replace(self.activity),
         )
 
     def _retain_records(self, start: int, end: int) -> None:

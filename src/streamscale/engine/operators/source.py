@@ -167,12 +167,13 @@ class SourceReader:
         horizon = self._merger.read_ahead(self._unread, self._blocked, self._record_limit)
         latest = self._merger.get_latest_position()
         ends_outage, self._times.ends_outage = self._times.ends_outage, False
+        active = self._times.select_active_partitions(self.partitions)
         return CutProposal(
             min(filter(None, [horizon, self.get_discovery_horizon()]), default=None),
             latest,
             len({partition.series for partition in self.partitions}),
-            self._times.find_lowest_time_ms(self._times.select_lagging_partitions(self.partitions)),
-            self._times.find_lowest_time_ms(self.partitions),
+            self._times.find_lowest_time_ms(self._times.select_lagging_partitions(active)),
+            self._times.find_lowest_time_ms(active),
             ends_outage,
             max(latest, self._latest) if self._detects_changes else None,
         )
@@ -203,6 +204,7 @@ class SourceReader:
         self._update_proofs(advanced)
         unread = [partition for partition in self._unread if partition.get_unread_offsets() > 0]
         self._times.finish_epoch(self.partitions, unread)
+        self._changed |= self._times.take_unsaved_partitions()
         return Cut(records, self._offsets, is_limited and bool(unread), dead_letters)
 
     def take_states(self) -> dict[int, bytes]:
@@ -302,8 +304,7 @@ class SourceReader:
         self.poll_end_offsets()
         now_s, self._unread, has_tombstones = time.monotonic(), [], False
         for partition in self.partitions:
-            if not partition.active_epoch or partition.name in self._blocked:
-                partition.active_epoch = self._epoch
+            self._times.record_poll(partition, partition.name in self._blocked)
             if partition.offset is not None and partition.is_deleted != (partition.offset == DELETED_OFFSET):
                 self._offsets[partition.index] = self._reset_offset(partition)
             if partition.is_deleted:

@@ -6,7 +6,9 @@ from collections.abc import Sequence
 import msgspec
 
 from streamscale.engine.connectors.base import OffsetRange
+from streamscale.engine.operators.series_activity import SeriesActivity
 from streamscale.engine.operators.series_times import SeriesState
+from streamscale.engine.ordering import MERGE_RANK_BITS
 from streamscale.engine.protocol import NO_WATERMARK_MS
 
 _MAX_POLL_COUNT = 512
@@ -36,13 +38,11 @@ class Partition(msgspec.Struct, array_like=True):
     proof: bytes = b""
     max_time_ms: int = NO_WATERMARK_MS  # the latest plausible event time that was read
     series_state: SeriesState | None = None  # as of the last checkpoint or handover that included this partition
-    # Since which Unix time its records have arrived after later ones of other partitions; 0 if the last did not.
+    # Only a state before format version 5 sets these two. See SeriesActivity.
     lagging_since_ms: int = 0
-    has_steady_lag: bool = False  # they did so for longer than the idle timeout
-    arrival_delay_ms: int | None = None  # the age of its latest record when that was read
+    has_steady_lag: bool = False
     end_offset: int | None = None
     watermark_ms: int = NO_WATERMARK_MS
-    active_epoch: int = 0  # the last in which it had input; 0 before the first epoch that polls it
     arrived_offsets: int = 0  # growth of end_offset since take_arrivals
     is_deleted: bool = False  # end_offset is then the last one seen
     is_end_stale: bool = False  # end_offset is the previous owner's, and records may have followed it
@@ -97,6 +97,30 @@ class Partition(msgspec.Struct, array_like=True):
 
     def is_mostly_rejected(self) -> bool:
         return self.recent_rejected_count >= _MIN_REJECTED_COUNT and self.recent_rejected_count > self.recent_count / 2
+
+
+def restore_series_state(partitions: Sequence[Partition]) -> SeriesState:
+    """Return the latest state that the partitions of one series have, with the fields that its format version lacks."""
+    # A state of format version 2 has only max_time_ms.
+    states = [
+        each.series_state or SeriesState(max(0, each.max_time_ms) << MERGE_RANK_BITS, max(0, each.max_time_ms))
+        for each in partitions
+    ]
+    state = max(
+        states,
+        key=lambda each: (
+            each.activity.active_epoch if each.activity else 0,
+            each.merge_key,
+            len(each.unconfirmed_times_ms),
+        ),
+    )
+    if state.activity:
+        return state
+    latest = partitions[states.index(state)]
+    activity = SeriesActivity(lagging_since_ms=latest.lagging_since_ms, has_steady_lag=latest.has_steady_lag)
+    if 0 < state.saved_at_ms < state.merge_time_ms:
+        activity.arrival_delay_ms = state.saved_at_ms - state.merge_time_ms
+    return msgspec.structs.replace(state, activity=activity)
 
 
 def plan_ranges(partitions: Sequence[Partition], fraction: float) -> list[tuple[Partition, OffsetRange]]:

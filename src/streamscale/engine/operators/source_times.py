@@ -8,9 +8,9 @@ import numpy as np
 from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import OffsetRange, Source, SourceBatch
 from streamscale.engine.connectors.event_clock import TOLERANCE_S, EventClock
-from streamscale.engine.operators.series_times import IMPLAUSIBLE_TIME_MS, LOOKAHEAD_COUNT, SeriesState, SeriesTimes
+from streamscale.engine.operators.series_times import IMPLAUSIBLE_TIME_MS, LOOKAHEAD_COUNT, SeriesTimes
 from streamscale.engine.operators.source_cut import CombinedCut
-from streamscale.engine.operators.source_partition import Partition
+from streamscale.engine.operators.source_partition import Partition, restore_series_state
 from streamscale.engine.ordering import MERGE_RANK_BITS, OrderedBatch, order_merged_records, order_source_records
 from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 
@@ -27,11 +27,13 @@ class EventTimeTracker:
         self._source_index = source_index
         self._delay_ms = round(source.max_delay_s * 1000)
         self._clock = EventClock()
-        self._read_at_ms = self._clock.get_time_ms()  # of the last plausible record
         self._epoch = 0
         self._idle_rule = IdleRule()
         self._append_watermark_ms: int | None = None
         self._tombstone_watermark_ms: int | None = None
+        # The last tombstone of each series that is not idle. It holds the watermark until the series' next partition.
+        self._active_tombstones: list[Partition] = []
+        self._unsaved: dict[int, Partition] = {}
         self._first_unpacked_epoch = math.inf  # from which the partition indexes do not fit order_source_records
 
     @property
@@ -41,20 +43,26 @@ class EventTimeTracker:
 
     def start_epoch(self, epoch: int, idle_rule: IdleRule) -> None:
         """Call it before the epoch's first poll."""
+        if epoch != self._epoch + 1:
+            self._merged_until_ms = idle_rule.merged_until_ms
         self._epoch, self._idle_rule = epoch, idle_rule
         self._append_watermark_ms = self._source.get_append_watermark_ms()
+        self._active_tombstones = [each for each in self._active_tombstones if not self._is_idle(each)]
+
+    def record_poll(self, partition: Partition, is_blocked: bool) -> None:
+        """Start the idle timeout of a series that is new or blocked."""
+        activity = self.series_times[partition.series].activity
+        if (is_blocked or not activity.active_epoch) and partition.offset is not None and not self.has_append_times:
+            activity.active_epoch, self._unsaved[partition.index] = self._epoch, partition
 
     def acquire_partitions(self, added: list[Partition]) -> None:
-        states: dict[int, list[SeriesState]] = {}
+        members: dict[int, list[Partition]] = {}
         for each in added:
             self._raise_watermark(each, each.max_time_ms)
-            time_ms = max(0, each.max_time_ms)
-            # A state of format version 2 has only max_time_ms.
-            state = each.series_state or SeriesState(time_ms << MERGE_RANK_BITS, time_ms)
-            states.setdefault(each.series, []).append(state)
-        for series in states.keys() - self.series_times.keys():
-            latest = max(states[series], key=lambda state: (state.merge_key, len(state.unconfirmed_times_ms)))
-            self.series_times[series] = SeriesTimes(latest, self._source.max_delay_s, self._source.idle_timeout_s)
+            members.setdefault(each.series, []).append(each)
+        for series in members.keys() - self.series_times.keys():
+            state = restore_series_state(members[series])
+            self.series_times[series] = SeriesTimes(state, self._source.max_delay_s, self._source.idle_timeout_s)
 
     def save_series_states(self, partitions: list[Partition]) -> None:
         if self._source.merges_by_event_time or not self.has_append_times:
@@ -68,12 +76,13 @@ class EventTimeTracker:
 
     def set_tombstones(self, tombstones: list[Partition]) -> None:
         watermarks_ms = [
-            each.watermark_ms
-            if self.has_append_times
-            else min(each.watermark_ms, self.series_times[each.series].latest_time_ms - self._delay_ms)
+            each.watermark_ms if self.has_append_times else min(each.watermark_ms, self._get_end_watermark_ms(each))
             for each in tombstones
         ]
         self._tombstone_watermark_ms = max(watermarks_ms, default=None)
+        if not self.has_append_times:
+            last = {each.series: each for each in tombstones if each.max_time_ms != NO_WATERMARK_MS}
+            self._active_tombstones = [each for each in last.values() if not self._is_idle(each)]
 
     def allow_any_partition_count(self, first_epoch: int) -> None:
         self._first_unpacked_epoch = min(self._first_unpacked_epoch, first_epoch)
@@ -86,17 +95,18 @@ class EventTimeTracker:
             letter_count, latest_ms = result.dead_letter_counts[index], latest_times_ms[index]
             partition.count_records(count + letter_count, implausible_counts[index] + letter_count)
             series = self.series_times[partition.series]
+            previous_time_ms = series.latest_time_ms
             if count and self._source.merges_by_event_time:
                 self._measure_lag(partition, times_ms[end - count : end], now_ms)
                 series.append_times(times_ms[end - count : end])
-                partition.arrival_delay_ms = now_ms - series.latest_time_ms
             elif count and not self.has_append_times:
                 series.append_times(times_ms[end - min(count, 2 * LOOKAHEAD_COUNT) : end])
                 series.take_records(len(series.pending_keys))
             if latest_ms != NO_WATERMARK_MS:
-                partition.max_time_ms, partition.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
+                partition.max_time_ms, series.activity.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
                 self._raise_watermark(partition, latest_ms)
-                self._read_at_ms = now_ms
+                polled_at_ms = round(partition.covered_at_s * 1000)
+                series.activity.record_arrival(previous_time_ms, series.latest_time_ms, polled_at_ms, now_ms)
 
     def order_records(
         self, partitions: list[Partition], result: SourceBatch, lagging_time_ms: int | None
@@ -119,91 +129,114 @@ class EventTimeTracker:
         return records
 
     def select_lagging_partitions(self, partitions: list[Partition]) -> list[Partition]:
-        """Return those that lag, or whose series did within the idle timeout."""
+        """Return those whose series lags, or did within the idle timeout."""
         since_ms = max(0, self._clock.get_time_ms() - self._source.idle_timeout_s * 1000)
         return [
             each
             for each in partitions
-            if each.lagging_since_ms or self.series_times[each.series].lagged_at_ms > since_ms
+            if (series := self.series_times[each.series]).activity.lagging_since_ms or series.lagged_at_ms > since_ms
         ]
 
+    def select_active_partitions(self, partitions: list[Partition]) -> list[Partition]:
+        """Return the last tombstones and those of partitions, for the series that are not idle."""
+        return self._active_tombstones + [each for each in partitions if not self._is_idle(each)]
+
     def find_lowest_time_ms(self, partitions: list[Partition]) -> int | None:
-        """Return the lowest time up to which those of partitions that are not idle were read."""
-        active = [each for each in partitions if not self._is_idle(each)]
-        return min([self.series_times[each.series].latest_time_ms for each in active], default=None)
+        """Return the lowest time up to which the series of partitions were read."""
+        return min([self.series_times[each.series].latest_time_ms for each in partitions], default=None)
 
     def record_cut(self, cut: CombinedCut, partitions: list[Partition]) -> None:
         self._merged_until_ms = cut.end.merge_key >> MERGE_RANK_BITS
-        for each in partitions if cut.ends_outage else ():
-            if each.active_epoch < self._epoch:
-                each.lagging_since_ms = each.lagging_since_ms or self._clock.get_time_ms()
+        for each in self.select_active_partitions(partitions) if cut.ends_outage else ():
+            if (activity := self.series_times[each.series].activity).active_epoch < self._epoch:
+                activity.lagging_since_ms = activity.lagging_since_ms or self._clock.get_time_ms()
+                self._unsaved[each.index] = each
+
+    def take_unsaved_partitions(self) -> dict[int, Partition]:
+        """Return by index those whose SeriesActivity has changed without a record since the previous call."""
+        unsaved, self._unsaved = self._unsaved, {}
+        return unsaved
 
     def finish_epoch(self, partitions: list[Partition], unread: list[Partition]) -> None:
         """unread are those of partitions that still have a backlog."""
         heads = {partition.series: partition for partition in reversed(unread)}
         for partition in unread:
-            partition.active_epoch = self._epoch
+            self.series_times[partition.series].activity.active_epoch = self._epoch
             if partition is not heads[partition.series]:
                 self._probe_successor(partition, heads[partition.series])
         if (watermark_ms := self._append_watermark_ms) is not None:
             for partition in partitions:
                 if partition.offset == partition.end_offset:
-                    partition.watermark_ms, partition.active_epoch = watermark_ms, self._epoch
+                    partition.watermark_ms = watermark_ms
             if self._tombstone_watermark_ms is not None:
                 self._tombstone_watermark_ms = watermark_ms
 
-    def measure_watermarks_ms(self, partitions: list[Partition]) -> list[int]:
-        """A watermark does not pass the arrival time of the next unread record, less max_delay_s.
-
-        A producer whose clock is slightly ahead therefore makes no record late.
-        """
-        now_ms, watermarks_ms = self._clock.get_time_ms(), []
-        for each in partitions:
-            limit_ms = min(now_ms, math.ceil(each.covered_at_s * 1000) or now_ms)
-            if not self.has_append_times:
-                limit_ms = min(limit_ms, self.series_times[each.series].get_confirmed_time_ms())
-            watermarks_ms.append(min(each.watermark_ms, limit_ms - self._delay_ms) if limit_ms else NO_WATERMARK_MS)
-        return watermarks_ms
-
     def build_report(self, partitions: list[Partition]) -> SourceTime:
-        watermarks_ms = self.measure_watermarks_ms(partitions)
-        report = SourceTime(self._source.idle_timeout_s, max(watermarks_ms, default=NO_WATERMARK_MS))
-        if not self.has_append_times:
-            # During an outage, the watermark of a producer whose clock is ahead would leave the others behind.
-            report.latest_ms = min(report.latest_ms, self._read_at_ms - self._delay_ms)
+        now_ms, has_append_times = self._clock.get_time_ms(), self.has_append_times
+        report = SourceTime(self._source.idle_timeout_s, NO_WATERMARK_MS, max_delay_ms=self._delay_ms)
+        report.has_append_times, report.merged_until_ms = has_append_times, self._merged_until_ms
         if self._tombstone_watermark_ms is not None:
-            tombstone_ms = min(self._tombstone_watermark_ms, self._clock.get_time_ms() - self._delay_ms)
-            report.latest_ms = max(report.latest_ms, tombstone_ms)
-        for each, watermark_ms in zip(partitions, watermarks_ms, strict=True):
-            report.has_input |= each.active_epoch == self._epoch
+            report.latest_ms = min(self._tombstone_watermark_ms, now_ms - self._delay_ms)
+        # Of a series' partitions with equal watermarks, the report names the last.
+        for each in reversed(self._active_tombstones + partitions):
+            watermark_ms, activity = self._measure_watermark_ms(each, now_ms), self.series_times[each.series].activity
+            end_ms = watermark_ms if has_append_times else min(watermark_ms, self._get_end_watermark_ms(each))
+            report.latest_ms = max(report.latest_ms, end_ms)
+            report.last_active_epoch = max(report.last_active_epoch, activity.active_epoch)
             if self._is_idle(each):
                 continue
-            if watermark_ms >= self._idle_rule.trailing_ms or each.has_steady_lag:
+            if activity.active_epoch and not has_append_times:
+                report.oldest_active_epoch = min(activity.active_epoch, report.oldest_active_epoch or self._epoch)
+            if watermark_ms >= self._idle_rule.trailing_ms or activity.has_steady_lag:
                 report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
             if report.active_ms is None or watermark_ms < report.active_ms:
-                report.active_ms, report.partition, report.has_steady_lag = watermark_ms, each.name, each.has_steady_lag
+                report.active_ms, report.partition = watermark_ms, each.name
+                report.has_steady_lag = activity.has_steady_lag
+        report.has_input = report.last_active_epoch == self._epoch
         report.partition = report.partition and self._source.describe_partition(report.partition)
         return report
 
+    def _measure_watermark_ms(self, partition: Partition, now_ms: int) -> int:
+        """A partition that is read to its end has the watermark of its series.
+
+        No watermark passes the arrival time of the next unread record, less max_delay_s. A producer whose clock is
+        slightly ahead therefore makes no record late.
+        """
+        limit_ms = now_ms if partition.is_deleted else min(now_ms, math.ceil(partition.covered_at_s * 1000) or now_ms)
+        if not self.has_append_times:
+            if not (limit_ms := min(limit_ms, self.series_times[partition.series].get_confirmed_time_ms())):
+                return NO_WATERMARK_MS
+            if partition.offset is not None and not partition.get_unread_offsets():
+                return limit_ms - self._delay_ms
+        return min(partition.watermark_ms, limit_ms - self._delay_ms)
+
+    def _get_end_watermark_ms(self, partition: Partition) -> int:
+        """Return the watermark of the partition's series at the arrival of its last record.
+
+        That of a producer whose clock is ahead rises further during an outage, and would leave the others behind.
+        """
+        series = self.series_times[partition.series]
+        return series.latest_time_ms - series.activity.clock_lead_ms - self._delay_ms
+
     def _is_idle(self, partition: Partition) -> bool:
-        return 0 < partition.active_epoch < self._idle_rule.first_active_epoch
+        active_epoch = self.series_times[partition.series].activity.active_epoch
+        return 0 < active_epoch < self._idle_rule.first_active_epoch and not self.has_append_times
 
     def _measure_lag(self, partition: Partition, times_ms: Array, now_ms: int) -> None:
-        """Note whether the records with times_ms arrived later than usual, or after later ones of other partitions."""
-        series, previous_delay_ms = self.series_times[partition.series], partition.arrival_delay_ms
+        """Note whether the records with times_ms arrived later than usual, or after later ones of other series."""
+        series = self.series_times[partition.series]
+        activity, previous_delay_ms = series.activity, series.activity.arrival_delay_ms
         if self._merged_until_ms is None or not series.latest_time_ms or len(series.pending_keys):
-            return
-        if partition.max_time_ms == NO_WATERMARK_MS:  # its discovery may have been late, and not its producer
             return
         # Beyond this time, a watermark would have made one of the records late.
         deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
         if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
             self.ends_outage |= partition.covered_at_s * 1000 - previous_delay_ms > deadline_ms + _MIN_OUTAGE_MS
         if deadline_ms < self._merged_until_ms:
-            partition.lagging_since_ms, series.lagged_at_ms = partition.lagging_since_ms or now_ms, now_ms
-            partition.has_steady_lag = now_ms - partition.lagging_since_ms > self._source.idle_timeout_s * 1000
+            activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or now_ms, now_ms
+            activity.has_steady_lag = now_ms - activity.lagging_since_ms > self._source.idle_timeout_s * 1000
         else:
-            partition.lagging_since_ms, partition.has_steady_lag = 0, False
+            activity.lagging_since_ms, activity.has_steady_lag = 0, False
 
     def _probe_successor(self, partition: Partition, head: Partition) -> None:
         """Give a partition that waits for head, an earlier one of its series, the watermark of its next record."""

@@ -1,0 +1,26 @@
+"""When the records of one series arrive. Checkpoints and handovers keep it, as part of SeriesState."""
+
+import msgspec
+
+
+class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
+    active_epoch: int = 0  # the last in which a partition had input; 0 before the first epoch that polls one
+    # The age of the latest record at its arrival. It is negative if the producer's clock is ahead.
+    arrival_delay_ms: int | None = None
+    # Since which Unix time its records have arrived after later ones of other series; 0 if the last did not.
+    lagging_since_ms: int = 0
+    has_steady_lag: bool = False  # they did so for longer than the idle timeout
+
+    @property
+    def clock_lead_ms(self) -> int:
+        return max(0, -(self.arrival_delay_ms or 0))
+
+    def record_arrival(self, previous_time_ms: int, time_ms: int, polled_at_ms: int, now_ms: int) -> None:
+        """The latest event time changed from previous_time_ms to time_ms between polled_at_ms and now_ms.
+
+        A fault or a slow job widens that interval, so arrival_delay_ms changes only as far as the interval requires.
+        """
+        arrived_at_ms = now_ms
+        if (delay_ms := self.arrival_delay_ms) is not None:
+            arrived_at_ms = min(now_ms, max(polled_at_ms, max(previous_time_ms, time_ms) + delay_ms))
+        self.arrival_delay_ms = arrived_at_ms - time_ms
