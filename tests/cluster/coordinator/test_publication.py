@@ -106,3 +106,13 @@ def test_freshness_counts_lost_output_until_it_is_published_again(cluster):
     assert cluster.summary.freshness_s > 50
     cluster.data.nodes_without_sink.clear()
     cluster.run_until(lambda: cluster.summary.freshness_s < 2, timeout_s=10)
+
+
+def test_restart_rescale_publishes_no_part_again(cluster):
+    for placement in [parse_placement("a0", "b0"), PLACEMENT] * 3:
+        cluster.change_record(rescale=cluster.build_request(placement, mode="restart"))
+        while cluster.record.rescale:
+            cluster.data.end_offsets[0] += 1
+            cluster.scheduler.run_for(0.01)
+        cluster.scheduler.run_for(3)
+    assert len(cluster.data.published_parts) == len(set(cluster.data.published_parts))

@@ -188,7 +188,7 @@ def poll_state(context: JobContext, state: State, now_s: float) -> Event | None:
         case Switching(attempt=attempt):
             is_done = isinstance(attempt.phase, SwitchComplete)
         case Stopping(attempt=attempt):
-            is_done = attempt.is_stopped()
+            is_done = attempt.is_stopped() and (attempt.is_stalled() or not attempt.has_unpublished_output())
         case Restoring(attempt=attempt):
             is_done = attempt.has_checkpoint
     return PhaseDone() if is_done else None
