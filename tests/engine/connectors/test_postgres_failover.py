@@ -10,9 +10,10 @@ from streamscale.checkpoint.collector_progress import ExpiryMark, ProgressStore
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit
-from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
+from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, ObjectRange, OutputInfo, OutputRef
 from streamscale.cluster.coordinator.publication import PublicationQueue
 from streamscale.connectors import PostgresSink
+from streamscale.engine.connectors import postgres
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
@@ -52,7 +53,8 @@ class PublishingJob:
         for index, publisher in enumerate(self.publishers):
             content = encode_batch(Batch.from_records([index], 0, [{"worker": index, "epoch": self.epoch}]))
             info = OutputInfo("output", self.epoch, index, 1, xxhash.xxh3_64_intdigest(content))
-            outputs.append(OutputRef(info, content))
+            self.store.put(path := f"output/{self.epoch}-{index}", content)
+            outputs.append(OutputRef(info, ObjectRange(path, 0, len(content))))
             publisher.add_part(outputs[-1])
             publisher.committed_epoch = self.epoch
         commit_entry(
@@ -82,9 +84,9 @@ class PublishingJob:
             for publisher in self.publishers:
                 self.publish_part(publisher)
 
-    def expire_output(self):
-        progress_store, sequence = ProgressStore(self.store), self.log.state.sequence
-        progress_store.progress.marks[SHARD] = {"job": ExpiryMark(sequence, sequence, 1, self.epoch)}
+    def expire_output(self, sequence=0, epoch=0):
+        progress_store, sequence = ProgressStore(self.store), sequence or self.log.state.sequence
+        progress_store.progress.marks[SHARD] = {"job": ExpiryMark(sequence, sequence, 1, epoch or self.epoch)}
         progress_store.save_progress()
 
     def commit_dead_letters(self, letters):
@@ -117,6 +119,7 @@ class PublishingJob:
 @pytest.fixture
 def job(object_store, postgres_dsn, monkeypatch):
     monkeypatch.setattr(ShardObjects, "snapshot_interval", 4)
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 0)
     return PublishingJob(object_store, postgres_dsn)
 
 
@@ -296,3 +299,31 @@ def test_crash_after_a_dead_letter_does_not_repeat_it(job, monkeypatch):
     job.publishers[0].add_inherited_part(outputs[0])
     job.publish_part(job.publishers[0])
     assert len(job.dead_letters) == 1
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE", "TRUNCATE"])
+def test_sink_waits_for_a_restore_that_has_yet_to_load_its_cursors(job, monkeypatch, statement):
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 3600)
+    job.run_epochs(1)
+    run_sql(job.dsn, f"TRUNCATE events; {statement} streamscale_cursors")
+    job.restart_workers()
+    job.commit_epoch()
+    assert job.publish_next(job.publishers[0]) is None
+    has_cursor_table = run_sql(job.dsn, "SELECT to_regclass('streamscale_cursors')") != [(None,)]
+    assert (job.list_epochs(), has_cursor_table) == ([], statement == "TRUNCATE")
+
+
+def test_output_that_expires_during_a_repetition_is_reported(job):
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(2)
+    job.promote_replica()
+    last_sequence = job.log.state.sequence
+    job.commit_epoch()
+    wait_until(lambda: job.publish_next(job.publishers[0]) == 1, interval_s=0)
+    job.expire_output(last_sequence, 3)
+    job.store.delete([f"output/{epoch}-{index}" for epoch in (1, 2, 3) for index in range(WORKER_COUNT)])
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    assert job.list_epochs() == [[1, 4]] * WORKER_COUNT
+    assert "output retention has deleted it up to epoch 3" in job.dead_letters[0].reason

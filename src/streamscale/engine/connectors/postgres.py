@@ -1,5 +1,6 @@
 """A sink that writes to a PostgreSQL table exactly once, and in order for each key."""
 
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
@@ -9,6 +10,9 @@ from streamscale.engine.connectors.extras import require_extra
 
 if TYPE_CHECKING:
     from streamscale.engine.connectors.postgres_session import PostgresSession
+
+# A restore creates and loads the sink's table and the cursors in separate steps. Writing between them duplicates rows.
+RESTORE_DELAY_S = 15.0
 
 
 class PostgresSink(Sink):
@@ -24,10 +28,12 @@ class PostgresSink(Sink):
         self._conflict_columns = [upsert_on] if isinstance(upsert_on, str) else list(upsert_on)
         self._session: PostgresSession | None = None
         self._owner: tuple[str, ...] = ()  # the session's cluster ID, job and sink
+        self._cursors_lost_at_s: float | None = None  # monotonic
 
     def publish(self, part: OutputPart) -> None:
         with self._use_session(part) as session:
             session.publish_part(part, self._table, self._conflict_columns)
+        self._cursors_lost_at_s = None
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
         with self._use_session(part) as session:
@@ -49,7 +55,9 @@ class PostgresSink(Sink):
         if self._owner != (owner := (part.cluster_id, part.job_name, part.sink)):
             self._close_session()
             self._owner = owner
-        session = self._session = self._session or PostgresSession(self._dsn, part, self._table)
+        session = self._session = self._session or PostgresSession(
+            self._dsn, part, self._table, self._require_restore_delay
+        )
         try:
             yield session
         except SinkBehindError:
@@ -58,6 +66,13 @@ class PostgresSink(Sink):
             # After a failover the session may be on a read-only server, so the retry connects again.
             self._close_session()
             raise
+
+    def _require_restore_delay(self, part: OutputPart) -> None:
+        """Call it if the database has no cursors. It raises until a restore has had RESTORE_DELAY_S to add them."""
+        if part.previous and part.previous.is_same_destination:
+            self._cursors_lost_at_s = self._cursors_lost_at_s or time.monotonic()
+            if time.monotonic() - self._cursors_lost_at_s < RESTORE_DELAY_S:
+                raise ConnectionError(f"the database has lost the cursors; waiting {RESTORE_DELAY_S:g} s for a restore")
 
     def _close_session(self) -> None:
         session, self._session = self._session, None

@@ -2,7 +2,7 @@
 
 import secrets
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -148,11 +148,14 @@ def _convert_row_check_errors() -> Iterator[None]:
 
 
 class PostgresSession:
-    def __init__(self, dsn: str, part: OutputPart, table: str) -> None:
+    def __init__(
+        self, dsn: str, part: OutputPart, table: str, require_restore_delay: Callable[[OutputPart], None]
+    ) -> None:
         """Connect, and find the table with the cursors of the job and sink of part."""
         options: dict[str, Any] = {**_CONNECTION_DEFAULTS, **psycopg.conninfo.conninfo_to_dict(dsn)}
         options["client_encoding"] = "UTF8"
         self._table = Identifier(*table.split("."))
+        self._require_restore_delay = require_restore_delay
         self._connection = psycopg.connect(autocommit=True, prepare_threshold=None, **options)
         try:
             self._locate_cursors(part)
@@ -192,6 +195,8 @@ class PostgresSession:
 
     def _build_loss_error(self, part: OutputPart, is_idempotent: bool) -> SinkBehindError:
         cursors, incident_id = self.list_cursors(part), secrets.token_hex(8)
+        if not cursors:
+            self._require_restore_delay(part)
         # A server loses a suffix of its transactions, so it has all epochs before its latest one.
         first_epoch = max(cursors.values(), default=0) or (part.previous.first_epoch if part.previous else 0)
         if cursors or is_idempotent or not self._may_have_rows(part):
@@ -260,6 +265,7 @@ class PostgresSession:
         if not (schemas := self._connection.execute(_LIST_CURSOR_SCHEMAS).fetchall()):
             # Raise if the sink's table is absent too: a dump that is about to be restored creates both.
             self._connection.execute(SQL("SELECT {}::regclass").format(self._table.as_string()))
+            self._require_restore_delay(part)
             with suppress(errors.DuplicateTable, errors.DuplicateObject, errors.UniqueViolation):
                 self._connection.execute(_APPLY_SETTINGS + _CREATE_CURSOR_TABLE)
             if not (schemas := self._connection.execute(_LIST_CURSOR_SCHEMAS).fetchall()):

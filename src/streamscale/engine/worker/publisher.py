@@ -3,6 +3,7 @@
 import dataclasses
 import inspect
 import math
+import secrets
 import sys
 import time
 from collections.abc import Callable, Mapping
@@ -37,7 +38,7 @@ from streamscale.engine.worker.rejection_history import RejectedIndexes, find_re
 from streamscale.error_messages import get_error_message
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.redaction import mark_private, reveal_text
-from streamscale.storage.base import ObjectStore
+from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 
 _FIRST_RETRY_DELAY_S = 0.25
 _MAX_RETRY_DELAY_S = 4.0
@@ -174,7 +175,14 @@ class Publisher:
             self._queue_repeated_parts(*self._search)
         if self._dead_letters or self._dead_letter_epoch > self.committed_epoch:
             return False
-        part = self._load_part(self._parts[0])
+        try:
+            part = self._load_part(self._parts[0])
+        except ObjectNotFoundError:
+            self._restart_repetition(self._parts[0].info)
+            raise
+        sink = self._sinks[part.sink]
+        destination_id = sink.get_receipt_destination_id()
+        part.previous = self._get_previous_output(part, destination_id)
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
             self._verified_sinks.add(part.sink)
@@ -185,9 +193,6 @@ class Publisher:
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
-        sink = self._sinks[part.sink]
-        destination_id = sink.get_receipt_destination_id()
-        part.previous = self._get_previous_output(part, destination_id)
         try:
             if len(indexes) or destination_id:
                 _require_synchronous_call(sink.publish, part)
@@ -210,6 +215,16 @@ class Publisher:
             return self._publish_oldest_part()
         self._record_receipt(part, destination_id)
         return True
+
+    def _restart_repetition(self, missing: OutputInfo) -> None:
+        """Output retention can delete a repeated part after the search. The next search reports that."""
+        if missing in self._repeated_infos:
+            infos = {info for info in self._repeated_infos if info.sink == missing.sink}
+            self._parts = [part for part in self._parts if part.info not in infos]
+            self._repeated_infos -= infos
+            last_epoch, receipt = self._repetition_receipts[missing.sink]
+            error = SinkBehindError(receipt.epoch or receipt.first_epoch, secrets.token_hex(8))
+            self._repetitions[missing.sink] = Repetition(error, last_epoch)
 
     def _get_previous_output(self, part: OutputPart, destination_id: str) -> PreviousOutput | None:
         last_epoch, repeated = self._repetition_receipts.get(part.sink, (0, None))
