@@ -17,6 +17,7 @@ from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.progress import read_current_operator
 from streamscale.error_messages import get_error_message
+from streamscale.redaction import mark_private
 from streamscale.transport.connection import Connection
 from streamscale.transport.endpoints import adopt_socket
 
@@ -131,7 +132,7 @@ class WorkerProcess:
             stacks = (self._directory / TRACEBACK_FILE_NAME).read_text(errors="replace")[-_MAX_TRACEBACK_CHARACTERS:]
         is_external_kill = not self.is_killed and -exit_code in (signal.SIGKILL, signal.SIGTERM)
         return WorkerExit(
-            f"{self._kill_reason or cause}{location}\n{stacks}".strip(),
+            f"{self._kill_reason or cause}{location}\n{mark_private(stacks.strip())}".strip(),
             is_persistent=not is_external_kill,
             is_exhausted=self.is_killed,
         )

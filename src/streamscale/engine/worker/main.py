@@ -27,6 +27,7 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
+from streamscale.error_messages import get_error_message
 from streamscale.errors import InvalidInputError
 from streamscale.storage.factory import open_store
 from streamscale.transport.connection import Connection
@@ -78,10 +79,11 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         job.name = config.job_name
         graph = job.build_topology()
     except InvalidInputError as error:
+        reason = f"the worker cannot load the job: {get_error_message(error)}"
         emit(WorkerHello(peers.address))
         while True:
             if isinstance(message := inbox.get(), Deploy):
-                emit(Failed(message.attempt, f"the worker cannot load the job: {error}", is_persistent=True))
+                emit(Failed(message.attempt, reason, is_persistent=True))
     peers.on_request = SegmentServer(object_store).handle_request
     environment = WorkerEnvironment(
         job,
