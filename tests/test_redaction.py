@@ -5,6 +5,7 @@ import pytest
 
 from streamscale.engine.program import format_job_traceback, load_job
 from streamscale.engine.protocol import JobProgram
+from streamscale.engine.worker.failures import describe_failure
 from streamscale.error_messages import describe_error
 from streamscale.errors import InvalidInputError
 from streamscale.redaction import filter_json, mark_private, redact_text, reveal_text
@@ -34,3 +35,10 @@ def test_json_stays_valid_when_a_span_is_truncated(secret):
     document = msgspec.json.encode([f"error: {mark_private(secret)}."[:-2], f"{mark_private(secret)}.", "public"])
     assert json.loads(filter_json(document, False)) == ["error: [redacted]", "[redacted].", "public"]
     assert json.loads(filter_json(document, True))[1] == f"{reveal_text(mark_private(secret))}."
+
+
+def test_description_of_an_error_with_a_lone_surrogate_can_be_sent():
+    assert msgspec.msgpack.encode(describe_failure(ValueError("title \ud83d"))).count(rb"title \ud83d") == 2
+    with pytest.raises(InvalidInputError) as caught:
+        load_job(JobProgram("job-\udcff.py", ""))
+    assert rb"job-\udcff.py" in msgspec.msgpack.encode(describe_error(caught.value))

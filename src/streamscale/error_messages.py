@@ -3,7 +3,7 @@
 import dis
 import os
 
-from streamscale.redaction import mark_private
+from streamscale.redaction import escape_surrogates, mark_private
 
 
 def describe_error(error: BaseException) -> str:
@@ -13,12 +13,12 @@ def describe_error(error: BaseException) -> str:
 
 def get_error_message(error: BaseException) -> str:
     """Return the message of a caught exception. It is private, except for the part that streamscale wrote."""
-    message = str(error)
+    message = escape_surrogates(str(error))
     if _is_raised_by_streamscale(error):
         cause = error.__cause__ or error.__context__
         if cause is None or not str(cause) or get_error_message(cause) in message:
             return message
-        quoted = repr(cause) if repr(cause) in message else str(cause)
+        quoted = repr(cause) if repr(cause) in message else escape_surrogates(str(cause))
         return message.replace(quoted, describe_error(cause) if quoted == repr(cause) else get_error_message(cause))
     if isinstance(error, OSError) and isinstance(error.errno, int):
         prefix = f"[Errno {error.errno}] {os.strerror(error.errno)}"

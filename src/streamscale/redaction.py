@@ -13,8 +13,14 @@ _SPAN = re.compile(rf"{_OPENING_MARKER}([^{_CLOSING_MARKER}]*){_CLOSING_MARKER}?
 _JSON_SPAN = re.compile(rf'{_OPENING_MARKER}((?:[^"\\{_CLOSING_MARKER}]++|\\.)*+){_CLOSING_MARKER}?')
 
 
+def escape_surrogates(text: str) -> str:
+    """Return text that UTF-8, and so every protocol, can encode."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 def mark_private(text: str) -> str:
     """Return text as a private span. A message that contains one may be truncated at its end, but not at its start."""
+    text = escape_surrogates(text)
     return f"{_OPENING_MARKER}{reveal_text(text).replace(_CLOSING_MARKER, ']')}{_CLOSING_MARKER}" if text else ""
 
 

@@ -6,6 +6,8 @@ import time
 from collections import deque
 from typing import Any, TextIO
 
+from streamscale.redaction import escape_surrogates
+
 MAX_LINE_COUNT = 100  # between two calls of take_printed_lines
 MAX_LINE_LENGTH = 1000
 
@@ -44,4 +46,4 @@ def take_printed_lines() -> list[tuple[float, str]]:
     if _dropped_count and lines:
         lines.insert(0, (lines[0][0], f"[{_dropped_count:,} lines are only in the node's log]"))
         _dropped_count = 0
-    return [(time_s, text.encode(errors="backslashreplace").decode()) for time_s, text in lines]
+    return [(time_s, escape_surrogates(text)) for time_s, text in lines]
