@@ -33,3 +33,9 @@ def test_traceback_of_an_exited_worker_is_private(cluster):
     texts = [cluster.fetch_text(f"/api/v1/jobs/case{path}") for path in ("", "/history")]
     texts += [path.read_text() for path in cluster.data_directory.glob("logs/co*.log")]
     assert len(texts) > 2 and "s3cret" not in "".join(texts)
+
+
+def test_logs_has_the_lines_of_logging_and_writelines(cluster):
+    cluster.submit_job(JOB.format("logging.getLogger('orders').info('first'); sys.stdout.writelines(['second\\n'])"))
+    wait_for_text(cluster, "logs", "INFO:orders:first")
+    wait_for_text(cluster, "logs", "second")

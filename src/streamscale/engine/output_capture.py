@@ -1,9 +1,11 @@
-"""Collects what a job writes to sys.stdout and sys.stderr, for `streamscale logs`."""
+"""Collects what a job writes to sys.stdout, sys.stderr and logging, for `streamscale logs`."""
 
 import contextlib
+import logging
 import sys
 import time
 from collections import deque
+from collections.abc import Iterable
 from typing import Any, TextIO
 
 from streamscale.redaction import escape_surrogates
@@ -33,10 +35,15 @@ class _CapturingStream:
             self._stream.write(text)
         return len(text)
 
+    def writelines(self, lines: Iterable[str]) -> None:
+        self.write("".join(lines))
+
 
 def capture_output() -> None:
     """The text still reaches the original streams, and so the node's log."""
     sys.stdout, sys.stderr = _CapturingStream(sys.stdout), _CapturingStream(sys.stderr)
+    # As in a new interpreter: warnings go to the current sys.stderr, and the job's own basicConfig takes effect.
+    logging.basicConfig(level=logging.WARNING, handlers=[], force=True)
 
 
 def take_printed_lines() -> list[tuple[float, str]]:
