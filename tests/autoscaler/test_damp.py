@@ -1,5 +1,7 @@
+import pytest
+
 from streamscale.autoscaler.decision import Environment
-from tests.autoscaler.fluid_job import FluidJob
+from tests.autoscaler.fluid_job import STEADY_PARALLELISM, FluidJob
 
 
 def measure_scale_down_delays_s(low_duration_s):
@@ -22,3 +24,12 @@ def test_scale_downs_that_are_undone_delay_the_next():
 
 def test_scale_downs_that_last_delay_nothing():
     assert len(set(measure_scale_down_delays_s(6000))) == 1
+
+
+@pytest.mark.parametrize("lag_s", [15, 20])
+def test_drained_backlog_is_no_change_of_load_within_the_reversal_window(lag_s):
+    job = FluidJob(environment=Environment(node_startup_s=120), step_s=10).run_for(1000)
+    job.backlogs = {"events": 10_000 * lag_s}
+    (up_s, _), (down_s, parallelism) = job.run_for(1500).rescales
+    assert down_s - up_s >= job.environment.timing.reversal_window_s
+    assert parallelism == STEADY_PARALLELISM

@@ -35,6 +35,7 @@ class GroupChange(msgspec.Struct, frozen=True, gc=False):
     direction: int = 0
     time_s: float = 0.0
     load: float = 0.0
+    drain_load: float = 0.0  # the part of load that was for a backlog
 
 
 class Damping(msgspec.Struct, frozen=True):
@@ -86,6 +87,8 @@ def damp_sizes(
                 if is_lag_persistent
                 else "No forward group needs another size within its bounds."
             )
+        elif _is_early_release(config, estimate, size, damping, reduced, now_s):
+            reason = "A scale-down would undo the recent scale-up for a backlog."
         elif not (reason := _find_scale_down_delay(config, estimate, size, saving_fraction, saving_s)):
             target, reason = reduced, "The saving outweighs the cost of a rescale."
     proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
@@ -106,7 +109,8 @@ def _track_changes(
             # Subtasks that are added for skew while the load falls further do not show that it fell only briefly.
             has_returned = now_s - change.time_s < undo_window_s and group.known_load >= change.load
             is_undone |= direction > 0 > change.direction and has_returned
-            changes[name] = GroupChange(count, direction, now_s, group.known_load + group.drain_load * (direction > 0))
+            drain_load = group.drain_load * (direction > 0)
+            changes[name] = GroupChange(count, direction, now_s, group.known_load + drain_load, drain_load)
     if not changes:
         return damping
     # Capacity for a window, a backlog or a spike is returned on purpose.
@@ -137,8 +141,30 @@ def _get_blocked_direction(
     # Subtasks that a scale-up has left over, as after a backlog, are held only until they have cost budget_s.
     age_s, surplus = now_s - change.time_s, change.parallelism / group.parallelism - 1
     is_recent = age_s < config.timing.reversal_window_s and age_s * surplus < budget_s
-    is_similar = change.load / REVERSAL_LOAD_RATIO <= group.known_load <= change.load * REVERSAL_LOAD_RATIO
+    is_similar = _is_similar(change.load, group.known_load)
     return -change.direction if is_recent and is_similar and not _is_urgent(group, change.parallelism) else 0
+
+
+def _is_similar(first: float, second: float) -> bool:
+    return first / REVERSAL_LOAD_RATIO <= second <= first * REVERSAL_LOAD_RATIO
+
+
+def _is_early_release(
+    config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, reduced: Parallelism, now_s: float
+) -> bool:
+    """Return whether reduced only removes subtasks that a backlog has left over, before they have spent their budget.
+
+    The end of a backlog is no change of the load. Its subtasks can join a scale-down that has another cause.
+    """
+    surplus_slot_s = 0.0
+    for name, count in reduced.items():
+        change = damping.changes[name]
+        if count < change.parallelism:
+            is_similar = _is_similar(change.load - change.drain_load, size.groups[name].known_load)
+            if not (change.drain_load and is_similar and now_s - change.time_s < config.timing.reversal_window_s):
+                return False
+            surplus_slot_s += (change.parallelism - count) * (now_s - change.time_s)
+    return 0 < surplus_slot_s < compute_budget_s(estimate.get_lead_s(config) - config.slack_s) * sum(reduced.values())
 
 
 def _plan_scale_up(
