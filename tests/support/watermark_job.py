@@ -59,6 +59,7 @@ class WatermarkJob:
             for name, names in (inputs or {"count": sources}).items()
         ]
         self.due_times_s = {operator.name: [] for operator in operators}
+        self.fired_until_s = {}  # by operator: the watermark of the last epoch
         self.handle_firing = lambda operator, due_time_s: None
         self._graph = JobGraph((*(OperatorSpec(name, "source") for name in sources), *operators), len(KEY_GROUPS))
         for name, connector in sources.items():
@@ -163,6 +164,7 @@ class WatermarkJob:
         while times_s and (time_s := min(times_s)) * 1000 <= watermark.current.time_ms:
             times_s.remove(time_s)
             self.handle_firing(operator, time_s)
+        self.fired_until_s[operator] = watermark.current.time_ms / 1000
         limit_ms = watermark.input_ms + TIMER_LOOKAHEAD_MS if "timers" in operator else np.inf
         times_ms = sorted(round(time_s * 1000) for time_s in times_s)
         return [DueRange(time_ms, time_ms, 1) for time_ms in times_ms if time_ms <= limit_ms]

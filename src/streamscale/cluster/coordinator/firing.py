@@ -23,7 +23,7 @@ class FiringSchedule:
     def __init__(self, watermark: Watermark, has_timers: bool) -> None:
         self.watermark = watermark
         self.input_ms = watermark.time_ms
-        self._has_timers = has_timers
+        self.has_timers = has_timers
         # The latest report: the watermark of its epoch, and what that left unfired.
         self._reported: EpochWatermark | None = None
         self._ranges: list[DueRange] = []
@@ -46,7 +46,7 @@ class FiringSchedule:
             self._input_history.append((self.input_ms, input_time_s))
         if self._reported is not None:
             target_ms = self.input_ms
-            if self._has_timers:
+            if self.has_timers:
                 target_ms = min(target_ms, self._reported.input_ms + TIMER_LOOKAHEAD_MS)
                 if self._ranges:
                     target_ms = min(target_ms, self._get_step_start_ms(previous.time_ms) + self._max_step_ms)
@@ -54,8 +54,24 @@ class FiringSchedule:
                 self.watermark = _limit_advance(self._ranges, self._reported.current, previous, target, limit)
         return EpochWatermark(previous.time_ms, self.watermark, self.input_ms)
 
+    def get_next_due_ms(self) -> float:
+        """Return a time before which nothing that the latest report left unfired is due."""
+        if self._reported is None:
+            return -math.inf
+        unreported_ms = self._reported.input_ms + TIMER_LOOKAHEAD_MS + 1 if self.has_timers else math.inf
+        return min([unreported_ms, *(each.first_ms for each in self._ranges)])
+
+    def get_flush_input_ms(self, input_ms: int, until_ms: int) -> int:
+        """Return the input_ms for plan_epoch that also fires what is due up to until_ms, and goes no further."""
+        due_times_ms = [each.last_ms for each in self._ranges if each.first_ms <= until_ms]
+        if not (due_times_ms and self._reported):
+            return input_ms
+        # A repeated timer announces only its next time, so the distance from input_ms doubles with each report.
+        extra_ms = max(0, self._reported.current.time_ms - input_ms) if self.has_timers else 0
+        return max(input_ms, min(until_ms, max(due_times_ms) + extra_ms))
+
     def add_report(self, watermark: EpochWatermark, ranges: list[DueRange], fired_count: int, due_count: int) -> None:
-        if self._has_timers and self._ranges and fired_count:
+        if self.has_timers and self._ranges and fired_count:
             step_ms = watermark.current.time_ms - self._get_step_start_ms(watermark.previous_ms)
             fitting_step_ms = math.ceil(step_ms * min(_MAX_TIMER_STEP_GROWTH, self._limit / fired_count))
             if fitting_step_ms > self._max_step_ms or (step_ms > 1 and fired_count > 2 * self._limit):

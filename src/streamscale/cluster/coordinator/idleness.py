@@ -39,6 +39,7 @@ class _StoredActivity(msgspec.Struct, array_like=True):
     inputs: list[_Input] = []
     outages_s: dict[str, float] = {}
     merged_until_ms: int | None = None
+    max_delay_ms: int = 0
 
 
 class SourceActivity:
@@ -46,7 +47,8 @@ class SourceActivity:
 
     def __init__(self, state: bytes | None) -> None:
         stored = msgspec.msgpack.decode(state, type=_StoredActivity) if state else _StoredActivity()
-        self.report = SourceTime(0.0, NO_WATERMARK_MS)  # the latest; during an outage its active_ms is its outage_ms
+        # The latest. During an outage its active_ms is its outage_ms.
+        self.report = SourceTime(0.0, NO_WATERMARK_MS, max_delay_ms=stored.max_delay_ms)
         first_epoch = stored.inputs[0].first_epoch if stored.inputs else 0
         self.rule = IdleRule(first_epoch, merged_until_ms=stored.merged_until_ms)  # for its series
         self._epoch, self._start_s = stored.epoch, stored.start_s  # of the latest report
@@ -100,7 +102,9 @@ class SourceActivity:
             epochs, times_s, silences_s = zip(*group, strict=True)
             inputs.append(_Input(min(epochs[0], epoch + 1), max(times_s), max(silences_s)))
         arrived_after_s = min(self._arrived_after_s, start_s)
-        stored = _StoredActivity(epoch, start_s, arrived_after_s, inputs, self._outages_s, report.merged_until_ms)
+        stored = _StoredActivity(
+            epoch, start_s, arrived_after_s, inputs, self._outages_s, report.merged_until_ms, report.max_delay_ms
+        )
         return msgspec.msgpack.encode(stored)
 
     @staticmethod

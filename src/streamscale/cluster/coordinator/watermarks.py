@@ -1,6 +1,12 @@
-"""The watermarks of one attempt. An operator's follows only its own inputs, and never decreases. No I/O."""
+"""The watermarks of one attempt. An operator's follows its own inputs, and never decreases. No I/O.
+
+Before an operator passes an idle input, that input's windows and timers up to there are flushed: they fire although
+their sources have not reached them. Otherwise their results would be late.
+"""
 
 from collections.abc import Callable, Iterable
+
+import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.firing import FiringSchedule
@@ -59,12 +65,24 @@ class WatermarkTracker:
         """Return StartEpoch.watermarks for the next epoch."""
         # What the restored watermarks make due has been due since their commit.
         input_time_s, self._committed_at_s = self._committed_at_s or now_s, None
-        planned = {}
+        planned, flush_times_ms = {}, self._find_flush_times_ms()
+        # By operator, without further records from its sources: the next due time in it or above it, and the time
+        # up to which it has no more results.
+        next_due_times_ms: dict[str, float] = {}
+        complete_times_ms: dict[str, float] = {}
         for name, schedule in self._schedules.items():
-            times_ms = {origin: self._get_output_ms(origin) for origin in self._origins[name]}
-            active_times_ms = [time_ms for origin, time_ms in times_ms.items() if not self._is_idle(origin, name)]
-            input_ms = min(active_times_ms, default=max(times_ms.values()))
+            origins = self._origins[name] & self._schedules.keys()
+            input_ms = self._get_active_time_ms(name, self._get_max_delay_ms(name) if schedule.has_timers else 0)
+            input_ms = int(min([input_ms, *(complete_times_ms[each] for each in origins if self._is_idle(each, name))]))
+            if (flush_ms := flush_times_ms.get(name, NO_WATERMARK_MS)) > input_ms:
+                until_ms = int(min([flush_ms, *(complete_times_ms[each] for each in origins)]))
+                input_ms = schedule.get_flush_input_ms(input_ms, until_ms)
             planned[name] = schedule.plan_epoch(input_ms, get_firing_limit(name), input_time_s)
+            if schedule.has_timers and flush_ms > schedule.input_ms:  # Workers report only the timers near input_ms.
+                planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
+            next_due_times_ms[name] = min([schedule.get_next_due_ms(), *(next_due_times_ms[each] for each in origins)])
+            # A window's result precedes its due time by 1 ms.
+            complete_times_ms[name] = max(self._get_output_ms(name), next_due_times_ms[name] - 2)
         return planned
 
     def get_suspended_sources(self) -> set[str]:
@@ -154,11 +172,32 @@ class WatermarkTracker:
                 origins[operator.name] |= {name} if name in self._schedules else origins[name] or {name}
         return origins
 
+    def _find_flush_times_ms(self) -> dict[str, int]:
+        """Return, for each operator that is idle for one below it, the watermark of the latter's other inputs."""
+        times_ms: dict[str, int] = {}
+        for name in reversed(self._schedules):
+            for origin in self._origins[name] & self._schedules.keys():
+                time_ms = times_ms.get(name, NO_WATERMARK_MS)
+                if self._is_idle(origin, name):
+                    time_ms = max(time_ms, self._get_active_time_ms(name, self._get_max_delay_ms(origin)))
+                times_ms[origin] = max(time_ms, times_ms.get(origin, NO_WATERMARK_MS))
+        return times_ms
+
+    def _get_active_time_ms(self, operator: str, min_delay_ms: int) -> int:
+        """Return the watermark of the operator's inputs that are not idle, with a max_delay of min_delay_ms or more."""
+        times_ms = {
+            origin: self._get_output_ms(origin) - max(0, min_delay_ms - self._get_max_delay_ms(origin))
+            for origin in self._origins[operator]
+        }
+        active_times_ms = [time_ms for origin, time_ms in times_ms.items() if not self._is_idle(origin, operator)]
+        return min(active_times_ms, default=max(times_ms.values()))
+
+    def _get_max_delay_ms(self, operator: str) -> int:
+        return max(self._activities[source].report.max_delay_ms for source in self._upstream_sources[operator])
+
     def _get_output_ms(self, origin: str) -> int:
         schedule = self._schedules.get(origin)
         return schedule.watermark.complete_time_ms if schedule else self._latest[origin].time_ms
 
     def _is_idle(self, origin: str, operator: str) -> bool:
-        if (schedule := self._schedules.get(origin)) and schedule.watermark.complete_time_ms != schedule.input_ms:
-            return False
         return self._upstream_sources[origin].issubset(self._idle_sources.get(operator, ()))
