@@ -109,10 +109,10 @@ def test_freshness_counts_lost_output_until_it_is_published_again(cluster):
 
 
 def test_restart_rescale_publishes_no_part_again(cluster):
-    for placement in [parse_placement("a0", "b0"), PLACEMENT] * 3:
+    for placement in [parse_placement("a0", "b0"), PLACEMENT] * 15:
         cluster.change_record(rescale=cluster.build_request(placement, mode="restart"))
         while cluster.record.rescale:
             cluster.data.end_offsets[0] += 1
             cluster.scheduler.run_for(0.01)
-        cluster.scheduler.run_for(3)
+        cluster.scheduler.run_for(cluster.scheduler.random.uniform(1, 2))
     assert len(cluster.data.published_parts) == len(set(cluster.data.published_parts))

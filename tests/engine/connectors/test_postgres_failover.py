@@ -1,5 +1,6 @@
 """A PostgreSQL sink whose database loses its latest transactions, as in a failover to an asynchronous replica."""
 
+import math
 from unittest import mock
 
 import pytest
@@ -17,6 +18,7 @@ from streamscale.engine.connectors import postgres
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.worker import destination_monitor
 from streamscale.engine.worker.publisher import Publisher
 from tests.checkpoint.logs import SHARD, commit_entry
 from tests.support.manifest_log import take_over_log
@@ -327,3 +329,24 @@ def test_output_that_expires_during_a_repetition_is_reported(job):
         job.publish_part(publisher)
     assert job.list_epochs() == [[1, 4]] * WORKER_COUNT
     assert "output retention has deleted it up to epoch 3" in job.dead_letters[0].reason
+
+
+def test_sink_without_new_output_publishes_lost_rows_again(job, monkeypatch):
+    def run_step():
+        publisher.verify_idle_sinks()
+        if publisher.get_due_time_s() < math.inf:
+            publisher.publish_next()
+            assert publisher.new_receipt is None
+        return publisher.get_due_time_s() == math.inf and job.list_epochs() == [[1, 2, 3]] * WORKER_COUNT
+
+    monkeypatch.setattr(destination_monitor, "VERIFICATION_INTERVAL_S", 0)
+    monkeypatch.setattr(get_context(), "subtask_indexes", {"output": [0]})
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(2)
+    job.promote_replica()
+    publisher = job.publishers[0]
+    publisher.receipts, publisher.publish_epoch = job.queue.receipts, job.epoch
+    wait_until(run_step)
+    job.run_epochs(1)
+    assert (job.list_epochs(), job.dead_letters) == ([[1, 2, 3, 4]] * WORKER_COUNT, [])

@@ -57,8 +57,8 @@ class Attempt:
         deploy.lazy_restore = lazy_restore
         self._deployer: Deployer | None = Deployer(context, deploy, parts)  # until the first checkpoint
         self._deployer.deploy_workers(previous)
-        if parts:
-            self._publications.add_parts(parts)
+        self._publications.add_parts(parts)
+        if parts or any(receipt.destination_id for receipt in committed.receipts.values()):
             self._announce_commit()
 
     @property

@@ -234,3 +234,7 @@ class Sink(ABC):
         Such a sink also gets a part whose records are all rejected, with an empty batch.
         """
         return ""
+
+    def verify_previous_output(self, part: OutputPart) -> None:
+        """Raise SinkBehindError if the destination lacks part.previous. Another thread calls it; part is empty."""
+        return None

@@ -1,5 +1,6 @@
 """A sink that writes to a PostgreSQL table exactly once, and in order for each key."""
 
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -29,6 +30,8 @@ class PostgresSink(Sink):
         self._session: PostgresSession | None = None
         self._owner: tuple[str, ...] = ()  # the session's cluster ID, job and sink
         self._cursors_lost_at_s: float | None = None  # monotonic
+        self._lock = threading.Lock()
+        self._is_read_only = False
 
     def publish(self, part: OutputPart) -> None:
         with self._use_session(part) as session:
@@ -48,8 +51,18 @@ class PostgresSink(Sink):
 
         return compute_destination_id(self._dsn, self._table)
 
+    def verify_previous_output(self, part: OutputPart) -> None:
+        with self._use_session(part, is_read_only=True) as session:
+            session.verify_previous_output(part)
+        self._cursors_lost_at_s = None
+
     @contextmanager
-    def _use_session(self, part: OutputPart) -> Iterator["PostgresSession"]:
+    def _use_session(self, part: OutputPart, is_read_only: bool = False) -> Iterator["PostgresSession"]:
+        with self._lock:
+            self._is_read_only = is_read_only
+            yield from self._open_session(part)
+
+    def _open_session(self, part: OutputPart) -> Iterator["PostgresSession"]:
         from streamscale.engine.connectors.postgres_session import PostgresSession
 
         if self._owner != (owner := (part.cluster_id, part.job_name, part.sink)):
@@ -69,6 +82,8 @@ class PostgresSink(Sink):
 
     def _require_restore_delay(self, part: OutputPart) -> None:
         """Call it if the database has no cursors. It raises until a restore has had RESTORE_DELAY_S to add them."""
+        if self._is_read_only:
+            raise ConnectionError("the database has no cursors; a restore may add them before the sink's next output")
         if part.previous and part.previous.is_same_destination:
             self._cursors_lost_at_s = self._cursors_lost_at_s or time.monotonic()
             if time.monotonic() - self._cursors_lost_at_s < RESTORE_DELAY_S:

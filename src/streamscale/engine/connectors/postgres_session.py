@@ -193,6 +193,10 @@ class PostgresSession:
         else:
             raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
+    def verify_previous_output(self, part: OutputPart) -> None:
+        if not self._select_row("SELECT {}", part, self._build_intact_check(part))[0]:
+            raise self._build_loss_error(part, is_idempotent=False)
+
     def _build_loss_error(self, part: OutputPart, is_idempotent: bool) -> SinkBehindError:
         cursors, incident_id = self.list_cursors(part), secrets.token_hex(8)
         if not cursors:

@@ -145,6 +145,7 @@ class Attempt:
             if not command.is_leaving:
                 self._dead_letters += self._publisher.take_dead_letters(command.epoch)
             self._dead_letters = []
+        self._publisher.verify_idle_sinks()
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
         self._epoch_started_at_s = now_s

@@ -7,9 +7,9 @@ import secrets
 import sys
 import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from functools import cached_property
-from typing import NamedTuple, TypeVar
+from concurrent.futures import Future, wait
+from functools import cached_property, partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,7 +20,7 @@ from streamscale.checkpoint.reader import read_output
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.engine.batch import Array
+from streamscale.engine.batch import Array, Batch
 from streamscale.engine.connectors.base import (
     CursorsLostError,
     DeadLetter,
@@ -34,6 +34,7 @@ from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
 from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.worker.destination_monitor import DestinationMonitor, start_thread
 from streamscale.engine.worker.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
 from streamscale.error_messages import get_error_message
 from streamscale.graph.key_groups import get_key_groups, hash_keys
@@ -45,9 +46,9 @@ _MAX_RETRY_DELAY_S = 4.0
 # Bounds the time of one search for rejected records. A part with more takes several checkpoints.
 _MAX_REJECTION_COUNT = 2000
 _SEARCH_WAIT_S = 2.0
+# Of a queued part without content, at which the repetition for a sink without new output starts and ends.
+_PLACEHOLDER_INDEX = -1
 _LEGACY_TERM_NAME = "initial"
-
-Result = TypeVar("Result")
 
 
 class _RepairRequiredError(Exception):
@@ -102,6 +103,8 @@ class Publisher:
         self._repetition_receipts: dict[str, tuple[int, SinkReceipt]] = {}
         self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
         self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
+        self._monitors: dict[str, DestinationMonitor] = {}  # by sink, since its latest part
+        self._expired_epoch = 0  # as of the latest search
         # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
         self._rejected_indexes: list[int] = []
         self._dead_letters: list[DeadLetter] = []
@@ -115,12 +118,27 @@ class Publisher:
 
     def add_part(self, part: OutputRef) -> None:
         if part.info.sink in self._sinks:
+            self._monitors.pop(part.info.sink, None)
             self._parts.append(part)
             self._parts.sort(key=lambda queued: queued.info.epoch)
 
     def add_inherited_part(self, part: OutputRef) -> None:
         self._inherited_infos.add(part.info)
         self.add_part(part)
+
+    def verify_idle_sinks(self) -> None:
+        """Start a repetition for each sink that has lost output but has none to publish. One worker does it."""
+        for name, receipt in self.receipts.items():
+            is_responsible = 0 in get_context().subtask_indexes.get(name, ())
+            is_idle = self.get_due_time_s() == math.inf and all(part.info.sink != name for part in self._parts)
+            if not (is_responsible and is_idle and name in self._sinks):
+                continue
+            placeholder = OutputRef(OutputInfo(name, receipt.epoch, _PLACEHOLDER_INDEX, 0, 0), b"")
+            verify = partial(self._verify_destination, placeholder, receipt)
+            error = self._monitors.setdefault(name, DestinationMonitor()).poll_loss(verify)
+            if error and self._expired_epoch < receipt.epoch <= self.publish_epoch:
+                self._add_repetition(name, error, receipt.epoch)
+                self.add_part(placeholder)
 
     def take_dead_letters(self, checkpoint_epoch: int) -> list[DeadLetter]:
         """Return the dead letters that the caller must add to the checkpoint."""
@@ -138,7 +156,9 @@ class Publisher:
 
     def publish_next(self) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
-        info, self.new_receipt, self.lost_since_s = self._parts[0].info, None, math.inf
+        info, self.new_receipt = self._parts[0].info, None
+        if not self._repeated_infos:
+            self.lost_since_s = math.inf
         try:
             is_published = self._publish_oldest_part()
         except _SearchFailedError:
@@ -190,6 +210,8 @@ class Publisher:
         if repetition and (part.sink, repetition.error.incident_id) not in self._incidents:
             self._start_search(part, repetition.error)
             return self._publish_oldest_part()
+        if part.part_index == _PLACEHOLDER_INDEX:
+            return True
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
@@ -208,13 +230,21 @@ class Publisher:
                 _require_repetition_consent(part)
             if (part.sink, error.incident_id) in self._incidents:
                 raise
-            previous = self._repetitions.get(part.sink, Repetition(error, 0))
-            merged = SinkBehindError(min(error.first_epoch, previous.error.first_epoch), error.incident_id)
-            self._repetitions[part.sink] = Repetition(merged, max(part.epoch, previous.last_epoch))
-            self._verified_sinks.remove(part.sink)  # It may also have lost a rewind.
+            self._add_repetition(part.sink, error, part.epoch)
             return self._publish_oldest_part()
         self._record_receipt(part, destination_id)
         return True
+
+    def _add_repetition(self, sink: str, error: SinkBehindError, last_epoch: int) -> None:
+        previous = self._repetitions.get(sink, Repetition(error, 0))
+        merged = SinkBehindError(min(error.first_epoch, previous.error.first_epoch), error.incident_id)
+        self._repetitions[sink] = Repetition(merged, max(last_epoch, previous.last_epoch))
+        self._verified_sinks.discard(sink)  # It may also have lost a rewind.
+
+    def _verify_destination(self, placeholder: OutputRef, receipt: SinkReceipt) -> None:
+        part, sink = self._load_part(placeholder), self._sinks[placeholder.info.sink]
+        part.previous = self._describe_receipt(receipt, sink.get_receipt_destination_id())
+        sink.verify_previous_output(part)
 
     def _restart_repetition(self, missing: OutputInfo) -> None:
         """Output retention can delete a repeated part after the search. The next search reports that."""
@@ -229,6 +259,9 @@ class Publisher:
     def _get_previous_output(self, part: OutputPart, destination_id: str) -> PreviousOutput | None:
         last_epoch, repeated = self._repetition_receipts.get(part.sink, (0, None))
         receipt = repeated if part.epoch <= last_epoch else self.receipts.get(part.sink)
+        return self._describe_receipt(receipt, destination_id)
+
+    def _describe_receipt(self, receipt: SinkReceipt | None, destination_id: str) -> PreviousOutput | None:
         if not (receipt and destination_id):
             return None
         term_id, is_same = self._lineage.get_term_id(receipt.epoch), receipt.destination_id == destination_id
@@ -249,6 +282,8 @@ class Publisher:
     def _is_part_of_other_worker(self) -> bool:
         """Return whether the oldest part is a repeated one of the epoch that workers are publishing."""
         info = self._parts[0].info
+        if any(part.info.part_index == _PLACEHOLDER_INDEX for part in self._parts):
+            return False
         return info in self._repeated_infos and info.epoch == self._repetition_receipts[info.sink][0]
 
     def _omit_earlier_rejections(self, part: OutputPart) -> bool:
@@ -257,7 +292,7 @@ class Publisher:
         if info not in self._inherited_infos and info not in self._repeated_infos:
             return False
         if part.sink not in self._rejection_searches:
-            self._rejection_searches[part.sink] = _start_thread(
+            self._rejection_searches[part.sink] = start_thread(
                 lambda: find_rejected_indexes(self._store, part.job_name, part.sink, part.epoch)
             )
         if not wait([search := self._rejection_searches[part.sink]], _SEARCH_WAIT_S).done:
@@ -281,7 +316,7 @@ class Publisher:
         self._repetition_receipts[part.sink] = last_epoch, start
         self._rejection_searches.pop(part.sink, None)
         epochs = range(error.first_epoch, part.epoch + 1)
-        self._search = error, _start_thread(lambda: find_output(self._store, part.job_name, part.sink, epochs))
+        self._search = error, start_thread(lambda: find_output(self._store, part.job_name, part.sink, epochs))
 
     def _queue_repeated_parts(self, error: SinkBehindError, search: Future[RecentOutput]) -> None:
         if not wait([search], _SEARCH_WAIT_S).done:
@@ -299,7 +334,9 @@ class Publisher:
             self._dead_letters.append(DeadLetter(reason, None, operator=sink))
 
     def _load_part(self, reference: OutputRef) -> OutputPart:
-        info, batch = reference.info, decode_batch(read_output(self._store, reference))
+        info = reference.info
+        is_placeholder = info.part_index == _PLACEHOLDER_INDEX
+        batch = Batch.from_records([], 0, []) if is_placeholder else decode_batch(read_output(self._store, reference))
         return OutputPart(
             self._job_name,
             info.sink,
@@ -350,14 +387,6 @@ class Publisher:
         for index, reason in sorted(reasons.items()):
             self._rejected_indexes.append(offset := int(indexes[index]))
             self._dead_letters.append(DeadLetter(reveal_text(reason), records[index], part_name, offset, part.sink))
-
-
-def _start_thread(search: Callable[[], Result]) -> Future[Result]:
-    """A sink that rarely has output needs a long search, which must not look like a hung worker."""
-    executor = ThreadPoolExecutor(1, "output-search")
-    future = executor.submit(search)
-    executor.shutdown(wait=False)
-    return future
 
 
 def _require_synchronous_call(method: Callable[..., object], *arguments: object) -> None:

@@ -1,0 +1,39 @@
+"""Detects that the destination of a sink without new output has lost published output."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+from streamscale.engine.connectors.base import SinkBehindError
+
+VERIFICATION_INTERVAL_S = 3.0
+
+Result = TypeVar("Result")
+
+
+def start_thread(function: Callable[[], Result]) -> Future[Result]:
+    """Run a long request, which must neither delay records nor look like a hung worker."""
+    executor = ThreadPoolExecutor(1, "publisher")
+    future = executor.submit(function)
+    executor.shutdown(wait=False)
+    return future
+
+
+class DestinationMonitor:
+    """One sink's periodic verification. An unreachable destination is no error while there is nothing to publish."""
+
+    def __init__(self) -> None:
+        self._due_at_s = time.monotonic() + VERIFICATION_INTERVAL_S
+        self._verification: Future[None] | None = None
+
+    def poll_loss(self, verify: Callable[[], None]) -> SinkBehindError | None:
+        """Call verify in a thread if that is due. Return the loss that an earlier call has found."""
+        if self._verification is None:
+            if time.monotonic() >= self._due_at_s:
+                self._verification = start_thread(verify)
+        elif self._verification.done():
+            error, self._verification = self._verification.exception(), None
+            self._due_at_s = time.monotonic() + VERIFICATION_INTERVAL_S
+            return error if isinstance(error, SinkBehindError) else None
+        return None
