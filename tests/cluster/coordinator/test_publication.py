@@ -4,12 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import OutputLost
+from streamscale.engine.protocol import CheckpointRequest, OutputLost, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import JOB
-from tests.cluster.coordinator.simulation.worker import GRAPH
+from tests.cluster.coordinator.simulation.worker import GRAPH, ModelWorker
 
 PLACEMENT = parse_placement("a0", "a1 b0")
 GRAPH_WITHOUT_CONNECTOR = JobGraph(
@@ -116,3 +116,20 @@ def test_restart_rescale_publishes_no_part_again(cluster):
             cluster.scheduler.run_for(0.01)
         cluster.scheduler.run_for(cluster.scheduler.random.uniform(1, 2))
     assert len(cluster.data.published_parts) == len(set(cluster.data.published_parts))
+
+
+def test_checkpoint_for_dead_letters_reads_no_input_while_sinks_are_behind(cluster, monkeypatch):
+    def record_command(worker, command):
+        if isinstance(command, StartEpoch):
+            starts[command.epoch] = command.is_checkpoint, command.record_limits
+        handle_command(worker, command)
+
+    starts, handle_command = {}, ModelWorker.handle_command
+    cluster.data.nodes_without_sink.update(cluster.agents)
+    cluster.run_until(lambda: cluster.summary.state == "stalled")
+    monkeypatch.setattr(ModelWorker, "handle_command", record_command)
+    for _ in range(3):
+        cluster.get_workers()[Slot("b", 0)]._emit(CheckpointRequest(cluster.summary.attempt))
+        cluster.scheduler.run_for(3)
+    assert list(starts.values()) == [(True, {"events": 0})] * 3
+    cluster.data.nodes_without_sink.clear()

@@ -144,7 +144,7 @@ class Attempt:
         # After a switch has started, old owners may already report the key groups that they gave up as empty.
         if epoch.start.generation == self.assignment.generation:
             # The first epoch's work includes loading state, so it says nothing about the cost of records.
-            if total.epoch > self.restored_epoch + 1:
+            if total.epoch > self.restored_epoch + 1 and any(epoch.start.record_limits.values()):
                 context.pacer.record_epoch(total, epoch.span_s)
             context.measurements.add_loads(total.loads, context.record.graph.key_group_count)
         self._submit_checkpoints(now_s)
@@ -241,7 +241,8 @@ class Attempt:
 
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch
-        return is_first_epoch or isinstance(self.phase, phases.Draining | phases.SwitchScheduled)
+        is_ending = isinstance(self.phase, phases.Draining | phases.SwitchScheduled)
+        return is_first_epoch or is_ending or self._publications.needs_empty_checkpoint
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
@@ -250,6 +251,8 @@ class Attempt:
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
         undurable_count = self.epochs.processed_epoch - self.durable_epoch
         is_checkpoint = context.pacer.start_epoch(now_s, undurable_count) or self._needs_checkpoint()
+        if self._publications.needs_empty_checkpoint:
+            record_limits, self._publications.needs_empty_checkpoint = dict.fromkeys(record_limits, 0), False
         previous_slots, handover_since_epoch = self.slots, 0
         if isinstance(switch := self.phase, phases.SwitchScheduled) and self.last_checkpoint_epoch == epoch - 1:
             handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()

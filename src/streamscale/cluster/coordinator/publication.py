@@ -17,18 +17,19 @@ class PublicationQueue:
         self.receipts = dict(receipts)  # by sink
         self.published_epoch = 0
         self._holders: dict[int, set[Slot]] = {}  # by epoch, oldest first
-        self._max_checkpoint_count = MAX_UNPUBLISHED_CHECKPOINT_COUNT
+        # The next epoch is a checkpoint without input, because more output would lengthen the full queue.
+        self.needs_empty_checkpoint = False
 
     def __len__(self) -> int:
         return len(self._holders)
 
     def is_full(self) -> bool:
         """Return whether the next epoch must wait for a sink."""
-        return len(self._holders) > self._max_checkpoint_count
+        return len(self._holders) > MAX_UNPUBLISHED_CHECKPOINT_COUNT and not self.needs_empty_checkpoint
 
     def allow_checkpoint(self) -> None:
         """Admit one more checkpoint, for the dead letters that a sink must commit before it publishes."""
-        self._max_checkpoint_count = max(self._max_checkpoint_count, len(self._holders))
+        self.needs_empty_checkpoint = len(self._holders) > MAX_UNPUBLISHED_CHECKPOINT_COUNT
 
     def add_parts(self, parts: Iterable[tuple[Slot, OutputRef]]) -> None:
         for slot, output in parts:
@@ -56,7 +57,7 @@ class PublicationQueue:
         if self._holders[epoch]:
             return False
         del self._holders[epoch]
-        self.published_epoch, self._max_checkpoint_count = epoch, MAX_UNPUBLISHED_CHECKPOINT_COUNT
+        self.published_epoch = epoch
         return True
 
 
