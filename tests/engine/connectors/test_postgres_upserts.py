@@ -97,3 +97,11 @@ def test_record_that_a_trigger_refuses_is_rejected(postgres_dsn, body):
     with pytest.raises(RejectedRecordsError) as caught:
         PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1}, {"id": 2}]))
     assert list(caught.value.reasons) == [1]
+
+
+def test_partial_record_updates_the_row_with_an_equal_null_key(postgres_dsn):
+    columns = "id int, region text, plan text NOT NULL, total int"
+    run_sql(postgres_dsn, f"CREATE TABLE events ({columns}, UNIQUE NULLS NOT DISTINCT (id, region))")
+    part = build_part(1, [{"id": 1, "region": None, "plan": "free", "total": 1}, {"id": 1, "region": None, "total": 2}])
+    PostgresSink(postgres_dsn, "events", upsert_on=["id", "region"]).publish(part)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1, None, "free", 2)]

@@ -4,7 +4,7 @@ A job file is loaded by `submit` and by every worker, so constructors must not c
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -182,6 +182,7 @@ class OutputPart:
     term_id: str = ""  # of the commit; a store that was restored from a backup repeats epochs, but in a new term
     max_rejection_count: int = 1  # a sink need not search for more rejected records than this
     previous: PreviousOutput | None = None  # see Sink.get_receipt_destination_id
+    report_progress: Callable[[], None] = lambda: None  # a long publish calls it, so that it is not taken for a hang
 
 
 class RejectedRecordsError(ValueError):

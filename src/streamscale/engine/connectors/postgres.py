@@ -14,6 +14,9 @@ if TYPE_CHECKING:
 
 # A restore creates and loads the sink's table and the cursors in separate steps. Writing between them duplicates rows.
 RESTORE_DELAY_S = 15.0
+# Of one statement. A statement timeout divides the limit by 10, and each published part doubles it.
+_MAX_ROW_COUNT = 1000
+_QUERY_CANCELED = "57014"
 
 
 class PostgresSink(Sink):
@@ -32,10 +35,12 @@ class PostgresSink(Sink):
         self._cursors_lost_at_s: float | None = None  # monotonic
         self._lock = threading.Lock()
         self._is_read_only = False
+        self._max_row_count = _MAX_ROW_COUNT
 
     def publish(self, part: OutputPart) -> None:
         with self._use_session(part) as session:
-            session.publish_part(part, self._table, self._conflict_columns)
+            session.publish_part(part, self._table, self._conflict_columns, self._max_row_count)
+        self._max_row_count = min(2 * self._max_row_count, _MAX_ROW_COUNT)
         self._cursors_lost_at_s = None
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
@@ -75,7 +80,9 @@ class PostgresSink(Sink):
             yield session
         except SinkBehindError:
             raise
-        except Exception:
+        except Exception as error:
+            if getattr(error, "sqlstate", None) == _QUERY_CANCELED:
+                self._max_row_count = max(1, self._max_row_count // 10)
             # After a failover the session may be on a read-only server, so the retry connects again.
             self._close_session()
             raise

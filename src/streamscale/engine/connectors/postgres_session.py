@@ -178,7 +178,7 @@ class PostgresSession:
             commit_ids = (_format_commit_id(part, term_id, each) for each in (epoch + 1, sys.maxsize))
             self._connection.execute(rewind + builder.build_deletion(*commit_ids))
 
-    def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str]) -> None:
+    def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = _build_cursor_values(part)
         published_check = self._compose_sql(_IS_PUBLISHED, part, **values)
         is_published, is_intact = self._select_row(
@@ -189,7 +189,11 @@ class PostgresSession:
             values["key_groups"] = [_get_part_cursor(part.part_index)]
             self._commit_message(self._build_advance(part, values, published_check))
         elif is_intact:
-            self._insert_part(part, table, conflict_columns)
+            self._connection.add_notice_handler(handler := lambda _: part.report_progress())
+            try:
+                self._insert_part(part, InsertBuilder(self._connection, table, conflict_columns, max_row_count))
+            finally:
+                self._connection.remove_notice_handler(handler)
         else:
             raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
@@ -240,9 +244,8 @@ class PostgresSession:
         if not self._fetch_rows(message)[0][0]:
             raise ConnectionError("the server has changed, or has lost published output")
 
-    def _insert_part(self, part: OutputPart, table: str, conflict_columns: list[str]) -> None:
+    def _insert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
-        builder = InsertBuilder(connection, table, conflict_columns)
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
         advance_cursors = self._build_advance(part, _build_cursor_values(part), self._build_intact_check(part))
         accepted_statements = []

@@ -32,28 +32,29 @@ SELECT attname,
         OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c'),
     coalesce(
         (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)),
-        typdefault, 'NULL'
+        typdefault, 'NULL::' || format_type(coalesce(nullif(typbasetype, 0), atttypid), NULL)
     )
 FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid JOIN pg_class ON pg_class.oid = attrelid
 WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped
 """
-_HAS_TRIGGER = """
+# Whether it has a trigger, and whether the unique index has NULLS NOT DISTINCT. to_jsonb reads that flag without
+# failing on servers before version 15, which lack it.
+_SELECT_UPSERT_PROPERTIES = """
 SELECT EXISTS (
     SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND (tgrelid = {table}::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree({table}::regclass)))
-)
-"""
-# DISTINCT ON treats nulls as equal; a unique index does so only with NULLS NOT DISTINCT. This expression keeps rows
-# apart otherwise. to_jsonb reads the flag without failing on servers before version 15, which lack it.
-_NULL_DISCRIMINATOR = """
-CASE WHEN num_nulls({values}) > 0 AND NOT EXISTS (
+), EXISTS (
     SELECT FROM pg_index
     WHERE indrelid = {table}::regclass AND to_jsonb(pg_index) ->> 'indnullsnotdistinct' = 'true'
     AND {columns}::name[] @> ARRAY(
         SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])
     )
-) THEN part."streamscale.index" END
+)
 """
+# DISTINCT ON treats nulls as equal. This expression keeps their rows apart, for an index that does not.
+_NULL_DISCRIMINATOR = 'CASE WHEN num_nulls({values}) > 0 THEN part."streamscale.index" END'
+# The server sends a notice at once, but the results of a message's statements only at its end.
+_SEND_NOTICE = b"DO $$ BEGIN RAISE INFO 'progress'; END $$;"
 _SELECT_HEAD = 'WITH part AS (SELECT {distinct} *, {position} AS "streamscale.position" FROM ROWS FROM '
 _SELECT_TAIL = """
 AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
@@ -64,7 +65,7 @@ _INSERT = 'INSERT INTO {table} {columns} SELECT {values} FROM part ORDER BY "str
 # An INSERT checks the proposed row's constraints before it looks for a conflict, and that row lacks omitted columns.
 _UPDATE_OR_INSERT = """
 , updated AS (
-    UPDATE {table} AS stored SET {columns} = ROW({values}) FROM part WHERE ({stored_keys}) = ({keys})
+    UPDATE {table} AS stored SET {columns} = ROW({values}) FROM part WHERE {key_condition}
     RETURNING part."streamscale.index"
 )
 INSERT INTO {table} {columns} SELECT {values} FROM part WHERE "streamscale.index" NOT IN (TABLE updated)
@@ -82,7 +83,11 @@ class _Column(NamedTuple):
 class InsertBuilder:
     """Create one for each part, because a cached column type would round values after an ALTER TABLE."""
 
-    def __init__(self, connection: psycopg.Connection, table: str, conflict_columns: list[str]) -> None:
+    def __init__(
+        self, connection: psycopg.Connection, table: str, conflict_columns: list[str], max_row_count: int = 1
+    ) -> None:
+        """max_row_count bounds the records of one statement."""
+        self._max_row_count = max_row_count
         self._connection = connection
         self._table_name = table
         self._table = Identifier(*table.split("."))
@@ -94,8 +99,10 @@ class InsertBuilder:
         self._constant_columns = frozenset(conflict_columns or self._columns).difference(
             name for name, column in self._columns.items() if column.has_default
         )
-        trigger_query = SQL(_HAS_TRIGGER).format(table=self._table.as_string())
-        self._has_trigger = bool(conflict_columns and connection.execute(trigger_query).fetchall()[0][0])
+        self._has_trigger = self._are_nulls_equal = False
+        if conflict_columns:
+            query = SQL(_SELECT_UPSERT_PROPERTIES).format(table=self._table.as_string(), columns=conflict_columns)
+            self._has_trigger, self._are_nulls_equal = connection.execute(query).fetchall()[0]
         self._verify_columns(self._constant_columns)
         self._templates: dict[frozenset[str], tuple[bytes, bytes]] = {}
 
@@ -105,6 +112,10 @@ class InsertBuilder:
             raise ValueError(f"a record for table {self._table_name} is not a dictionary")
         if COMMIT_COLUMN in self._columns:
             records = [{**record, COMMIT_COLUMN: commit_id} for record in records]
+        chunks = (slice(start, start + self._max_row_count) for start in range(0, len(records), self._max_row_count))
+        return _SEND_NOTICE.join(self._build_chunk(records[rows], key_groups[rows]) for rows in chunks)
+
+    def _build_chunk(self, records: Sequence[Any], key_groups: Sequence[int]) -> bytes:
         statements, start = [], 0
         for columns, run in self._split_records(records):
             if columns not in self._templates:
@@ -148,10 +159,14 @@ class InsertBuilder:
     def _is_partial_upsert(self, columns: frozenset[str]) -> bool:
         return bool(self._conflict_columns and columns) and not self._constrained_columns <= columns
 
-    def _build_proposed_value(self, name: str, columns: frozenset[str]) -> Composable:
-        if name in columns:
-            return Identifier("part", name)
-        return SQL("(SELECT {} FROM (SELECT part.*) AS proposed)").format(SQL(self._columns[name].default_expression))
+    def _build_key_condition(self, name: str, columns: frozenset[str]) -> Composable:
+        """Compare the conflict column name of a stored row with the value that an insert of columns would give it."""
+        value: Composable = Identifier("part", name)
+        if name not in columns:
+            default = SQL(self._columns[name].default_expression)
+            value = SQL("(SELECT {} FROM (SELECT part.*) AS proposed)").format(default)
+        condition = "({0} = {1} OR {0} IS NULL AND {1} IS NULL)" if self._are_nulls_equal else "{0} = {1}"
+        return SQL(condition).format(Identifier("stored", name), value)
 
     def _verify_columns(self, columns: frozenset[str]) -> None:
         if unknown_columns := columns - self._columns.keys():
@@ -170,11 +185,9 @@ class InsertBuilder:
         position = order
         if self._can_merge_upserts(column_set):
             # A statement may update a row only once. It writes the row's last record at the position of its first.
-            unique_values = SQL("{values}, " + _NULL_DISCRIMINATOR).format(
-                values=_join_names(self._conflict_columns, "part"),
-                table=self._table.as_string(),
-                columns=self._conflict_columns,
-            )
+            unique_values = _join_names(self._conflict_columns, "part")
+            if not self._are_nulls_equal:
+                unique_values = SQL("{values}, " + _NULL_DISCRIMINATOR).format(values=unique_values)
             distinct = SQL("DISTINCT ON ({})").format(unique_values)
             position = SQL("min({}) OVER (PARTITION BY {})").format(order, unique_values)
             order = SQL("{}, {} DESC").format(unique_values, order)
@@ -191,8 +204,9 @@ class InsertBuilder:
             table=self._table,
             columns=SQL("({})").format(_join_names(columns)) if columns else SQL(""),
             values=_join_names(columns, "part"),
-            keys=SQL(", ").join(self._build_proposed_value(name, column_set) for name in self._conflict_columns),
-            stored_keys=_join_names(self._conflict_columns, "stored"),
+            key_condition=SQL(" AND ").join(
+                self._build_key_condition(name, column_set) for name in self._conflict_columns
+            ),
             definitions=SQL(", ").join(definitions or [SQL("unused json")]),
             names=_join_names(columns or ["unused"]),
             setting=KEY_GROUPS_SETTING,

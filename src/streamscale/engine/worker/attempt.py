@@ -99,6 +99,7 @@ class Attempt:
             deploy.lineage,
             lambda: environment.emit(CheckpointRequest(deploy.attempt)),
             environment.repetitions,
+            report_progress,
         )
         for part in deploy.unpublished:
             if part.info.sink not in sinks:

@@ -78,6 +78,7 @@ class Publisher:
         lineage: Lineage,
         request_checkpoint: Callable[[], None],
         repetitions: dict[str, Repetition],
+        report_progress: Callable[[], None] = lambda: None,
     ) -> None:
         """repetitions has the worker's unfinished ones, by sink."""
         self.stall_reason = ""
@@ -91,6 +92,7 @@ class Publisher:
         self._store = store
         self._lineage = lineage
         self._request_checkpoint = request_checkpoint
+        self._report_progress = report_progress
         self.committed_epoch = self.publish_epoch = 0
         self._verified_sinks: set[str] = set()
         self._parts: list[OutputRef] = []
@@ -347,6 +349,7 @@ class Publisher:
             self._cluster_id,
             self._lineage.get_term_id(info.epoch),
             _MAX_REJECTION_COUNT if _allows_dead_letters(info.sink, info.epoch) else 1,
+            report_progress=self._report_progress,
         )
 
     def _verify_cursors(self, part: OutputPart) -> None:
