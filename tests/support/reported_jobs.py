@@ -6,12 +6,19 @@ import urllib.request
 from streamscale.autoscaler.decision import OperatorExplanation
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster.api import ExternalJobReport, HistoryEntry, JobDetail, JobStatus
-from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.graph.spec import Edge, JobGraph, KeyDescription, OperatorSpec
 
 GRAPH = JobGraph(
     (
         OperatorSpec("events", "source"),
-        OperatorSpec("count", "keyed", (Edge("events", "hash"),), max_parallelism=8, state_signature="count: <i8"),
+        OperatorSpec(
+            "count",
+            "keyed",
+            (Edge("events", "hash"),),
+            max_parallelism=8,
+            state_signature="count: <i8",
+            keys=(KeyDescription("events", "events", "field 'key'", ""),),
+        ),
         OperatorSpec("output", "sink", (Edge("count", "forward"), Edge("events", "hash")), publishes=True),
     ),
     64,

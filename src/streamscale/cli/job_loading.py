@@ -3,12 +3,14 @@
 import argparse
 import os
 import sys
-from contextlib import chdir, redirect_stdout, suppress
+from collections.abc import Iterator
+from contextlib import chdir, contextmanager, redirect_stdout, suppress
 
 from msgspec.structs import astuple, replace
 
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.submission import SourcePosition, StoredSubmission
+from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
 from streamscale.engine.operators.source_verification import verify_positions
 from streamscale.engine.packaging import find_literal_job_name, package_job
@@ -59,11 +61,11 @@ def load_submission(
 
 def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
     """Run the stored code, if it was submitted before graphs held each stateful operator's schema and key."""
-    if not any(each.is_stateful and not each.key_origins for each in previous.graph.operators):
+    if not previous.graph.list_undescribed_keys():
         return None
     try:
-        with create_import_directory() as directory:
-            return load_job(previous.require_program(), directory).build_graph()
+        with _load_stored_job(previous.require_program()) as job:
+            return job.build_graph()
     except InvalidInputError as error:
         message = f"the state types and keys are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)
@@ -72,17 +74,23 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
 
 def verify_input(program: JobProgram, positions: dict[str, SourcePosition]) -> None:
     """Raise InvalidInputError unless the sources of program can read their input from positions."""
-    working_directory = program.working_directory if os.path.isdir(program.working_directory) else "."
-    with chdir(working_directory), redirect_stdout(sys.stderr), create_import_directory() as directory:
-        try:
-            for vertex in load_job(program, directory).vertices:
+    try:
+        with _load_stored_job(program) as job:
+            for vertex in job.vertices:
                 if isinstance(vertex.implementation, Source) and (position := positions.get(vertex.spec.name)):
                     verify_positions(vertex.implementation, *astuple(position))
-        except Exception as error:
-            raise InvalidInputError(
-                f"the input after the savepoint cannot be read: {error}. If only this host lacks access to it, "
-                "pass --skip-input-check"
-            ) from error
+    except Exception as error:
+        raise InvalidInputError(
+            f"the input after the savepoint cannot be read: {error}. If only this host lacks access to it, "
+            "pass --skip-input-check"
+        ) from error
+
+
+@contextmanager
+def _load_stored_job(program: JobProgram) -> Iterator[Job]:
+    working_directory = program.working_directory if os.path.isdir(program.working_directory) else "."
+    with chdir(working_directory), redirect_stdout(sys.stderr), create_import_directory() as directory:
+        yield load_job(program, directory)
 
 
 def _select_kept_parameters(previous: StoredSubmission, unset_names: list[str]) -> dict[str, str]:

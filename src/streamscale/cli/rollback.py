@@ -52,6 +52,11 @@ def run_rollback(arguments: argparse.Namespace) -> None:
         kept_state=tuple(arguments.keep_state),
         accepts_deleted_partitions=True,  # verify_input tells a rotated partition from a deleted one
     )
+    if not arguments.state:
+        from streamscale.cli.job_loading import rebuild_previous_graph
+
+        request.current_graph = rebuild_previous_graph(client.get_submission(name, current.version))
+        request.target_graph = rebuild_previous_graph(client.get_submission(name, target.version))
     preview = client.preview_rollback(name, request)
     if arguments.state and not arguments.skip_input_check:
         from streamscale.cli.job_loading import verify_input

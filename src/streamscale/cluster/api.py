@@ -145,6 +145,9 @@ class RollbackRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     kept_state: tuple[str, ...] = ()  # operators whose key is derived differently, with the same result
     # Required with restores_state if RollbackPreview.deleted_partitions is not empty. Input that is gone is skipped.
     accepts_deleted_partitions: bool = False
+    # The graphs that the two versions' code builds now. They supply the keys that a release before 0.5 did not store.
+    current_graph: JobGraph | None = None
+    target_graph: JobGraph | None = None
 
 
 class RollbackPreview(msgspec.Struct, kw_only=True):

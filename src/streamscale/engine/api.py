@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.engine.batch import Array, Batch, Key
 from streamscale.engine.connectors.base import Sink, Source
-from streamscale.engine.key_signatures import describe_key, describe_key_origin
+from streamscale.engine.key_signatures import describe_operator_keys
 from streamscale.engine.operators.asynchronous import (
     DEFAULT_CONCURRENCY,
     DEFAULT_TIMEOUT_S,
@@ -82,6 +82,7 @@ class Vertex:
     inputs: tuple[Input, ...]
     setup: Callable[[], object] | None = None
     record_builders: tuple[object, ...] = ()  # the job's functions that produce the operator's output
+    result_kind: ResultKind = "map"
 
 
 class Job:
@@ -98,7 +99,8 @@ class Job:
         if not isinstance(connector, Source):
             raise InvalidInputError(f"connector of source {name!r} is {connector!r}; expected a Source")
         _validate_integers(name, bounds)
-        self.vertices.append(Vertex(OperatorSpec(name, "source", **bounds), connector, ()))
+        spec = OperatorSpec(name, "source", **bounds)
+        self.vertices.append(Vertex(spec, connector, (), record_builders=(getattr(connector, "decode_record", None),)))
         return Stream(self, (Input(name),))
 
     def build_topology(self) -> JobGraph:
@@ -106,29 +108,8 @@ class Job:
         return JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
 
     def build_graph(self) -> JobGraph:
-        graph = self.build_topology()
-        keys: dict[str, set[tuple[str, str, str]]] = {}  # source name, signature and origin
-        functions: dict[str, list[object]] = {}  # those that built an operator's output, the latest first
-        for vertex in self.vertices:
-            name, implementation = vertex.spec.name, vertex.implementation
-            keys[name], functions[name] = set(), list(vertex.record_builders)
-            if isinstance(implementation, Source):
-                keys[name].add((name, describe_key(implementation.key_selector), describe_key_origin(None, ())))
-            for input_ in vertex.inputs:
-                earlier, selector = functions[input_.upstream], input_.get_keys
-                new_key = selector and (describe_key(selector), describe_key_origin(selector, earlier))
-                keys[name] |= {(key[0], *(new_key or key[1:])) for key in keys[input_.upstream]}
-                functions[name] = [each for each in functions[name] if each not in earlier] + earlier
-        operators = (
-            structs.replace(
-                spec,
-                key_signatures=tuple(sorted({(source, signature) for source, signature, _ in keys[spec.name]})),
-                key_origins=tuple(sorted({(source, origin) for source, _, origin in keys[spec.name]})),
-            )
-            if spec.is_stateful
-            else spec
-            for spec in graph.operators
-        )
+        graph, keys = self.build_topology(), describe_operator_keys(self.vertices)
+        operators = (structs.replace(spec, keys=keys.get(spec.name, ())) for spec in graph.operators)
         return JobGraph(tuple(operators), self.key_group_count)
 
 
@@ -239,7 +220,9 @@ class Stream:
         _validate_error_policy(name, on_error)
         _refuse_async_functions(name, add, result)
         implementation = RecordWindowOperator(size_ms, state, add, result, ValueCodec(state, name), on_error)
-        return self._add_operator(name, "window", implementation, options, result, state_schema=encode_schema(state))
+        return self._add_operator(
+            name, "window", implementation, options, result, add, state_schema=encode_schema(state)
+        )
 
     def window_batches(
         self,
@@ -255,7 +238,7 @@ class Stream:
         size_ms = _convert_window_size(name, size_s)
         _refuse_async_functions(name, add, result)
         implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
-        return self._add_operator(name, "window", implementation, options, result)
+        return self._add_operator(name, "window", implementation, options, result, add)
 
     def sink(
         self,
@@ -292,14 +275,19 @@ class Stream:
             if (concurrency, timeout_s) != (DEFAULT_CONCURRENCY, DEFAULT_TIMEOUT_S):
                 raise InvalidInputError(f"concurrency and timeout_s of {name!r} need an `async def` function")
             return self._add_operator(
-                name, "map", RecordMapOperator(function, result_kind, on_error), options, *record_builders
+                name,
+                "map",
+                RecordMapOperator(function, result_kind, on_error),
+                options,
+                *record_builders,
+                result_kind=result_kind,
             )
         if not isinstance(concurrency, int) or concurrency < 1:
             raise InvalidInputError(f"concurrency of {name!r} is {concurrency!r}; expected an integer of at least 1")
         if not isinstance(timeout_s, int | float) or not timeout_s > 0:
             raise InvalidInputError(f"timeout_s of {name!r} is {timeout_s!r}; expected a positive number")
         implementation = AsyncMapOperator(function, result_kind, on_error, concurrency, timeout_s)
-        return self._add_operator(name, "map", implementation, options, *record_builders)
+        return self._add_operator(name, "map", implementation, options, *record_builders, result_kind=result_kind)
 
     def _add_operator(
         self,
@@ -308,6 +296,7 @@ class Stream:
         implementation: Operator | AsyncMapOperator,
         options: OperatorOptions,
         *record_builders: object,
+        result_kind: ResultKind = "map",
         **spec_fields: Any,
     ) -> "Stream":
         if not isinstance(name, str):
@@ -326,9 +315,16 @@ class Stream:
         edges = tuple(Edge(input_.upstream, input_.partitioning or default_partitioning) for input_ in self.inputs)
         publishes = isinstance(implementation, SinkOperator) and implementation.connector is not None
         spec = OperatorSpec(
-            name, kind, edges, state_signature=", ".join(signature), publishes=publishes, **bounds, **spec_fields
+            name,
+            kind,
+            edges,
+            state_signature=", ".join(signature),
+            publishes=publishes,
+            holds_records=any(each is hold_record for each in record_builders),
+            **bounds,
+            **spec_fields,
         )
-        self.job.vertices.append(Vertex(spec, implementation, self.inputs, setup, record_builders))
+        self.job.vertices.append(Vertex(spec, implementation, self.inputs, setup, record_builders, result_kind))
         return Stream(self.job, (Input(name),))
 
 

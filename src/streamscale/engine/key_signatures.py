@@ -1,167 +1,153 @@
-"""Describes how a key is derived, so that a deployment can detect state that was stored under other keys."""
+"""Describes how a key is derived, so that a deployment can detect state that was stored under other keys.
 
-import ast
-import dis
-import hashlib
-import inspect
-import operator
-import re
-import site
+Equal descriptions show that equal input gets equal keys. Constants can be secret, so only their digest is shown.
+"""
+
 import sys
-from collections.abc import Collection, Iterable, Iterator
-from functools import partial
-from itertools import islice
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType
+from collections.abc import Iterable, Sequence
+from functools import cache
+from operator import itemgetter
+from typing import TYPE_CHECKING
 
-from streamscale.engine.context import get_context
-from streamscale.engine.field_assignments import WHOLE_RECORD, find_field_expressions
+from streamscale.engine.connectors.base import Source
+from streamscale.engine.expression_slices import Access, describe_each
+from streamscale.engine.field_paths import EACH, NOTHING, WHOLE, FieldPaths, prefix_paths, select_paths
+from streamscale.engine.function_slices import Argument, CodeAnalysis
+from streamscale.engine.operators.keyed import BatchKeyedOperator
+from streamscale.engine.operators.stateless import BatchMapOperator
+from streamscale.engine.value_digests import compute_digest
+from streamscale.graph.spec import KeyDescription
 
-_MAX_TABLE_ROW_COUNT = 10_000  # Stored signatures depend on it.
+if TYPE_CHECKING:
+    from streamscale.engine.api import Input, Vertex
+
+_RECURSION_LIMIT = 10_000  # Each operator of a chain and each level of an expression takes several frames.
+_INPUT_VALUE = "the input's value"
+_BATCH_KEYS: FieldPaths = frozenset({("keys",)})
+# Attributes of KeyContext, BatchState and Window that do not depend on the operator's state.
+_KEY_ATTRIBUTES = ("key", "keys")
+_TIME_ATTRIBUTES = ("time_ms", "start_ms", "end_ms")
+
+_Origins = dict[str, str]  # by source: how its records' fields are computed
+_Keys = set[tuple[str, str, str]]  # source, selector and origin
+
+
+class KeyDescriber:
+    def __init__(self, vertices: "Iterable[Vertex]" = ()) -> None:
+        self._vertices = {vertex.spec.name: vertex for vertex in vertices}
+        self._analysis = CodeAnalysis()
+        self._get_origins = cache(self._describe_fields)
+        self._keys: dict[str, _Keys] = {}  # of each operator's output
+        for name, vertex in self._vertices.items():
+            self._keys[name] = self._describe_output_keys(vertex)
+
+    def describe_keys(self, name: str) -> tuple[KeyDescription, ...]:
+        inputs = self._vertices[name].inputs
+        return tuple(
+            sorted({KeyDescription(each.upstream, *key) for each in inputs for key in self._describe_input_keys(each)})
+        )
+
+    def describe_selector(self, selector: object) -> tuple[str, FieldPaths]:
+        """selector is a field name, a function, or None for a source's default key. Also return what it reads."""
+        if selector is None:
+            return "the source's default key", NOTHING
+        function = itemgetter(selector) if isinstance(selector, str) else selector
+        description, (read_paths,) = self._analysis.slice_call(function, [Argument()], WHOLE)
+        if isinstance(description, Access) and len(description.path) == 1:
+            return f"field {description.path[0]!r}", read_paths
+        return f"function {compute_digest(description)}", read_paths
+
+    def _describe_input_keys(self, input_: "Input") -> _Keys:
+        if input_.get_keys is None:
+            return self._keys[input_.upstream]
+        is_batch = not isinstance(input_.get_keys, tuple)
+        selector, read_paths = self.describe_selector(
+            input_.get_keys[0] if isinstance(input_.get_keys, tuple) else input_.get_keys
+        )
+        keys = self._keys[input_.upstream] if is_batch and select_paths(("keys",), read_paths) else set()
+        origins = self._get_origins(input_.upstream, _select_columns(read_paths) if is_batch else read_paths)
+        return {(source, selector, origin) for source, origin in _add_keys(origins, keys).items()}
+
+    def _describe_output_keys(self, vertex: "Vertex") -> _Keys:
+        name = vertex.spec.name
+        if isinstance(vertex.implementation, Source):
+            selector, read_paths = self.describe_selector(vertex.implementation.key_selector)
+            return {(name, selector, self._get_origins(name, read_paths)[name])}
+        if _has_batch_function(vertex) and self._slice_operator(vertex, _BATCH_KEYS)[0]:
+            origins = self._get_origins(name, _BATCH_KEYS)
+            return {(source, "the key of a batch function", origin) for source, origin in origins.items()}
+        return {key for input_ in vertex.inputs for key in self._describe_input_keys(input_)}
+
+    def _describe_fields(self, name: str, paths: FieldPaths) -> _Origins:
+        """Describe how paths of an operator's output are computed from each source's records."""
+        vertex = self._vertices[name]
+        descriptions, read_paths, reads_key = self._slice_operator(vertex, paths)
+        origins: dict[str, set[str]] = {} if vertex.inputs else {name: {_INPUT_VALUE}}
+        for input_ in vertex.inputs:
+            keys = self._describe_input_keys(input_) if reads_key else set()
+            for source, origin in _add_keys(self._get_origins(input_.upstream, read_paths), keys).items():
+                origins.setdefault(source, set()).add(origin)
+        return {
+            source: _describe_expression(descriptions, sorted(texts)) if descriptions or len(texts) > 1 else min(texts)
+            for source, texts in origins.items()
+        }
+
+    def _slice_operator(self, vertex: "Vertex", paths: FieldPaths) -> tuple[list[object], FieldPaths, bool]:
+        """Return how vertex computes paths unless it copies them, what it reads, and whether that includes the key."""
+        kind, functions = vertex.spec.kind, [each for each in vertex.record_builders if each is not None]
+        if not (functions and paths) or vertex.spec.holds_records:
+            return [], paths, False
+        returns_many = vertex.result_kind == "flat_map" or (kind == "keyed" and not _has_batch_function(vertex))
+        # A window's result function gets no record, nor does on_timer.
+        argument_counts = {"window": [2], "keyed": [2, 1]}.get(kind, [1])
+        slices = [
+            self._analysis.slice_call(function, [Argument()] * count, prefix_paths((EACH,) * returns_many, paths))
+            for function, count in zip(functions, argument_counts, strict=False)
+        ]
+        read_paths, *others = [NOTHING] * (kind == "window") + [read for each in slices for read in each.read_paths]
+        copy = describe_each([Access(0)]) if returns_many else Access(0)
+        descriptions: list[object] = [each.description for each in slices if each.description] or ["absent"]
+        if descriptions == [copy] and not any(others):
+            return [], paths, False
+        attributes = {path[0] if path else EACH for read in others for path in read}
+        if attributes.difference(_KEY_ATTRIBUTES, _TIME_ATTRIBUTES):  # Any of the functions can write the state.
+            return [*descriptions, self._analysis.values.describe_value(functions)], WHOLE, True
+        if _has_batch_function(vertex):
+            return descriptions, _select_columns(read_paths), bool(attributes or select_paths(("keys",), read_paths))
+        return descriptions, read_paths, not attributes.isdisjoint(_KEY_ATTRIBUTES)
+
+
+def describe_operator_keys(vertices: "Sequence[Vertex]") -> dict[str, tuple[KeyDescription, ...]]:
+    """Return the keys of each stateful operator."""
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(max(limit, _RECURSION_LIMIT))
+    try:
+        describer = KeyDescriber(vertices)
+        return {each.spec.name: describer.describe_keys(each.spec.name) for each in vertices if each.spec.is_stateful}
+    finally:
+        sys.setrecursionlimit(limit)
 
 
 def describe_key(selector: object) -> str:
-    """selector is a field name, a function, or None for a source's default key.
-
-    A function is described by the constants, attributes and operators that it uses, so its name, its variables' names
-    and its position do not matter. The constants can be secret, so only their digest is shown.
-    """
-    if selector is None:
-        return "the source's default key"
-    tokens = list(_iterate_tokens(selector, set()))
-    if len(tokens) == 1 and isinstance(tokens[0], str):
-        return f"field {tokens[0]!r}"
-    return f"function {_compute_digest(tokens)}"
+    return KeyDescriber().describe_selector(selector)[0]
 
 
-def describe_key_origin(selector: object, functions: Iterable[object]) -> str:
-    """Describe how functions compute the fields that selector reads. The function nearest to selector is the first.
-
-    Other fields do not matter, nor does copying a field unchanged.
-    """
-    fields = _select_fields(_iterate_tokens(selector, set())) or {WHOLE_RECORD}
-    origin: list[object] = []
-    for function in functions:
-        tokens = list(_iterate_assigned_tokens(function, fields, set()))
-        origin += [token for token in tokens if not (isinstance(token, str | int) and token in fields)]
-        fields = _select_fields([*fields, *tokens]) or fields
-    return f"expression {_compute_digest(origin)}" if origin else "the input's value"
+def _has_batch_function(vertex: "Vertex") -> bool:
+    return isinstance(vertex.implementation, BatchMapOperator | BatchKeyedOperator)
 
 
-def _select_fields(tokens: Iterable[object]) -> set[object]:
-    return {token for token in tokens if isinstance(token, str | int)}
+def _select_columns(paths: FieldPaths) -> FieldPaths:
+    """Convert paths of a Batch to paths of its records. An index within a column is a row, not a field."""
+    return frozenset(path[1:2] if path[:1] == ("columns",) else path[:1] for path in paths if path[:1] != ("keys",))
 
 
-def _compute_digest(tokens: list[object]) -> str:
-    return hashlib.sha256(repr(tokens).encode()).hexdigest()[:8]
+def _add_keys(origins: _Origins, keys: _Keys) -> _Origins:
+    """Return the origins of fields that are also computed from the current key."""
+    return {
+        source: _describe_expression(origin, sorted(key[1:] for key in keys if key[0] == source)) if keys else origin
+        for source, origin in origins.items()
+    }
 
 
-def _iterate_assigned_tokens(function: object, fields: Collection[object], visited: set[object]) -> Iterator[object]:
-    match function:
-        case partial(func=wrapped) | MethodType(__func__=wrapped):
-            yield from _iterate_assigned_tokens(wrapped, fields, visited)
-        case FunctionType() if function not in visited and _is_job_code(function):
-            visited.add(function)
-            code, namespace = function.__code__, _get_namespace(function)
-            yield from _iterate_code_tokens(code, namespace, set(), find_field_expressions(code, namespace, fields))
-            for name in (*code.co_names, *code.co_freevars):
-                yield from _iterate_assigned_tokens(namespace.get(name), fields, visited)
-
-
-def _get_namespace(function: FunctionType) -> dict[str, object]:
-    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-    return function.__globals__ | {name: cell.cell_contents for name, cell in cells if cell != CellType()}
-
-
-def _iterate_tokens(value: object, visited: set[int], names: Collection[object] = ()) -> Iterator[object]:
-    """names are the constants and attribute names of the code that uses value. They select its members."""
-    match value:
-        case str() | bytes() | int() | float():
-            yield value
-        case re.Pattern():
-            yield value.pattern, value.flags
-        case operator.itemgetter() | operator.attrgetter():
-            yield from value.__reduce__()[1]
-        case _ if id(value) not in visited:
-            yield from _iterate_member_tokens(value, visited | {id(value)}, names)
-
-
-def _iterate_member_tokens(value: object, visited: set[int], names: Collection[object]) -> Iterator[object]:
-    match value:
-        case tuple() | list():
-            for item in value:
-                yield from _iterate_tokens(item, visited, names)
-        case set() | frozenset():
-            yield from sorted(_iterate_tokens(list(value), visited), key=repr)
-        case dict():
-            # A dictionary of settings is accessed by constants. All of a lookup table matters.
-            selected = [value[name] for name in names if isinstance(name, str) and name in value]
-            yield from _iterate_tokens(
-                selected or sorted(islice(value.items(), _MAX_TABLE_ROW_COUNT), key=repr), visited, names
-            )
-        case partial():
-            yield from _iterate_tokens((value.func, value.args, sorted(value.keywords.items())), visited)
-        case MethodType(__func__=FunctionType() as function):
-            yield from _iterate_tokens(function, visited)
-            yield from _iterate_attribute_tokens(value.__self__, visited, _list_names(function.__code__))
-        case _ if value is get_context:
-            parameters = get_context().parameters
-            yield from [parameters[name] for name in names if isinstance(name, str) and name in parameters]
-        case FunctionType() if not names or _is_job_code(value):
-            yield from _iterate_tokens((value.__defaults__, value.__kwdefaults__), visited)
-            yield from _iterate_code_tokens(value.__code__, _get_namespace(value), visited)
-        case ModuleType() if not _is_job_code(value) and value.__name__ != "streamscale":
-            yield (value.__name__,)
-        case _ if not isinstance(value, type) and callable(value) and _is_job_code(value):
-            yield from _iterate_tokens(value.__call__, visited)
-        case _:
-            if callable(value) and not _is_job_code(value):  # A library is only named, so its upgrade changes nothing.
-                yield (getattr(value, "__name__", type(value).__name__),)
-            yield from _iterate_attribute_tokens(value, visited, names)
-
-
-def _iterate_attribute_tokens(value: object, visited: set[int], names: Collection[object]) -> Iterator[object]:
-    get_attribute = getattr if isinstance(value, ModuleType) else inspect.getattr_static  # No property may run.
-    for name in names:
-        attribute = get_attribute(value, name, None) if isinstance(name, str) else None
-        attribute = attribute.__func__ if isinstance(attribute, staticmethod | classmethod) else attribute
-        yield from _iterate_tokens(attribute, visited, names)
-
-
-def _iterate_code_tokens(
-    code: CodeType, namespace: dict[str, object], visited: set[int], expressions: list[ast.expr] | None = None
-) -> Iterator[object]:
-    """expressions restricts the tokens to those parts of code."""
-    for instruction in dis.get_instructions(code):
-        name, argument = instruction.opname, instruction.argval
-        if isinstance(argument, CodeType):
-            yield from _iterate_code_tokens(argument, namespace, visited, expressions)
-        elif expressions is not None and not any(_is_within(instruction, each) for each in expressions):
-            continue
-        elif instruction.opcode in dis.hasconst or name in ("LOAD_SMALL_INT", "LOAD_ATTR", "LOAD_METHOD"):
-            yield from _iterate_tokens(argument, visited)
-        elif name in ("LOAD_GLOBAL", "LOAD_DEREF") and argument in namespace:
-            yield from _iterate_tokens(namespace[argument], visited, _list_names(code))
-        elif name == "LOAD_GLOBAL":
-            yield (argument,)
-        elif name == "BINARY_OP" and instruction.argrepr != "[]":
-            yield (instruction.argrepr,)
-        elif name == "COMPARE_OP":
-            yield (argument,)
-
-
-def _is_within(instruction: dis.Instruction, expression: ast.expr) -> bool:
-    line, end_line, column, end_column = (value or 0 for value in instruction.positions or dis.Positions())
-    end = expression.end_lineno or 0, expression.end_col_offset or 0
-    return (expression.lineno, expression.col_offset) <= (line, column) and (end_line, end_column) <= end
-
-
-def _list_names(code: CodeType) -> list[object]:
-    return [*code.co_names, *code.co_consts]
-
-
-def _is_job_code(value: object) -> bool:
-    """Return whether value, or its class, is defined outside the standard library and installed packages."""
-    module_name = getattr(value, "__name__" if isinstance(value, ModuleType) else "__module__", None) or "builtins"
-    path = getattr(sys.modules.get(module_name), "__file__", None) or ""
-    is_installed = path.startswith((*site.getsitepackages(), site.getusersitepackages()))
-    return not is_installed and module_name.partition(".")[0] not in ("streamscale", *sys.stdlib_module_names)
+def _describe_expression(*parts: object) -> str:
+    return f"expression {compute_digest(parts)}"

@@ -2,7 +2,7 @@
 
 import re
 from functools import cached_property
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -32,6 +32,15 @@ class Edge(msgspec.Struct, frozen=True):
     partitioning: Partitioning
 
 
+class KeyDescription(NamedTuple):
+    """How the records of one source get their key, on one input of an operator."""
+
+    upstream: str
+    source: str
+    selector: str
+    origin: str  # how earlier operators compute the fields that the selector reads
+
+
 class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     kind: OperatorKind
@@ -45,10 +54,10 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     state_schema: str = ""
     # True for a sink that publishes committed output to an external system.
     publishes: bool = False
-    # Of a stateful operator: each source upstream, and how its records get their key. Empty before release 0.3.
-    key_signatures: tuple[tuple[str, str], ...] = ()
-    # Likewise, how earlier operators compute the fields of the key. Empty before release 0.4.
-    key_origins: tuple[tuple[str, str], ...] = ()
+    # Of a stateful operator. Empty in a graph that a release before 0.5 built.
+    keys: tuple[KeyDescription, ...] = ()
+    # True if its state is input that it has yet to emit. False in a graph that a release before 0.5 built.
+    holds_records: bool = False
 
     @property
     def is_stateful(self) -> bool:
@@ -90,6 +99,10 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def sources(self) -> tuple[str, ...]:
         return tuple(operator.name for operator in self.operators if operator.kind == "source")
+
+    def list_undescribed_keys(self) -> tuple[str, ...]:
+        """Return the stateful operators without OperatorSpec.keys."""
+        return tuple(operator.name for operator in self.operators if operator.is_stateful and not operator.keys)
 
     @cached_property
     def group_names(self) -> dict[str, str]:

@@ -8,7 +8,7 @@ from streamscale.cluster.logged_records import LoggedJob
 from streamscale.cluster.records import JobRecord
 from streamscale.engine.state.schema import find_state_changes
 from streamscale.errors import InvalidInputError
-from streamscale.graph.spec import JobGraph
+from streamscale.graph.spec import JobGraph, KeyDescription
 
 
 class DataLoss(NamedTuple):
@@ -99,10 +99,8 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
             yield DataLoss("type", name, "", f"{subject} became a {after.kind} operator, which needs a new name")
         elif after.publishes != before.publishes:
             yield DataLoss("removal", name, name, f"{subject} no longer publishes to an external system")
-        elif key_change := _describe_key_change(before.key_signatures, after.key_signatures):
-            yield DataLoss("key", name, name, f"the key of {subject} changed {key_change}")
-        elif key_change := _describe_key_change(before.key_origins, after.key_origins):
-            yield DataLoss("key", name, name, f"an earlier operator changed the key of {subject} {key_change}")
+        elif before.is_stateful and (key_change := _describe_key_change(before.keys, after.keys)):
+            yield DataLoss("key", name, name, f"the key of {subject} {key_change}")
         if after and after.kind == before.kind:
             yield from (DataLoss("type", name, *change) for change in find_state_changes(before, after))
 
@@ -112,10 +110,13 @@ def accept_data_losses(job_name: str, losses: Collection[DataLoss], accepted_pat
     if refused := [loss for loss in losses if not loss.path or loss.path not in accepted_paths]:
         descriptions = "; ".join(loss.description for loss in refused)
         sentences = [f"the code cannot keep the state of job {job_name!r}: {descriptions}"]
-        if options := _format_options("--drop-state", (loss.path for loss in refused if loss.path)):
+        if names := [loss.operator for loss in refused if loss.kind == "key"]:
+            sentences.append(f"If every record still gets the same key, pass {_format_options('--keep-state', names)}")
+            sentences.append(f"Only if the keys differ, pass {_format_options('--drop-state', names)}")
+        if options := _format_options(
+            "--drop-state", (loss.path for loss in refused if loss.path and loss.kind != "key")
+        ):
             sentences.append(f"To drop that data, pass {options}")
-        if options := _format_options("--keep-state", (loss.operator for loss in refused if loss.kind == "key")):
-            sentences.append(f"If every record still gets the same key, pass {options}")
         raise InvalidInputError(". ".join(sentences))
     return tuple(loss.path for loss in losses if loss.kind == "type")
 
@@ -138,7 +139,7 @@ def _find_returning_operators(
             if savepoint:
                 description += f" (`rollback --to {savepoint.version} --state` restores it)"
             yield DataLoss("return", name, name, description)
-        elif sources := resumed_sources.intersection(source for source, _ in operator.key_signatures):
+        elif operator.is_stateful and (sources := resumed_sources & _find_upstream_names(graph, name)):
             description = (
                 f"{operator.kind} operator {name!r} would start with empty state, but source {min(sources)!r} from its "
                 f"earlier offsets (--drop-state {min(sources)} drops those too)"
@@ -146,13 +147,30 @@ def _find_returning_operators(
             yield DataLoss("return", name, name, description)
 
 
-def _describe_key_change(before: Collection[tuple[str, str]], after: Collection[tuple[str, str]]) -> str:
-    """Adding or removing an input changes no key. A graph of an earlier release can lack descriptions to compare."""
-    for selected in sorted(dict(before).keys() & dict(after).keys()) or [""]:
-        old, new = ({text for source, text in keys if selected in (source, "")} for keys in (before, after))
-        if old - new and new - old:
-            return f"from {min(old - new)} to {min(new - old)}"
+def _describe_key_change(before: Collection[KeyDescription], after: Collection[KeyDescription]) -> str:
+    """Return an empty string only if the keys are shown to be the same. Adding or removing an input changes no key."""
+    if not before:
+        return "cannot be compared unless a client of this release runs the previous code"
+    if not after:
+        return "cannot be compared unless a client of this release runs the new code"
+    old_inputs, new_inputs = ({key[:2] for key in keys} for keys in (before, after))
+    # The remaining inputs may be the same ones under other names.
+    for inputs in (*({each} for each in sorted(old_inputs & new_inputs)), old_inputs ^ new_inputs):
+        old, new = ({key[2:] for key in keys if key[:2] in inputs} for keys in (before, after))
+        if old and new and old != new:
+            (old_selector, old_origin), (new_selector, new_origin) = min(old - new or old), min(new - old or new)
+            if old_selector != new_selector:
+                return f"changed from {old_selector} to {new_selector}"
+            return f"may have changed in an earlier operator, from {old_origin} to {new_origin}"
     return ""
+
+
+def _find_upstream_names(graph: JobGraph, name: str) -> set[str]:
+    names = {name}
+    for operator in reversed(graph.operators):
+        if operator.name in names:
+            names.update(edge.upstream for edge in operator.inputs)
+    return names
 
 
 def _select_operators_with_data(graph: JobGraph) -> set[str]:

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -58,6 +58,8 @@ SAVEPOINT_EXPIRY_MARGIN_S = 3600.0
 DIGEST_LENGTH = 12
 _PLACEHOLDER_GRAPH = JobGraph((OperatorSpec("source", "source"),), key_group_count=1)
 
+Code = TypeVar("Code", JobRecord, CodeVersion)
+
 
 class _Rollback(NamedTuple):
     preview: api.RollbackPreview
@@ -87,10 +89,7 @@ class Upgrades:
                 await self._require_parameters(base, request.program)
             if token and token.is_applied(base):
                 return None
-            change = DataChange((), set(), get_removed_operators(base))
-            if (completed := _complete_graph(base, request.previous_graph)).graph != request.graph:
-                logged, dropped, kept = await self._load_job(base), request.dropped_state, request.kept_state
-                change = plan_data_change(completed, logged, request.graph, dropped, kept, is_rollback=False)
+            change = await self._plan_submission(_complete_graph(base, request.previous_graph), request)
             dropped_state = _inherit_dropped_state(base, request) + change.dropped_fields
             program, content = encode_program(replace(request.program, dropped_state=dropped_state), name)
             origin = VersionOrigin(
@@ -152,6 +151,7 @@ class Upgrades:
         """Raise InvalidInputError if the rollback would be refused."""
         _require_version(base, request.expected_version)
         target, logged = _find_version(base, base.versions, request.version), await self._load_job(base)
+        base, target = _complete_graph(base, request.current_graph), _complete_graph(target, request.target_graph)
         program, deleted_partitions = (await self.read_submission(base, target.version)).require_program(), []
         if request.restores_state:
             change, committed = plan_restore(base, target.graph), logged.committed
@@ -237,6 +237,19 @@ class Upgrades:
             await self._table.read_record(name)
             used_paths = (_get_program_paths(job.record) for job in self._table.jobs.values())
             await asyncio.to_thread(self._store.delete, list(paths.difference(*used_paths)))
+
+    async def _plan_submission(self, base: JobRecord, request: SubmitRequest) -> DataChange:
+        dropped, kept = request.dropped_state, request.kept_state
+        undescribed = (*base.graph.list_undescribed_keys(), *request.graph.list_undescribed_keys())
+        if not base.program.path or (base.graph == request.graph and not undescribed):
+            return DataChange((), set(), get_removed_operators(base))
+        if undescribed and await self._has_program(base, request.program):
+            kept += undescribed
+        return plan_data_change(base, await self._load_job(base), request.graph, dropped, kept, is_rollback=False)
+
+    async def _has_program(self, record: JobRecord, program: JobProgram) -> bool:
+        stored = (await self.read_submission(record, record.version)).program
+        return stored is not None and stored == replace(program, dropped_state=stored.dropped_state)
 
     async def _correct_record(self, name: str) -> None:
         """Replace an outdated record with the logged one. A coordinator would discard any change to it."""
@@ -326,21 +339,21 @@ def _select_uncomparable_fields(graph: JobGraph, paths: tuple[str, ...]) -> tupl
     return tuple(path for path in paths if path.startswith(prefixes))
 
 
-def _complete_graph(record: JobRecord, rebuilt: JobGraph | None) -> JobRecord:
-    """Return record with the descriptions of state that an earlier release did not store."""
+def _complete_graph(code: Code, rebuilt: JobGraph | None) -> Code:
+    """Return code with the descriptions of state that an earlier release did not store."""
     if rebuilt is None:
-        return record
+        return code
     operators = (
         replace(
             each,
             state_schema=each.state_schema or other.state_schema,
-            key_signatures=each.key_signatures or other.key_signatures,
-            key_origins=each.key_origins or other.key_origins,
+            keys=each.keys or other.keys,
+            holds_records=each.holds_records or other.holds_records,
         )
-        for each in record.graph.operators
+        for each in code.graph.operators
         for other in [rebuilt.operators_by_name.get(each.name, each)]
     )
-    return replace(record, graph=JobGraph(tuple(operators), record.graph.key_group_count))
+    return replace(code, graph=JobGraph(tuple(operators), code.graph.key_group_count))
 
 
 def _select_positions(record: JobRecord, logged: LoggedJob, code: CodeVersion) -> dict[str, SourcePosition]:

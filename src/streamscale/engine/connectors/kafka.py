@@ -72,7 +72,7 @@ class KafkaSource(JsonSource):
             self._config[name] = value
         self._topic = topic
         self._start = start or _START_BY_OFFSET_RESET[offset_reset]
-        self._decode = decode
+        self.decode_record = decode
         self._metadata_field = metadata_field
         self._uses_message_time = use_message_time
         self._initial_partitions: set[str] = set()
@@ -207,10 +207,12 @@ class KafkaSource(JsonSource):
         return block
 
     def _decode_block(self, block: RecordBlock) -> None:
-        if self._decode is None:
+        if self.decode_record is None:
             super()._decode_block(block)
         else:
-            block.records = block.map_values(self._decode, block.contents, lambda error: f"decode raised {error!r}")
+            block.records = block.map_values(
+                self.decode_record, block.contents, lambda error: f"decode raised {error!r}"
+            )
             if self._schema is not None:
                 block.map_values(partial(msgspec.convert, type=self._schema), block.records)
         if self._metadata_field is not None:

@@ -1,0 +1,402 @@
+"""Describes how a function computes some parts of its result, by the statements that can affect them.
+
+The names of functions and variables, comments and positions do not matter.
+"""
+
+import ast
+import inspect
+import logging
+import operator
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial, reduce
+from types import FunctionType, MethodType
+from typing import NamedTuple
+
+from streamscale.engine.expression_slices import (
+    COPY_FUNCTIONS,
+    Access,
+    Description,
+    ExpressionSlicer,
+    describe_each,
+    has_unpacking,
+    select_field,
+)
+from streamscale.engine.field_paths import (
+    EACH,
+    NOTHING,
+    WHOLE,
+    FieldPath,
+    FieldPaths,
+    list_fields,
+    prefix_paths,
+    select_paths,
+)
+from streamscale.engine.function_source import (
+    UNKNOWN,
+    FunctionNode,
+    find_function_node,
+    get_member,
+    get_namespace,
+    is_job_code,
+)
+from streamscale.engine.value_digests import ValueDescriber, compute_digest
+
+# They modify their receiver even where their result is used.
+_FIELD_METHODS = ("pop", "setdefault")
+_REMOVAL_METHODS = ("popitem", "popleft")
+
+
+class Argument(NamedTuple):
+    keyword: str | None = None
+    value: object = UNKNOWN
+    observed_paths: FieldPaths = NOTHING  # the caller reads them after the call, so their modification matters
+
+
+class FunctionSlice(NamedTuple):
+    description: Description  # the variable of an Access is an index in the arguments
+    read_paths: tuple[FieldPaths, ...]  # of each argument
+
+
+class CodeAnalysis:
+    """Caches the results for one loaded job."""
+
+    def __init__(self) -> None:
+        self.values = ValueDescriber(self._describe_function)
+        self._slices: dict[object, FunctionSlice] = {}
+        self._active_functions: list[FunctionType] = []
+        self._bindings: list[object] = []  # They keep the IDs in the keys of _slices unique.
+
+    def slice_call(self, function: object, arguments: Sequence[Argument], paths: FieldPaths) -> FunctionSlice:
+        """Describe paths of the result of a call."""
+        match function:
+            case partial():
+                bound = [
+                    *(Argument(None, each) for each in function.args),
+                    *(Argument(*each) for each in function.keywords.items()),
+                ]
+                return self._slice_bound_call(function.func, bound, arguments, paths)
+            case MethodType() if is_job_code(function):
+                return self._slice_bound_call(function.__func__, [Argument(None, function.__self__)], arguments, paths)
+            case FunctionType() if is_job_code(function) and (
+                result := self._slice_function(function, arguments, paths)
+            ):
+                return result
+            case operator.itemgetter() | operator.attrgetter() if (
+                len(names := function.__reduce__()[1]) == len(arguments) == 1
+            ):
+                path = tuple(names[0].split(".") if isinstance(function, operator.attrgetter) else names)
+                if all(type(name) is str or (type(name) is int and name >= 0) for name in path):
+                    return FunctionSlice(Access(0, path), (prefix_paths(path, paths),))
+            case _ if any(function is each for each in COPY_FUNCTIONS) and len(arguments) == 1 and list_fields(paths):
+                return FunctionSlice(Access(0), (paths,))
+            case _ if is_job_code(type(function)) and isinstance(
+                method := get_member(function, "__call__"), MethodType
+            ):
+                return self.slice_call(method, arguments, paths)
+        known = [(each.keyword, None if each.value is UNKNOWN else [each.value]) for each in arguments]
+        return FunctionSlice(self.values.describe_value((function, known)), (WHOLE,) * len(arguments))
+
+    def _slice_bound_call(
+        self, function: object, bound: list[Argument], arguments: Sequence[Argument], paths: FieldPaths
+    ) -> FunctionSlice:
+        description, read_paths = self.slice_call(function, [*bound, *arguments], paths)
+        if isinstance(description, Access):
+            description = Access(description.variable - len(bound), description.path)
+        return FunctionSlice(description, read_paths[len(bound) :])
+
+    def _slice_function(
+        self, function: FunctionType, arguments: Sequence[Argument], paths: FieldPaths
+    ) -> FunctionSlice | None:
+        """Return None for a recursive call, without the source, or if an argument has no parameter of its own."""
+        node, code = find_function_node(function.__code__), function.__code__
+        positional = iter(code.co_varnames[: code.co_argcount])
+        bindings = {argument.keyword or next(positional, ""): argument for argument in arguments}
+        if (
+            not node
+            or node.args.vararg
+            or node.args.kwarg
+            or function in self._active_functions
+            or "" in bindings
+            or len(bindings) < len(arguments)
+        ):
+            return None
+        for name, parameter in inspect.signature(function, follow_wrapped=False).parameters.items():
+            bindings.setdefault(name, Argument(name, parameter.default))
+        key = (function, paths, *((name, id(each.value), each.observed_paths) for name, each in bindings.items()))
+        if key not in self._slices:
+            self._active_functions.append(function)
+            slicer = _FunctionSlicer(self, node, get_namespace(function), bindings)
+            description = slicer.describe_result(paths)
+            self._active_functions.pop()
+            read_paths = tuple(slicer.read_paths.get(name, NOTHING) for name in bindings)
+            self._slices[key] = FunctionSlice(description, read_paths)
+            self._bindings.append(bindings)
+        return self._slices[key]._replace(read_paths=self._slices[key].read_paths[: len(arguments)])
+
+    def _describe_function(self, function: FunctionType) -> object:
+        """Describe all that a function does, for any arguments."""
+        code, namespace = function.__code__, get_namespace(function)
+        defaults = self.values.describe_value((function.__defaults__, function.__kwdefaults__))
+        if node := find_function_node(code):
+            parameters = inspect.signature(function, follow_wrapped=False).parameters
+            bindings = dict.fromkeys(parameters, Argument(observed_paths=WHOLE))
+            return defaults, _FunctionSlicer(self, node, namespace, bindings).describe_result(WHOLE)
+        return defaults, self.values.describe_value([code, *map(namespace.get, (*code.co_names, *code.co_freevars))])
+
+
+class _FunctionSlicer(ExpressionSlicer):
+    """A variable's parts count as read in the whole function, wherever they are read."""
+
+    def __init__(
+        self, analysis: CodeAnalysis, node: FunctionNode, namespace: dict[str, object], bindings: Mapping[str, Argument]
+    ) -> None:
+        self._body: list[ast.stmt] = [ast.Return(node.body)] if isinstance(node, ast.Lambda) else node.body
+        self._nodes = [each for statement in self._body for each in ast.walk(statement)]
+        self._binding_counts = Counter(name for each in self._nodes if (name := _get_bound_name(each)))
+        outer_names = {
+            name for each in self._nodes if isinstance(each, ast.Global | ast.Nonlocal) for name in each.names
+        }
+        known = {name: each.value for name, each in bindings.items() if each.value is not UNKNOWN}
+        # A variable that starts with a known value, and is then assigned.
+        self._initial_values = {
+            name: (namespace | known).get(name) for name in self._binding_counts if name in known or name in outer_names
+        }
+        super().__init__(namespace | known, {*self._binding_counts, *(bindings.keys() - known)}, analysis.values)
+        self._analysis = analysis
+        self._bindings = bindings
+        self._assignments = [assignment for each in self._nodes for assignment in _iterate_assignments(each)]
+        self._definitions: dict[str, tuple[FieldPath, ast.expr]] = {}  # of the variables that are substituted
+        self._substitutions: dict[tuple[str, FieldPaths], Description] = {}
+        self._indexes: dict[str, int] = {}
+        self._result_paths = NOTHING
+        self._results: list[Description] | None = None  # collects the results while conditions are ignored
+
+    def describe_result(self, paths: FieldPaths) -> Description:
+        """If one expression gives every result, the conditions only select records, and that expression is enough."""
+        is_generator = any(isinstance(node, ast.Yield | ast.YieldFrom) for node in self._nodes)
+        has_records = list_fields(paths) == [EACH]
+        self._result_paths, results = paths, list[Description]()
+        if list_fields(paths) or not paths or (not is_generator and isinstance(self._body[-1], ast.Return | ast.Raise)):
+            self._results = results
+            self._definitions = {
+                target.id: (prefix, value)
+                for target, prefix, value in self._assignments
+                if isinstance(target, ast.Name) and self._binding_counts[target.id] == 1
+                if target.id not in (*self._bindings, *self._initial_values)
+                and (not prefix or (is_generator and has_records))
+            }
+            if (
+                not self._describe_body()
+                and len(distinct := {each for each in results if each or not has_records}) <= 1
+            ):
+                description = next(iter(distinct), None)
+                if isinstance(description, Access):
+                    name = list(self._indexes)[description.variable]
+                    if name in self._bindings:
+                        return Access(list(self._bindings).index(name), description.path)
+                else:
+                    return description
+        self._results, self._definitions = None, {}
+        return compute_digest(parts) if (parts := self._describe_body()) else None
+
+    def _describe_body(self) -> list[object]:
+        self.read_paths = {name: each.observed_paths for name, each in self._bindings.items()}
+        while True:
+            read_paths, self._substitutions = dict(self.read_paths), {}
+            self._indexes = {
+                name: index for index, name in enumerate(each for each in self._bindings if each in self._local_names)
+            }
+            if self._results:
+                self._results.clear()
+            parts = self._describe_block(self._body)
+            if self.read_paths == read_paths:
+                return parts + [
+                    self._values.describe_value(value)
+                    for name, value in self._initial_values.items()
+                    if read_paths.get(name)
+                ]
+
+    def _describe_block(self, nodes: Sequence[ast.AST], in_loop: bool = False) -> list[object]:
+        return [parts for node in nodes if (parts := self._describe_statement(node, in_loop))]
+
+    def _describe_statement(self, node: ast.AST, in_loop: bool) -> list[object]:
+        """Return nothing if node cannot affect what is read. in_loop is true within a loop that can."""
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+            # A nested function can also modify the variables of this one.
+            is_read = self.read_paths.get(node.name) or any(
+                self._describe_effects(each, False)
+                for each in ast.walk(node)
+                if not isinstance(each, ast.Return | ast.Yield | ast.YieldFrom)
+            )
+            return [self._describe_syntax(node)] if is_read else []
+        children = list(ast.iter_child_nodes(node))
+        header = [child for child in children if not isinstance(child, ast.stmt | ast.excepthandler | ast.match_case)]
+        blocks = [getattr(node, name, []) for name in ("body", "handlers", "cases", "orelse", "finalbody")]
+        inner = [each for child in header for each in ast.walk(child)]
+        discarded = (
+            getattr(node.value, "value", node.value)
+            if isinstance(node, ast.Expr) and isinstance(node.value, ast.Call | ast.Await)
+            else None
+        )
+        parts: list[object] = [
+            part for each in (node, *inner) for part in self._describe_effects(each, each is discarded)
+        ]
+        is_loop = isinstance(node, ast.For | ast.AsyncFor | ast.While)
+        nested = [self._describe_block(block, in_loop and not is_loop) for block in blocks]
+        if isinstance(node, ast.Assign | ast.AnnAssign | ast.Expr | ast.Return):
+            return parts
+        names = {name for each in (node, *inner) if (name := _get_bound_name(each))} - self._definitions.keys()
+        is_jump = self._results is None and (
+            in_loop
+            if isinstance(node, ast.Break | ast.Continue)
+            else isinstance(node, ast.Raise) and any(isinstance(each, ast.Try) for each in self._nodes)
+        )
+        if not (parts or any(nested) or is_jump or any(map(self.read_paths.get, names))):
+            return []
+        if is_loop:
+            nested = [self._describe_block(block, in_loop=True) for block in blocks]
+        if isinstance(node, ast.Match):  # A case without any effect still keeps later ones from matching.
+            header += [part for case in node.cases for part in (case.pattern, case.guard) if part]
+        if isinstance(node, ast.Try) and node.handlers:  # Any statement can raise, and so skip the later ones.
+            header += node.body
+        return [type(node).__name__, self._describe_syntax(header), parts, nested]
+
+    def _describe_effects(self, node: ast.AST, is_discarded: bool) -> list[object]:
+        """Describe what node itself, apart from its children, returns, yields or modifies."""
+        match node:
+            case ast.Return() | ast.Yield() | ast.YieldFrom():
+                return self._describe_output(node)
+            case ast.Call():
+                return self._describe_modification(node, is_discarded)
+            case ast.AugAssign(target) | ast.For(target) if not isinstance(target, ast.Name | ast.Tuple):
+                return ["modified"] if self._find_read_paths(target) else []
+            case ast.Delete(targets):
+                return ["modified"] if any(map(self._find_read_paths, targets)) else []
+            case ast.Assign() | ast.AnnAssign() | ast.NamedExpr():
+                return [
+                    part
+                    for target, _, value in _iterate_assignments(node)
+                    if (part := self._describe_assignment(target, value))
+                ]
+        return []
+
+    def _describe_output(self, node: ast.Return | ast.Yield | ast.YieldFrom) -> list[object]:
+        paths, value = self._result_paths, node.value or ast.Constant(None)
+        if isinstance(node, ast.Yield) and paths:
+            paths = select_paths((EACH,), paths) if list_fields(paths) == [EACH] else WHOLE
+            description = describe_each([self.describe_expression(value, paths)])
+        else:
+            description = self.describe_expression(value, paths)
+        if self._results is None:
+            return [type(node).__name__, description]
+        if not (list_fields(paths) and self.resolve_value(value) is None):
+            self._results.append(description)
+        return []
+
+    def _describe_assignment(self, target: ast.expr, value: ast.expr) -> object:
+        if isinstance(target, ast.Name):
+            paths = NOTHING if target.id in self._definitions else self.read_paths.get(target.id, NOTHING)
+        elif isinstance(target, ast.Tuple | ast.List):
+            paths = WHOLE if any(map(self._find_read_paths, ast.walk(target))) else NOTHING
+        else:
+            paths = self._find_read_paths(target)
+        parts = self.describe_expression(target, paths), self.describe_expression(value, paths)
+        return parts if parts[0] != parts[1] else None
+
+    def _describe_modification(self, node: ast.Call, is_discarded: bool) -> list[object]:
+        """A library's function is taken to modify its receiver or arguments only if its result is discarded."""
+        function = self.resolve_value(node.func)
+        if isinstance(node.func, ast.Attribute) and (paths := self._find_read_paths(node.func.value)):
+            receiver, method = node.func.value, node.func.attr
+            if method == "update" or (method == "append" and list_fields(paths) == [EACH]):
+                addition = (
+                    ast.Call(ast.Name("dict"), node.args, node.keywords) if method == "update" else ast.List(node.args)
+                )
+                added = self.describe_expression(addition, paths)
+                return [method, self.describe_expression(receiver, paths), added] if added else []
+            if method in _FIELD_METHODS and node.args and isinstance(field := self._get_constant(node.args[0]), str):
+                return [self._describe_syntax(node)] if select_paths((field,), paths) else []
+            if is_discarded or method in (*_FIELD_METHODS, *_REMOVAL_METHODS):
+                return [self._describe_syntax(node)]
+        observed = [self._find_read_paths(each) for each in (*node.args, *(keyword.value for keyword in node.keywords))]
+        if not any(observed) or _is_logging_function(function):
+            return []
+        if isinstance(function, FunctionType | MethodType) and is_job_code(function):
+            return list(filter(None, [self._describe_function_call(node, NOTHING, observed)]))
+        is_container_method = isinstance(node.func, ast.Attribute) and node.func.attr in (
+            "append",
+            "extend",
+            "add",
+            "update",
+        )
+        return [self._describe_syntax(node)] if is_discarded and not is_container_method else []
+
+    def _describe_function_call(
+        self, node: ast.Call, paths: FieldPaths, observed: Sequence[FieldPaths] = ()
+    ) -> Description:
+        function = self.resolve_value(node.func)
+        if function is UNKNOWN or has_unpacking(node.args) or not all(keyword.arg for keyword in node.keywords):
+            return self._describe_syntax(node)
+        nodes = [*((None, each) for each in node.args), *((keyword.arg, keyword.value) for keyword in node.keywords)]
+        arguments = [
+            Argument(keyword, self.resolve_value(value), observed[index] if observed else NOTHING)
+            for index, (keyword, value) in enumerate(nodes)
+        ]
+        description, read_paths = self._analysis.slice_call(function, arguments, paths)
+        inputs = [self.describe_expression(value, read) for (_, value), read in zip(nodes, read_paths, strict=True)]
+        if isinstance(description, Access):
+            return reduce(select_field, description.path, inputs[description.variable])
+        return description and compute_digest(description, list(filter(None, inputs)))
+
+    def _describe_variable(self, name: str, paths: FieldPaths) -> Description:
+        if name not in self._definitions:
+            return Access(self._indexes.setdefault(name, len(self._indexes)))
+        if (name, paths) not in self._substitutions:
+            prefix, value = self._definitions[name]
+            self._substitutions[name, paths] = "cycle"
+            description = self.describe_expression(value, prefix_paths(prefix, paths))
+            self._substitutions[name, paths] = compute_digest("element", description) if prefix else description
+        return self._substitutions[name, paths]
+
+    def _find_read_paths(self, node: ast.AST, visited_names: frozenset[str] = frozenset()) -> FieldPaths:
+        """Return the parts of the object that node names that are read, also through a variable that contains it."""
+        match node:
+            case ast.Attribute(value) | ast.Subscript(value):
+                return select_paths((self._get_field(node),), self._find_read_paths(value, visited_names))
+            case ast.Call(ast.Attribute(value, "get" | "setdefault"), [key, *_]):
+                return select_paths((self._get_constant(key),), self._find_read_paths(value, visited_names))
+            case ast.Name(name) if name not in visited_names:
+                aliased = (
+                    select_paths(prefix, self._find_read_paths(value, visited_names | {name}))
+                    for target, prefix, value in self._assignments
+                    if isinstance(target, ast.Name) and target.id == name
+                )
+                return self.read_paths.get(name, NOTHING).union(*aliased)
+        return NOTHING
+
+
+def _iterate_assignments(node: ast.AST) -> Iterator[tuple[ast.expr, FieldPath, ast.expr]]:
+    """Yield each target, with the path and the expression of its value."""
+    match node:
+        case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)) if not has_unpacking([*targets, *values]):
+            yield from ((target, (), value) for target, value in zip(targets, values, strict=False))
+        case ast.Assign(targets, value):
+            yield from ((target, (), value) for target in targets)
+        case ast.AnnAssign(target, value=ast.expr() as value) | ast.NamedExpr(target, value):
+            yield target, (), value
+        case ast.For(target, value):
+            yield target, (EACH,), value
+
+
+def _get_bound_name(node: ast.AST) -> str | None:
+    match node:
+        case ast.Name(name, ast.Store() | ast.Del()) | ast.arg(name):
+            return name
+        case ast.alias(name, alias):
+            return alias or name.partition(".")[0]
+    return getattr(node, "name", None) or getattr(node, "rest", None)
+
+
+def _is_logging_function(function: object) -> bool:
+    return function is print or getattr(function, "__module__", None) == logging.__name__

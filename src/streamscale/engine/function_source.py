@@ -1,0 +1,70 @@
+"""Finds the syntax tree of a job's function, and the values of the names that it uses."""
+
+import ast
+import builtins
+import inspect
+import linecache
+import site
+import sys
+from collections.abc import Mapping
+from functools import lru_cache
+from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
+
+FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
+UNKNOWN = object()  # a value that is known only when the code runs
+
+
+def find_function_node(code: CodeType) -> FunctionNode | None:
+    """Return None if the source is not available, as for a generated function."""
+    nodes = _index_functions("".join(linecache.getlines(code.co_filename))).get(code.co_firstlineno, [])
+    nodes = [node for node in nodes if getattr(node, "name", "<lambda>") == code.co_name]
+    if len(nodes) > 1:
+        nodes = [node for node in nodes if isinstance(node, ast.Lambda) and _contains_code(node.body, code)]
+    return nodes[-1] if nodes else None
+
+
+def get_namespace(function: FunctionType) -> dict[str, object]:
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    closure = {name: cell.cell_contents for name, cell in cells if cell != CellType()}
+    return vars(builtins) | function.__globals__ | closure
+
+
+def get_member(value: object, name: object) -> object:
+    """Return an item or an attribute of value, or UNKNOWN. No property runs."""
+    if isinstance(value, Mapping):
+        return value[name] if name in value else UNKNOWN
+    if value is UNKNOWN or not isinstance(name, str):
+        return UNKNOWN
+    if isinstance(value, ModuleType):
+        return getattr(value, name, UNKNOWN)
+    member = inspect.getattr_static(value, name, UNKNOWN)
+    is_field = isinstance(member, MemberDescriptorType) or name in getattr(type(value), "__match_args__", ())
+    if is_field or isinstance(member, FunctionType | staticmethod | classmethod):
+        return getattr(value, name, UNKNOWN)
+    return UNKNOWN if hasattr(type(member), "__get__") and not isinstance(member, MethodType) else member
+
+
+def is_job_code(value: object) -> bool:
+    """Return whether value, or its class, is defined outside the standard library and installed packages."""
+    module_name = getattr(value, "__name__" if isinstance(value, ModuleType) else "__module__", None) or "builtins"
+    path = getattr(sys.modules.get(module_name), "__file__", None) or ""
+    is_installed = path.startswith((*site.getsitepackages(), site.getusersitepackages()))
+    return not is_installed and module_name.partition(".")[0] not in ("streamscale", *sys.stdlib_module_names)
+
+
+@lru_cache(maxsize=16)
+def _index_functions(source: str) -> dict[int, list[FunctionNode]]:
+    """Return the functions by their first line, outermost first."""
+    functions: dict[int, list[FunctionNode]] = {}
+    for node in ast.walk(ast.parse(source)):
+        if isinstance(node, FunctionNode):
+            functions.setdefault([*getattr(node, "decorator_list", ()), node][0].lineno, []).append(node)
+    return functions
+
+
+def _contains_code(node: ast.expr, code: CodeType) -> bool:
+    start, end = (node.lineno, node.col_offset), (node.end_lineno, node.end_col_offset)
+    spans = [
+        ((line, column), (last, last_column)) for line, last, column, last_column in code.co_positions() if last_column
+    ]
+    return bool(spans) and all(start <= first and last <= end for first, last in spans)

@@ -1,0 +1,36 @@
+"""Graphs that an earlier release built have no descriptions of their keys."""
+
+from contextlib import contextmanager
+from unittest import mock
+
+from streamscale import Job
+from tests.cli.test_upgrades import JOB, cluster, project  # noqa: F401
+
+# ruff: noqa: F811
+
+REKEYED_JOB = JOB.replace("events.process", "events.key_by('amount').process")
+
+
+@contextmanager
+def use_earlier_client():
+    with mock.patch.object(Job, "build_graph", Job.build_topology):
+        yield
+
+
+def test_earlier_client_can_change_code_only_with_keep_state(project):
+    with use_earlier_client():
+        assert "--keep-state sum" in project.submit_job(code=REKEYED_JOB, expected_status=2)
+        project.submit_job()
+        assert "--keep-state sum" in project.submit_job(code=REKEYED_JOB, expected_status=2)
+
+
+def test_keys_of_stored_versions_are_compared_by_running_their_code(project):
+    with use_earlier_client():
+        project.submit_job("--keep-state=sum", code=REKEYED_JOB)
+        for factor in (3, 4):
+            project.submit_job("--keep-state=sum", factor=factor)
+    assert "to field 'amount'" in project.submit_job(code=REKEYED_JOB, expected_status=2)
+    assert "to field 'amount'" in project.run_command("rollback", "--to=2", expected_status=2)
+    project.run_command("rollback", "--dry-run")
+    project.submit_job(factor=5)
+    project.run_command("rollback", "--to=3")

@@ -1,0 +1,146 @@
+"""A key counts as changed unless it is shown to be the same. Each case is code with EDIT, and two texts for EDIT."""
+
+import pytest
+
+from streamscale.cluster.controller.compatibility import find_data_losses
+from streamscale.engine.program import load_job
+from streamscale.engine.protocol import JobProgram
+
+HEADER = """
+import collections, dataclasses, datetime, decimal, enum, functools, logging, typing, zlib
+import msgspec, numpy as np
+from pathlib import Path
+from streamscale import Batch, Job
+from streamscale.connectors import JsonLinesSource, KafkaSource
+job = Job("job")
+source = job.source("events", JsonLinesSource("input", key="user"))
+"""
+KEY = "\nstream = source.key_by(f)"
+MAP = "\nstream = source.map('parse', f).key_by('id')"
+FLAT_MAP = MAP.replace(".map", ".flat_map")
+PROCESS = "\nstream = source.process('first', f, state=int).key_by('id')"
+BATCHES = MAP.replace(".map", ".map_batches")
+WINDOW = "stream = source.window('first', size_s=1, state=int, add=lambda s, r: s + EDIT, result={}).key_by('id')"
+EVENT = "@dataclasses.dataclass\nclass Event:\n id: int\n size: int = 0\n"
+BY_ATTRIBUTE = "\nstream = source.map('parse', f).key_by(lambda event: event.id)"
+BY_METHOD = BY_ATTRIBUTE.replace(".id", ".get_key()")
+
+CHANGES = [
+    ("f = lambda r: r['code'][EDIT]" + KEY, ":2", "2:"),
+    ("f = lambda r: EDIT" + KEY, "r['user']", "f\"{r['user']}\""),
+    ("f = lambda r: EDIT" + KEY, "r['user']", "'user'"),
+    ("f = lambda r: r['user'] EDIT r['device']" + KEY, "or", "and"),
+    ("f = lambda r: EDIT r['user']" + KEY, "", "-"),
+    ("f = lambda r: int(r['user'] EDIT None)" + KEY, "is", "is not"),
+    ("f = lambda r: r['url'].split(EDIT='/')[0]" + KEY, "sep", "maxsplit"),
+    ("f = lambda r: r.get('user', EDIT)" + KEY, "1", "True"),
+    ("f = lambda r: r['path'][EDIT]" + KEY, "-1", "-2"),
+    ("def f(r):\n a, b = r['a'], r['b']\n return EDIT" + KEY, "a + b", "b + a"),
+    ("def f(r):\n if r['n'] > EDIT: return 0\n return 1" + KEY, "1", "2"),
+    ("def f(r):\n for x in r['a']:\n  if x > EDIT: break\n return x" + KEY, "1", "2"),
+    ("def f(r):\n for x in r['a']:\n  if x > EDIT: return x\n raise KeyError" + KEY, "1", "2"),
+    ("def f(r):\n try: return r['a']\n except EDIT: return 0" + KEY, "KeyError", "TypeError"),
+    ("def f(r):\n try: EDIT(r['a'])\n except ValueError: return 0\n return 1" + KEY, "int", "float"),
+    ("def f(r):\n match r:\n  case {'a': EDIT}: pass\n  case _: return 1\n return 2" + KEY, "1", "2"),
+    ("def f(r, n=EDIT):\n n += 1\n return r['a'] % n" + KEY, "1", "2"),
+    ("def f(r): return f(r['parent']) if 'parent' in r else r[EDIT]" + KEY, "'a'", "'b'"),
+    ("def f(r):\n def g(x): return x % EDIT\n return g(r['a'])" + KEY, "2", "3"),
+    ("f = lambda r: next(x for x in r['a'] if x > EDIT)" + KEY, "1", "2"),
+    ("STEP = datetime.timedelta(hours=EDIT)\nf = lambda r: r['age'] // STEP" + KEY, "1", "2"),
+    ("STEP = decimal.Decimal(EDIT)\nf = lambda r: int(r['a'] // STEP)" + KEY, "1", "2"),
+    ("EDGES = np.arange(5000)\nEDGES[2500] = EDIT\nf = lambda r: EDGES.searchsorted(r['a'])" + KEY, "1", "2"),
+    ("TABLE = {i: i for i in range(10_001)} | {10_001: EDIT}\nf = lambda r: TABLE[r['a']]" + KEY, "1", "2"),
+    ("TABLE = {1: EDIT}\nf = lambda r: TABLE.get(r['a'], 0)" + KEY, "1", "2"),
+    ("TABLE = {1: EDIT}\nf = lambda r: max(r['a'], key=TABLE.get)" + KEY, "1", "2"),
+    ("class Kind(enum.Enum): A = EDIT\nf = lambda r: Kind[r['a']].value" + KEY, "1", "2"),
+    ("class Id:\n def __init__(self, r): self.text = r[EDIT]\nf = lambda r: Id(r).text" + KEY, "'a'", "'b'"),
+    ("@functools.cache\ndef g(x): return x % EDIT\nf = lambda r: g(r['a'])" + KEY, "2", "3"),
+    ("def wrap(g): return lambda *a: g(*a)\n@wrap\ndef f(r): return r[EDIT]" + KEY, "'a'", "'b'"),
+    ("def f(r):\n if r['kind'] EDIT 1: return r | {'id': r['a']}\n return r | {'id': r['b']}" + MAP, "==", "!="),
+    ("def f(r):\n if r['n'] > EDIT: r['id'] = 0\n return r" + MAP, "1", "2"),
+    ("def f(r):\n if r['n'] > EDIT: return r\n r['id'] = 0\n return r" + MAP, "1", "2"),
+    ("def f(r):\n r['id'] EDIT 2\n return r" + MAP, "+=", "*="),
+    ("def f(r):\n r.update(id=r[EDIT])\n return r" + MAP, "'a'", "'b'"),
+    ("def f(r):\n r.setdefault('id', EDIT)\n return r" + MAP, "1", "2"),
+    ("def f(r):\n alias = r\n alias['id'] = EDIT\n return r" + MAP, "1", "2"),
+    ("def f(r):\n for name in r: r[name] = r[name].EDIT()\n return r" + MAP, "lower", "upper"),
+    ("def g(r): r['id'] = r[EDIT]\ndef f(r):\n g(r)\n return r" + MAP, "'a'", "'b'"),
+    ("def f(r):\n def g(): r['id'] = EDIT\n g()\n return r" + MAP, "1", "2"),
+    ("def g(r): r['id'] = EDIT\nSTEPS = [g]\ndef f(r):\n for step in STEPS: step(r)\n return r" + MAP, "1", "2"),
+    ("f = lambda r: {name: value.EDIT() for name, value in r.items()}" + MAP, "lower", "upper"),
+    ("f = lambda r: dict(zip(EDIT, r['row']))" + MAP, "['id', 'n']", "['n', 'id']"),
+    ("f = lambda r: r[EDIT]" + MAP, "'before'", "'after'"),
+    ("f = lambda r: EDIT" + MAP, "{'id': 0, **r}", "{**r, 'id': 0}"),
+    ("f = lambda r: {'id': EDIT}" + MAP, "r['id']", "r['parent']['id']"),
+    (
+        "stream = source.map('parse', lambda r: {'a': r['a'], EDIT}).key_by(lambda r: r.get('b', r['a']))",
+        "",
+        "'b': r['b']",
+    ),
+    ("stream = sourceEDIT.key_by(lambda r: r.get('b', 0))", "", ".map('parse', lambda r: {'a': 1})"),
+    ("def f(r):\n for item in r['items']:\n  item['id'] = r[EDIT]\n return r['items']" + FLAT_MAP, "'a'", "'b'"),
+    ("def f(r):\n for item in r[EDIT]: yield item" + FLAT_MAP, "'a'", "'b'"),
+    ("def f(r):\n rows = []\n rows.append({'id': r[EDIT]})\n return rows" + FLAT_MAP, "'a'", "'b'"),
+    ("def f(r, c):\n c.state = (c.state or 0) + EDIT\n yield {'id': c.state}" + PROCESS, "1", "2"),
+    ("source = source.key_by(EDIT)\ndef f(r, c): yield {'id': c.key}" + PROCESS, "'a'", "'b'"),
+    (WINDOW.format("lambda w, s: {'id': s}"), "1", "2"),
+    (EVENT + " def __post_init__(self): self.id %= EDIT\nf = lambda r: Event(r['a'])" + BY_ATTRIBUTE, "2", "3"),
+    (EVENT + " def get_key(self): return self.EDIT\nf = lambda r: Event(r['a'], r['b'])" + BY_METHOD, "id", "size"),
+    ("class Event(msgspec.Struct):\n id: int = EDIT\nf = lambda r: Event(**r)" + BY_ATTRIBUTE, "1", "2"),
+    ("class Event(msgspec.Struct):\n id: EDIT\nf = lambda r: msgspec.convert(r, Event)" + BY_ATTRIBUTE, "int", "str"),
+    ("f = lambda b: b.with_columns(id=b['a'] % EDIT)" + BATCHES, "2", "3"),
+    ("f = lambda b: b.with_records([{'id': r[EDIT]} for r in b.to_records()])" + BATCHES, "'a'", "'b'"),
+    ("stream = source.map_batches('parse', lambda b: Batch.from_columns(b[EDIT], b.times_ms))", "'a'", "'b'"),
+    ("stream = source.map('parse', lambda r: {'id': r[EDIT]}).key_batches_by(lambda b: b.columns['id'])", "'a'", "'b'"),
+    ("stream = source.key_by(EDIT).map('copy', dict).key_batches_by(lambda b: b.keys % 8)", "'a'", "'b'"),
+    ("stream = source.union(source.filter('sales', bool)EDIT)", ".key_by('seller')", ""),
+    ("stream = source.union(source.filter('sales', bool).key_by(EDIT)).map('copy', dict)", "'seller'", "'user'"),
+    ("a, b = EDIT\nstream = source.key_by(a).union(source.filter('sales', bool).key_by(b))", "'ab'", "'ba'"),
+    (
+        "stream = job.source('topic', KafkaSource('127.0.0.1:1', 't', key='id', decode=lambda b: {'id': b[EDIT]}))",
+        "0",
+        "1",
+    ),
+]
+HARMLESS_EDITS = [
+    ("def f(EDIT): return str(EDIT['a']).lower()" + KEY, "r", "record"),
+    ("def f(r)EDIT\n return str(r['a'])" + KEY, ":", " -> str:\n 'A docstring.'\n print(r)"),
+    ("def f(r):\n EDIT.lower()" + KEY, "return r['a']", "name: str = r['a']\n return name"),
+    ("def f(r):\n if r['a']: EDIT = 1\n else: EDIT = 2\n return EDIT" + KEY, "x", "y"),
+    ("BASE = Path(__file__).parent\nf = lambda r: (BASE / r['a']).read_text()EDIT" + KEY, "", " "),
+    ("f = lambda r: {'id': str(r['a']), 'n': EDIT}" + MAP, "1", "r['b'] if r['c'] else 2"),
+    ("def f(r):\n if r['n'] > EDIT: r['size'] = 0\n r['id'] = r['a']\n return r" + MAP, "1", "2"),
+    ("def f(r):\n if r['n'] > EDIT: raise ValueError\n return {'id': r['a']}" + MAP, "1", "2"),
+    ("log = logging.getLogger()\ndef f(r):\n log.info(EDIT, r)\n return r" + MAP, "'a'", "'b'"),
+    ("def g(r): r['n'] = EDIT\ndef f(r):\n g(r)\n r.update(m=EDIT)\n r.pop('xEDIT')\n return r" + MAP, "1", "2"),
+    ("def f(r):\n for w in r['a'].split():\n  if len(w) > EDIT: yield {'id': w}" + FLAT_MAP, "1", "2"),
+    ("def f(r, c):\n c.state = (c.state or 0) + EDIT\n if c.state > EDIT: yield {'id': c.key}" + PROCESS, "1", "2"),
+    ("def f(r, c):\n if r['n'] < EDIT: return\n yield r | {'n': c.state}" + PROCESS, "1", "2"),
+    (WINDOW.format("lambda w, s: {'id': w.key, 'n': s * EDIT}"), "1", "2"),
+    (EVENT + " EDIT\nf = lambda r: Event(r['a'])" + BY_ATTRIBUTE, "", "added: int = 0"),
+    ("f = lambda b: b.take(b['n'] > EDIT).with_columns(id=b['a'], n=b['n'] * EDIT)" + BATCHES, "1", "2"),
+    ("stream = sourceEDIT.key_by('id')", "", ".map('copy', dict).sort_by_time('sort').filter('all', bool)"),
+    ("stream = sourceEDIT.key_by('id')", "", ".flat_map('twice', lambda r: [r, r | {'n': 2}])"),
+    ("stream = sourceEDIT", "", ".map_batches('sizes', lambda b: b.with_records([1] * len(b)))"),
+    ("def f(r):\n r = dict(r)\n r['n'] = 1\n return r\nstream = sourceEDIT.key_by('id')", "", ".map('copy', f)"),
+    ("stream = source.map(EDIT, lambda r: {'id': r['a']}).key_by('id')", "'parse'", "'renamed'"),
+    ("stream = sourceEDIT", "", ".union(source.filter('sales', bool).key_by('seller'))"),
+]
+
+
+def list_changed_operators(code, *texts):
+    programs = (f"{HEADER}{code.replace('EDIT', text)}\nstream.process('sum', print, state=int)" for text in texts)
+    graphs = [load_job(JobProgram("job.py", program, dropped_state=())).build_graph() for program in programs]
+    return [loss.operator for loss in find_data_losses(*graphs) if loss.kind == "key"]
+
+
+@pytest.mark.parametrize(("code", "old", "new"), CHANGES)
+def test_edit_changes_the_key_and_loading_the_same_code_again_does_not(code, old, new):
+    assert "sum" in list_changed_operators(code, old, new)
+    assert "sum" in list_changed_operators(code, new, old)
+    assert list_changed_operators(code, new, new) == []
+
+
+@pytest.mark.parametrize(("code", "old", "new"), HARMLESS_EDITS)
+def test_edit_keeps_the_key(code, old, new):
+    assert list_changed_operators(code, old, new) == []
