@@ -21,7 +21,7 @@ def add_state_arguments(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="PATH",
-        help="drop the stored data of this OPERATOR or OPERATOR.FIELD, which the code cannot keep; repeatable",
+        help="drop the stored data of this OPERATOR, or of an OPERATOR.FIELD that the code cannot keep; repeatable",
     )
     parser.add_argument(
         "--keep-state",

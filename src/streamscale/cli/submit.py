@@ -113,5 +113,12 @@ def run_submit(arguments: argparse.Namespace) -> None:
     if names := [*request.program.files, *request.program.working_files]:
         remainder = f" and {len(names) - MAX_LISTED_FILE_COUNT} more" if len(names) > MAX_LISTED_FILE_COUNT else ""
         print_text(f"Shipped with it: {', '.join(names[:MAX_LISTED_FILE_COUNT])}{remainder}.")
+    if request.dropped_state and previous:
+        outcome = (
+            "Already dropped by this version, and not dropped again"
+            if detail.version == previous.version
+            else "Dropped"
+        )
+        print_text(f"{outcome}: {', '.join(request.dropped_state)}.")
     if kept_names := sorted(request.program.parameters.keys() - program.parameters.keys()):
         print_text(f"Parameters kept from the previous version: {', '.join(kept_names)}.")

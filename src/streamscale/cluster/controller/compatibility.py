@@ -58,6 +58,8 @@ def plan_data_change(
     removed = {name: version for name, version in removed.items() if name not in {*new_names, *dropped_paths}}
     reset_operators = {loss.operator for loss in losses if loss.kind in ("key", "return")}
     reset_operators |= (new_names - old_names).intersection(dropped_paths)
+    other_paths = set(dropped_paths).difference(reset_operators, (loss.path for loss in changes))
+    reset_operators |= _select_requested_resets(record, graph, other_paths)
     reset_operators |= removals - (removed.keys() & record.graph.sources)
     return DataChange(dropped_fields, reset_operators, removed)
 
@@ -75,10 +77,14 @@ def _find_last_versions(record: JobRecord) -> dict[str, int]:
     return {name: version for name, version in versions.items() if name not in record.graph.operators_by_name}
 
 
-def plan_restore(record: JobRecord, graph: JobGraph) -> DataChange:
+def plan_restore(record: JobRecord, graph: JobGraph, dropped_paths: Collection[str]) -> DataChange:
     """Return the effect of restoring graph together with its savepoint."""
     removed = get_removed_operators(record) | dict.fromkeys(_select_operators_with_data(record.graph), record.version)
-    return DataChange((), set(), {name: removed[name] for name in sorted(removed.keys() - graph.operators_by_name)})
+    sinks = {operator.name for operator in record.graph.operators if operator.publishes}
+    reset_operators = _select_requested_resets(record, graph, set(dropped_paths) - sinks)
+    return DataChange(
+        (), reset_operators, {name: removed[name] for name in sorted(removed.keys() - graph.operators_by_name)}
+    )
 
 
 def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
@@ -119,6 +125,19 @@ def accept_data_losses(job_name: str, losses: Collection[DataLoss], accepted_pat
             sentences.append(f"To drop that data, pass {options}")
         raise InvalidInputError(". ".join(sentences))
     return tuple(loss.path for loss in losses if loss.kind == "type")
+
+
+def _select_requested_resets(record: JobRecord, graph: JobGraph, paths: set[str]) -> set[str]:
+    """paths are those of --drop-state that no loss calls for. Raise InvalidInputError for one that cannot be obeyed."""
+    reset_operators = paths & {*_select_operators_with_data(graph), *get_removed_operators(record)}
+    known_names = set(record.graph.operators_by_name).union(*(code.graph.operators_by_name for code in record.versions))
+    absent_names = known_names.union(record.reset_versions) - graph.operators_by_name.keys()
+    if invalid_paths := sorted(paths - reset_operators - absent_names):
+        raise InvalidInputError(
+            f"{_format_options('--drop-state', invalid_paths)} would drop nothing of job {record.name!r}; expected a "
+            "source, a stateful operator, or a sink or a field that the code cannot keep"
+        )
+    return reset_operators
 
 
 def _find_returning_operators(

@@ -154,7 +154,7 @@ class Upgrades:
         base, target = _complete_graph(base, request.current_graph), _complete_graph(target, request.target_graph)
         program, deleted_partitions = (await self.read_submission(base, target.version)).require_program(), []
         if request.restores_state:
-            change, committed = plan_restore(base, target.graph), logged.committed
+            change, committed = plan_restore(base, target.graph, request.dropped_state), logged.committed
             for source, position in _select_positions(base, logged, target).items():
                 indexes = {name: index for index, name in enumerate(committed.partitions.get(source, ()))}
                 deleted_partitions += [
@@ -163,9 +163,10 @@ class Upgrades:
                     if committed.offsets.get(source, {}).get(indexes[name]) == DELETED_OFFSET
                 ]
         else:
-            dropped, kept = request.dropped_state, request.kept_state
-            change = plan_data_change(base, logged, target.graph, dropped, kept, is_rollback=True)
-            dropped_paths = change.dropped_fields + _select_uncomparable_fields(target.graph, dropped)
+            uncomparable = _select_uncomparable_fields(target.graph, request.dropped_state)
+            dropped = set(request.dropped_state).difference(uncomparable)
+            change = plan_data_change(base, logged, target.graph, dropped, request.kept_state, is_rollback=True)
+            dropped_paths = change.dropped_fields + uncomparable
             program = replace(program, dropped_state=base.origin.dropped_state + dropped_paths)
         summary = job.summary if (job := self._table.jobs.get(base.name)) else None
         losses = find_output_losses(logged.committed, summary, target.graph, time.time())
@@ -220,6 +221,7 @@ class Upgrades:
         return StoredSubmission(
             program=program,
             program_error=program_error,
+            version=code.version,
             graph=code.graph,
             included_paths=code.origin.included_paths,
             excluded_names=code.origin.excluded_names,
@@ -241,10 +243,11 @@ class Upgrades:
     async def _plan_submission(self, base: JobRecord, request: SubmitRequest) -> DataChange:
         dropped, kept = request.dropped_state, request.kept_state
         undescribed = (*base.graph.list_undescribed_keys(), *request.graph.list_undescribed_keys())
-        if not base.program.path or (base.graph == request.graph and not undescribed):
-            return DataChange((), set(), get_removed_operators(base))
-        if undescribed and await self._has_program(base, request.program):
+        if base.program.path and (dropped or undescribed) and await self._has_program(base, request.program):
             kept += undescribed
+            dropped = tuple(path for path in dropped if not _is_repeated_drop(base, path))
+        if not base.program.path or (base.graph == request.graph and not undescribed and not dropped):
+            return DataChange((), set(), get_removed_operators(base))
         return plan_data_change(base, await self._load_job(base), request.graph, dropped, kept, is_rollback=False)
 
     async def _has_program(self, record: JobRecord, program: JobProgram) -> bool:
@@ -321,6 +324,13 @@ def _find_version(record: JobRecord, versions: tuple[CodeVersion, ...], version:
             return code
     available = ", ".join(str(code.version) for code in record.versions) or "none"
     raise NotFoundError(f"job {record.name!r} has no earlier version {version}; it has {available}")
+
+
+def _is_repeated_drop(record: JobRecord, path: str) -> bool:
+    """Return whether the running version has dropped path, so that repeating its submission must have no effect."""
+    if record.reset_versions.get(path) == record.version:
+        return record.desired_state == "running"
+    return path in record.origin.dropped_state
 
 
 def _inherit_dropped_state(base: JobRecord, request: SubmitRequest) -> tuple[str, ...]:

@@ -1,0 +1,18 @@
+"""A deployment drops the data that it is told to drop, and no input besides."""
+
+from tests.cli.test_upgrades import JOB, cluster, project  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_drop_state_is_obeyed_or_refused_although_the_code_could_keep_the_state(project):
+    for path in ("sum.total", "smu", "output"):
+        assert f"--drop-state {path}" in project.submit_job("--drop-state", path, expected_status=2)
+    project.submit_job("--drop-state=sum")
+    assert "sum" in project.run_command("rollback", "--drop-state=sum", "--dry-run")
+    project.wait_for_savepoint()
+    project.append_amount(2)
+    project.assert_output("1eur 2eur")
+    assert "not dropped again" in project.submit_job("--drop-state=sum")
+    project.run_command("rollback", "--state", "--drop-state=sum")
+    project.assert_output("1eur 2eur 2eur")
