@@ -11,10 +11,13 @@ EACH = ...
 WHOLE: FieldPaths = frozenset({()})
 NOTHING: FieldPaths = frozenset()
 _MAX_PATH_LENGTH = 4  # A loop such as `node = node.parent` would extend a path forever.
+_MAX_PATH_COUNT = 32
 
 
-def prefix_paths(prefix: FieldPath, paths: Iterable[FieldPath]) -> FieldPaths:
-    return frozenset((*prefix, *path)[:_MAX_PATH_LENGTH] for path in paths)
+def prefix_paths(prefix: FieldPath, paths: FieldPaths) -> FieldPaths:
+    """A path that is shortened selects more, which can only make a key count as changed."""
+    extended = frozenset((*prefix, *path)[:_MAX_PATH_LENGTH] for path in (WHOLE if () in paths else paths))
+    return extended if len(extended) <= _MAX_PATH_COUNT else frozenset(path[:1] for path in extended)
 
 
 def select_paths(prefix: FieldPath, paths: Iterable[FieldPath]) -> FieldPaths:
