@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from streamscale.engine.connectors import input_directory
+from streamscale.engine.connectors import directory_listing, input_directory
 from streamscale.engine.context import get_context
 from tests.engine.connectors.test_file_losses import read_all_ids
 from tests.engine.connectors.test_file_rotation import Log, compress_file
@@ -15,6 +15,8 @@ from tests.engine.connectors.test_file_rotation import Log, compress_file
 @pytest.fixture
 def log(tmp_path, monkeypatch):
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time())
+    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 3600)
+    monkeypatch.setattr(directory_listing, "_TRANSFER_TIMEOUT_S", 3600)
     return Log(tmp_path / "input", worker_count=1)
 
 
@@ -70,6 +72,33 @@ def test_incomplete_compressed_generation_is_not_overtaken(log, name, size_bytes
     log.run_epoch()
     path.write_bytes(content)
     os.utime(path.rename(f"{log.path}.1.gz"), ns=times_ns)
+    assert read_all_ids(log) == [1, 2]
+
+
+def test_generation_whose_inode_is_reused_after_the_listing_is_not_overtaken(log, monkeypatch):
+    write_generations(log)
+    log.readers[0].poll_end_offsets()
+    list_directory, values = input_directory.list_directory, [4]
+
+    def list_and_rotate(path):
+        listing = list_directory(path)
+        if values:
+            log.rotate_file(copies=True)
+            os.utime(f"{log.path}.1", ns=(0, time.time_ns()))
+            log.append_ids(values.pop())
+        return listing
+
+    monkeypatch.setattr(input_directory, "list_directory", list_and_rotate)
+    assert read_all_ids(log) == [1, 2, 3, 4]
+
+
+def test_new_file_that_is_listed_together_with_its_archive_is_read_once(log):
+    log.path.rename(f"{log.path}.2")
+    log.append_ids(1, 2)
+    (log.directory / "events.jsonl.1.gz").write_bytes(gzip.compress(log.path.read_bytes()))
+    os.utime(f"{log.path}.1.gz", ns=(0, time.time_ns()))
+    log.run_epoch()
+    log.path.unlink()
     assert read_all_ids(log) == [1, 2]
 
 

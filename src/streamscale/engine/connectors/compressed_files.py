@@ -7,6 +7,7 @@ import lzma
 import math
 import os
 import shutil
+import struct
 import sys
 import tempfile
 import zipfile
@@ -75,6 +76,13 @@ def read_original_time_s(compressed: "Entry") -> float:
         with suppress(PermissionError), open_entry(compressed) as descriptor:
             header_time_s = int.from_bytes(os.pread(descriptor, 4, 4), "little")  # whole seconds, or 0; see RFC 1952
     return min(compressed.stat().st_mtime, header_time_s + 1 if header_time_s else math.inf)
+
+
+def has_gzip_trailer(compressed: "Entry", crc: int, size_bytes: int) -> bool:
+    """Return whether it is a gzip file whose content has this CRC-32 and size; see RFC 1952."""
+    with open_entry(compressed) as descriptor:
+        trailer = os.pread(descriptor, 8, max(0, compressed.stat().st_size - 8))
+    return compressed.name.endswith(".gz") and trailer == struct.pack("<II", crc, size_bytes % 2**32)
 
 
 class DecompressedEntry:

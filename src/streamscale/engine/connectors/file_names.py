@@ -3,12 +3,14 @@
 import os
 import re
 from fnmatch import fnmatch
+from functools import lru_cache
 from typing import NamedTuple
 
 from streamscale.engine.connectors.line_files import EMPTY_PREFIX, Prefix
 
 # In the name of a partition that was discovered in a compressed file. Each worker's copy of it has another inode.
 DECOMPRESSED_INODE = 1
+_CACHED_NAME_COUNT = 1 << 14
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 # What logrotate, Logback and Python's logging handlers append: ".1", "-20240131", ".2024-01-31.0", ".2024-01-31_23-59".
 _ROTATION_SUFFIX = re.compile(r"[._-]\d[\d._:T-]*Z?$")
@@ -50,6 +52,22 @@ def find_input_name(file_name: str, pattern: str | None) -> str | None:
     return None
 
 
+@lru_cache(_CACHED_NAME_COUNT)
+def list_original_names(file_name: str) -> tuple[str, ...]:
+    """Return the names that a rotation can change to file_name, such as app.jsonl for app.jsonl.1 or app.1.jsonl."""
+    return tuple(
+        stem[: match.start()] + extension
+        for stem, extension in ((file_name, ""), os.path.splitext(file_name))
+        for match in re.finditer(f"(?={_ROTATION_SUFFIX.pattern})", stem)
+    )
+
+
+def get_name_format(file_name: str) -> str:
+    """Return what the names that one rotation scheme produces have in common."""
+    return re.sub(r"\d+", "/", _DATE.sub("/date/", file_name))
+
+
+@lru_cache(_CACHED_NAME_COUNT)
 def get_series(file_name: str) -> str:
     """Return the name without its date and rotation suffix. The files of a series succeed each other."""
     stem = _ROTATION_SUFFIX.sub("", file_name)

@@ -3,17 +3,18 @@
 import errno
 import os
 import time
+from collections.abc import Container
 from io import FileIO
+from typing import NamedTuple
 
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
-from streamscale.engine.connectors.compressed_files import Entry, open_entry
+from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, open_entry
 from streamscale.engine.connectors.content_checksum import ContentChecksum, ContentVerifier
 from streamscale.engine.connectors.departed_file import DepartedEntry, find_entry, get_descriptor_path, has_writer
 from streamscale.engine.connectors.file_names import PartitionName
 from streamscale.engine.connectors.line_files import (
-    CHECKSUM_BYTES,
     FileStatus,
     Prefix,
     compute_checksum,
@@ -32,6 +33,13 @@ _CHECK_INTERVAL_FRACTION = 0.1
 _MAX_CHECK_INTERVAL_S = 60.0
 
 
+class Archive(NamedTuple):
+    """A compressed file with exactly the content of a followed file."""
+
+    name: str  # when it was found, without the suffix of its format
+    checksum: str | None  # of the compressed bytes
+
+
 class FileProof(msgspec.Struct, array_like=True):
     """Checkpoints store it, also after the file is finished."""
 
@@ -48,6 +56,8 @@ class FileProof(msgspec.Struct, array_like=True):
     departed_modified_ns: int | None = None
     former_path: bytes = b""  # moved_path, once the file is no longer there
     listing: Listing | None = None  # of the directory; only in the proof of the source's first partition
+    modified_ns: int = 0  # the latest that the file was seen to have
+    archive: Archive | None = None
 
     def get_identity(self) -> tuple[object, ...]:
         return self.name, self.inode, self.checksum, self.moved_path, self.departed_modified_ns
@@ -64,7 +74,6 @@ class FollowedFile:
         self.is_finished = position.offset == DELETED_OFFSET
         self.is_selected = False  # it is in the directory under a name that matches the pattern
         self.is_truncated = False
-        self.is_archived = False  # it is finished and has an archive, so a longer rotated file is another generation
         self.is_final = False  # it will not grow, so a half-written last line is read
         self.entry: Entry | None = None  # as of the latest listing, if the file was in it
         self.status = FileStatus()
@@ -75,6 +84,7 @@ class FollowedFile:
         self._check_at_s = 0.0  # for moved_path
         self._changed_at_s = time.monotonic()
         self._reported_end_offset: int | None = None
+        self._read_offset = position.offset or 0  # it exceeds proof.offset only in an incomplete copy
 
     def __del__(self) -> None:
         self.close()
@@ -88,19 +98,27 @@ class FollowedFile:
         assert self._file is not None
         return self._file.fileno()
 
+    @property
+    def size_bytes(self) -> int:
+        return self.status.size_bytes if self.is_open else self.proof.offset
+
     def close(self) -> None:
         for file in filter(None, (self._file, self._retained_file)):
             file.close()
         self._file = self._retained_file = None
 
-    def attach_file(self, entry: Entry, is_selected: bool) -> bool:
-        """Continue in the file of entry if it has the bytes that were read, and return whether it has."""
+    def attach_file(self, entry: Entry, is_selected: bool, is_rotated: bool = False) -> bool:
+        """Continue in the file of entry if it has the bytes that were read, and return whether it has.
+
+        is_rotated says that entry has a rotated name of this file, and that a successor has taken the original name.
+        """
         attributes, proof = entry.stat(), self.proof
         is_other_file = attributes.st_ino != proof.inode and attributes.st_mtime_ns != proof.departed_modified_ns
-        if proof.departed_modified_ns is not None and is_selected and is_other_file:
+        may_be_new = is_selected and not (is_rotated and attributes.st_size > proof.offset)
+        if proof.departed_modified_ns is not None and may_be_new and is_other_file:
             return False
-        if self.is_archived and self.is_finished and not is_selected and attributes.st_size != proof.offset:
-            return False
+        if proof.archive and self.is_finished and attributes.st_size != proof.offset:
+            return False  # It is another generation.
         if self._retained_file and not has_writer(self._retained_file.fileno()):
             self.close()
         is_verified = attributes.st_ino == proof.inode and (
@@ -117,7 +135,21 @@ class FollowedFile:
             self._changed_at_s = time.monotonic()
         self.entry, proof.name, self.is_selected, self.is_truncated = entry, entry.name, is_selected, False
         proof.moved_path, proof.departed_modified_ns, self._is_traceable = b"", None, True
+        if not isinstance(entry, DecompressedEntry):
+            proof.archive = None
         return True
+
+    def rewind_proof(self, entry: Entry, read_offset: int) -> None:
+        """Make the proof that of entry, a copy that ends before read_offset. Nothing more is read from it."""
+        proof = self.proof
+        with open_entry(entry) as descriptor:
+            proof.offset, self._read_offset = min(read_offset, entry.stat().st_size), read_offset
+            proof.prefix, proof.checksum = read_prefix(descriptor), compute_checksum(descriptor, proof.offset)
+            proof.content = None
+
+    def record_copy(self, inode: int, modified_ns: int, listed_inodes: Container[int]) -> None:
+        copies = [copy for copy in self.proof.copies if copy[0] != inode and copy[0] in listed_inodes]
+        self.proof.copies = [*copies, (inode, modified_ns)]
 
     def trace_move(self, is_directory_unchanged: bool) -> None:
         """Record where the open file is, which has left the directory."""
@@ -175,6 +207,7 @@ class FollowedFile:
                 self.status = inspect_file(self.descriptor, attributes, self.status)
                 self._changed_at_s = time.monotonic()
             if not self.is_truncated:
+                self.proof.modified_ns = self.status.modified_ns
                 return True
         except OSError as error:
             if error.errno != errno.ESTALE:  # NFS does not keep an open file that another host deleted.
@@ -189,10 +222,11 @@ class FollowedFile:
             time.monotonic() - self._changed_at_s >= ROTATION_TIMEOUT_S or os.fstat(self.descriptor).st_nlink == 0
         )
         # Bytes that follow a last line without a newline can make it incomplete again.
-        end_offset = max(self.proof.offset, self.status.size_bytes if self.is_final else self.status.end_offset)
+        offset = max(self.proof.offset, self._read_offset)
+        end_offset = max(offset, self.status.size_bytes if self.is_final else self.status.end_offset)
         # The reader accepts the deletion only after it has seen the end offset.
-        if may_finish and self.is_final and self.proof.offset == end_offset == self._reported_end_offset:
-            self.is_finished, self._reported_end_offset = True, None
+        if may_finish and self.is_final and offset == end_offset == self._reported_end_offset:
+            self.is_finished, self._reported_end_offset, self._read_offset = True, None, 0
             if has_writer(self.descriptor):
                 self._file, self._retained_file = None, self._file
             else:
@@ -222,21 +256,6 @@ class FollowedFile:
             )
         return compute_checksum(descriptor, proof.offset) == proof.checksum
 
-    def recognize_copy(self, entry: Entry) -> bool:
-        """Return whether entry is a copy of the start of this file, such as copytruncate makes. Remember it if so."""
-        attributes = entry.stat()
-        if (version := (attributes.st_ino, attributes.st_mtime_ns)) in self.proof.copies:
-            return True
-        with open_entry(entry) as descriptor:
-            if not self.is_open:  # A shorter prefix may be a header that every file has.
-                return self.proof.prefix.length == CHECKSUM_BYTES and has_prefix(descriptor, self.proof.prefix)
-            length = min(attributes.st_size, self.status.size_bytes)
-            if compute_checksum(descriptor, length) != compute_checksum(self.descriptor, length):
-                # If the file was truncated just now, the next scan decides.
-                return not self.verify_proof(self.descriptor)
-        self.proof.copies = [*(copy for copy in self.proof.copies if copy[0] != attributes.st_ino), version]
-        return True
-
     def _extend_prefix(self, descriptor: int) -> bool:
         """Return whether the file matches the proof. It is verified last, in case it is truncated meanwhile."""
         prefix = read_prefix(descriptor)
@@ -259,7 +278,7 @@ class FollowedFile:
         self.close()
         self._file, self._changed_at_s = file, time.monotonic()
         self.status = inspect_file(file.fileno(), attributes, FileStatus())
-        proof.inode = attributes.st_ino
+        proof.inode, proof.modified_ns = attributes.st_ino, attributes.st_mtime_ns
         if proof.checksum is None:
             proof.checksum = compute_checksum(file.fileno(), proof.offset)
             proof.first_modified_ns = attributes.st_mtime_ns

@@ -20,10 +20,10 @@ class IgnoredFiles:
         self._proposed: list[str] = []
 
     def contains_file(self, entry: Entry) -> bool:
-        return bool(self._checksums) and _compute_file_checksum(entry) in self._checksums
+        return bool(self._checksums) and compute_file_checksum(entry) in self._checksums
 
     def add_file(self, entry: Entry, input_name: str) -> None:
-        if (checksum := _compute_file_checksum(entry)) and checksum not in self._checksums:
+        if (checksum := compute_file_checksum(entry)) and checksum not in self._checksums:
             self._checksums.add(checksum)
             self._added[checksum] = input_name
 
@@ -43,11 +43,11 @@ class IgnoredFiles:
         return kind == _MARKER
 
 
-def _compute_file_checksum(entry: Entry) -> str | None:
+def compute_file_checksum(entry: Entry) -> str | None:
     try:
         with open_entry(entry) as descriptor:
             size_bytes = os.fstat(descriptor).st_size
             ends = (os.pread(descriptor, CHECKSUM_BYTES, offset) for offset in (0, max(0, size_bytes - CHECKSUM_BYTES)))
             return xxhash.xxh3_64_hexdigest(b"".join(ends), seed=size_bytes)
-    except (FileNotFoundError, PermissionError):
+    except PermissionError:
         return None

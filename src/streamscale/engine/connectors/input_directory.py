@@ -1,5 +1,6 @@
 """Matches the files of a directory to the partitions of one worker. See journal/source-identity.md."""
 
+import math
 import os
 import time
 from collections import Counter, defaultdict
@@ -16,19 +17,34 @@ from streamscale.engine.connectors.compressed_files import (
     read_original_time_s,
 )
 from streamscale.engine.connectors.directory_listing import list_directory
+from streamscale.engine.connectors.file_copies import (
+    contains_entry,
+    has_backup_name,
+    is_complete_copy,
+    is_gzip_archive,
+    is_incomplete_copy,
+    is_later_generation,
+    is_proof_ambiguous,
+    is_single_line,
+    is_superseded,
+    matches_proof,
+    may_be_copy,
+)
 from streamscale.engine.connectors.file_names import (
     DECOMPRESSED_INODE,
     PartitionName,
     find_input_name,
     get_counter,
+    get_name_format,
     get_read_order,
     get_series,
     is_generation,
     is_numbered_name,
+    list_original_names,
     parse_partition_name,
 )
-from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, FollowedFile
-from streamscale.engine.connectors.ignored_files import IgnoredFiles
+from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, Archive, FollowedFile
+from streamscale.engine.connectors.ignored_files import IgnoredFiles, compute_file_checksum
 from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -71,8 +87,15 @@ class InputDirectory:
         self._proposed: dict[str, FollowedFile] = {}  # discovered, but not registered yet
         self._admitted: dict[str, FollowedFile] = {}  # they stay open if this worker also acquires them
         self._fingerprints: dict[tuple[int, int, int], tuple[str, Prefix]] = {}  # by inode, change time and size
-        # The compressed files that need no further check: inode, modification time, and is_primary at the check.
-        self._checked_archives: set[tuple[int, int, bool]] = set()
+        # The compressed files that need no further check: inode and modification time, with is_primary and the input
+        # name at the check.
+        self._checked_archives: set[tuple[int, int, bool, str | None]] = set()
+        self._is_primary = False  # at the latest discovery
+        self._listed_inodes: set[int] = set()
+        self._input_names: set[str] = set()  # of all partitions
+        # Each input name with the format of a name that a file was rotated to. Other numbered names may be shards.
+        self._rotation_formats: set[tuple[str, str]] = set()
+        self._reported_names: set[str] = set()  # by _check_numbered_files
         # By path, as of the last discovery: the directory, and the input files that had no first line yet.
         self._watched_versions: dict[str, tuple[int, int, int] | None] = {}
         # The files of the latest listing that cannot be examined yet. No later file of their series is proposed.
@@ -92,6 +115,7 @@ class InputDirectory:
             return get_series(name.file_name)
         self._first_partition = self._first_partition or partition
         self._comparer.partitions.append(name)
+        self._input_names.add(name.file_name)
         self._warnings.record_discovery(name.file_name)
         if file := self._proposed.pop(partition, None):
             self._admitted[partition] = file
@@ -131,12 +155,17 @@ class InputDirectory:
         self._admitted.clear()
         entries = self._list_entries() if entries is None else entries
         for remaining_count in reversed(range(_MAX_LISTING_COUNT)):
+            if self._list_missing_files():
+                self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
-            for file in self.files.values():
+            for file in self._list_missing_files():
                 with suppress(FileNotFoundError):
-                    if not (file.is_open or file.is_finished) and self._decompress_generations(file, entries):
+                    if not file.is_open and self._decompress_generations(file, entries):
                         unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
-            if not remaining_count or all(file.is_open or file.is_finished for file in self.files.values()):
+                    if not file.is_open and (copy := self._find_incomplete_copy(file, unattached)):
+                        file.rewind_proof(copy, file.proof.offset)
+                        unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+            if not (remaining_count and self._list_missing_files()):
                 break
             # The missing file may have been renamed during or after the listing.
             previous, pending_files = {(each.name, _get_identity(each)) for each in entries}, self._pending_files
@@ -147,6 +176,41 @@ class InputDirectory:
             if is_stable:
                 break
         return unattached
+
+    def _list_missing_files(self) -> list[FollowedFile]:
+        return [file for file in self.files.values() if not (file.is_open or file.is_finished)]
+
+    def _find_incomplete_copy(self, missing: FollowedFile, entries: Iterable[Entry]) -> Entry | None:
+        if missing.proof.inode not in self._listed_inodes:
+            return None  # It was removed, and not truncated.
+        copies = [
+            each for each in entries if self._is_rotation(each.name, missing) and is_incomplete_copy(missing, each)
+        ]
+        return min(copies, key=lambda each: abs(each.stat().st_mtime_ns - missing.proof.modified_ns), default=None)
+
+    def _list_first_names(self, file: FollowedFile) -> list[str]:
+        """Return the names under which file may have been written. It may have been rotated before its discovery."""
+        name = file.partition.file_name
+        return [name, *(each for each in list_original_names(name) if each in self._input_names)]
+
+    def _is_rotation(self, name: str, file: FollowedFile) -> bool:
+        """Return whether a rotation can give name to file."""
+        return any(each in list_original_names(name) for each in self._list_first_names(file))
+
+    def _find_input_name(self, name: str) -> str | None:
+        """A name such as app.1.jsonl need not match the pattern if app.jsonl is known to be rotated to such names."""
+        originals = (each for each in list_original_names(name) if each in self._input_names)
+        rotated = (each for each in originals if (each, get_name_format(name)) in self._rotation_formats)
+        return find_input_name(name, self._pattern) or next(rotated, None)
+
+    def _update_rotation_formats(self) -> bool:
+        """Return whether a format was added."""
+        previous_count = len(self._rotation_formats)
+        for file in self.files.values():
+            name = file.proof.archive.name if file.proof.archive else file.proof.name
+            if file.partition.file_name in list_original_names(name) and not find_input_name(name, self._pattern):
+                self._rotation_formats.add((file.partition.file_name, get_name_format(name)))
+        return len(self._rotation_formats) > previous_count
 
     def _decompress_generations(self, missing: FollowedFile, entries: list[Entry]) -> bool:
         """Return whether missing was compressed. If so, add it and its successors to decompressed_entries."""
@@ -164,9 +228,8 @@ class InputDirectory:
             if is_found and is_ignored:
                 break
             decompressed = DecompressedEntry(entry)
-            with open_entry(decompressed) as descriptor:
-                is_found = is_found or missing.verify_proof(descriptor)
-            if is_found:
+            is_found = is_found or matches_proof(missing, decompressed)
+            if is_found or self._find_incomplete_copy(missing, [decompressed]):
                 self.decompressed_entries[_get_archive_key(entry)] = decompressed
         return is_found
 
@@ -184,26 +247,30 @@ class InputDirectory:
             if _get_archive_key(entry) not in self.decompressed_entries
         ]
 
-    def _decompress_missed_files(self, entries: list[Entry], is_primary: bool) -> None:
-        """Add the files that were written and compressed before any worker opened them to decompressed_entries."""
+    def _decompress_missed_files(self, entries: list[Entry]) -> None:
+        """Add the compressed files that may have unread records to decompressed_entries."""
+        is_primary = self._is_primary
         for name, entry in self._list_archives(entries):
-            if (key := (*_get_archive_key(entry), is_primary)) in self._checked_archives:
+            input_name = self._find_input_name(name)
+            key = (*_get_archive_key(entry), is_primary, input_name)
+            if key in self._checked_archives or self._is_selected(entry):
                 continue
-            input_name = None if self._is_selected(entry) else find_input_name(name, self._pattern)
             try:
-                if input_name and not self.ignored_files.contains_file(entry):
+                may_be_input = input_name or not self._input_names.isdisjoint(list_original_names(name))
+                if may_be_input and not self.ignored_files.contains_file(entry):
                     if _is_after_submission(read_original_time_s(entry)):
-                        self._check_archive(entry, input_name, is_primary)
-                    elif is_primary and get_context().submitted_at_s:
+                        self._check_archive(entry, input_name)
+                    elif input_name and is_primary and get_context().submitted_at_s:
                         self.ignored_files.add_file(entry, input_name)
             except FileNotFoundError:
                 self._defer_entry(entry)
                 continue
             except (InputDeletedError, PermissionError):
-                if abs(time.time() - entry.stat().st_mtime) < ROTATION_TIMEOUT_S:
+                if _is_recent(entry):
                     self._defer_entry(entry)  # It is still being written.
                     continue
-                self._check_unreadable_archive(entry, name, is_primary)
+                if input_name:
+                    self._check_unreadable_archive(entry, name, is_primary)
             self._checked_archives.add(key)
 
     def _defer_entry(self, entry: Entry) -> None:
@@ -217,21 +284,42 @@ class InputDirectory:
         if not is_read and (partition in self._owned if partition else is_primary):
             self._warnings.add_warning(entry.name, "may have unread records, but cannot be decompressed")
 
-    def _check_archive(self, entry: Entry, input_name: str, is_primary: bool) -> None:
+    def _check_archive(self, entry: Entry, input_name: str | None) -> None:
+        """Without input_name, entry only counts as the archive of a followed file."""
         head = DecompressedEntry(entry, CHECKSUM_BYTES)
         fingerprint, prefix = _identify_content(head)
-        name = PartitionName(input_name, fingerprint, DECOMPRESSED_INODE, 0, prefix)
-        if not (fingerprint and self._is_responsible(head, name, is_primary)):
+        name = PartitionName(input_name or head.name, fingerprint, DECOMPRESSED_INODE, 0, prefix)
+        if not (fingerprint and self._is_responsible(head, name, self._is_primary)):
             return
-        if (fingerprint, 0) in self._latest_partitions and not self._select_files(fingerprint):
-            return  # Release 0.1 finished it, and stored no proof.
-        if self._has_known_start(head):
+        files, archive = self._select_files(fingerprint), Archive(head.name, compute_file_checksum(entry))
+        if not files and (input_name is None or (fingerprint, 0) in self._latest_partitions):
+            return  # With an input name, release 0.1 finished it, and stored no proof.
+        if any(file.proof.archive and file.proof.archive.checksum == archive.checksum for file in files):
             return
-        known_names = {parse_partition_name(each).file_name for each in self._latest_partitions.values()}
-        if head.name != input_name or any(is_generation(head.name, each) for each in known_names):
-            self.decompressed_entries[_get_archive_key(entry)] = DecompressedEntry(entry)
-        else:
+        related = [file for file in files if head.name == file.proof.name or self._is_rotation(head.name, file)]
+        if original := next((file for file in related if is_gzip_archive(file, entry)), None):
+            self._record_archive(original, archive)
+            return
+        decompressed = DecompressedEntry(entry)
+        size_bytes = decompressed.stat().st_size
+        for file in related if is_single_line(decompressed, size_bytes) else related + files:
+            if file.size_bytes == size_bytes and is_complete_copy(file, decompressed):
+                self._record_archive(file, archive)
+                return
+        is_input = (
+            related or head.name != input_name or any(is_generation(head.name, each) for each in self._input_names)
+        )
+        if input_name and is_input:
+            self.decompressed_entries[_get_archive_key(entry)] = decompressed
+        elif input_name:
             self._warnings.add_warning(entry.name, "was never read, because it is compressed; decompress or remove it")
+
+    def _record_archive(self, file: FollowedFile, archive: Archive) -> None:
+        file.proof.archive = archive
+        self._record_change(file)
+
+    def _record_change(self, file: FollowedFile) -> None:
+        self.changed_partitions.update(partition for partition, each in self.files.items() if each is file)
 
     def _has_known_start(self, entry: Entry) -> bool:
         """A finished file must match whole, since it may consist of a header that every file has."""
@@ -239,7 +327,6 @@ class InputDirectory:
         with open_entry(entry) as descriptor:
             for file in self._select_files(fingerprint):
                 if file.proof.prefix == prefix if file.is_finished else has_prefix(descriptor, file.proof.prefix):
-                    file.is_archived = file.is_finished and prefix.length < CHECKSUM_BYTES
                     return True
         return False
 
@@ -268,55 +355,112 @@ class InputDirectory:
         return [file for file in (self.files | self._proposed).values() if file.partition.fingerprint == fingerprint]
 
     def _attach_files(self, entries: list[Entry]) -> list[Entry]:
-        by_inode, by_input_name = defaultdict[int, list[Entry]](list), defaultdict[str | None, list[Entry]](list)
-        selected_names = set()
+        by_inode, by_name = defaultdict[int, list[Entry]](list), defaultdict[str, list[Entry]](list)
         for entry in entries:
-            input_name = find_input_name(entry.name, self._pattern)
-            by_input_name[input_name].append(entry)
+            for name in {entry.name, *list_original_names(entry.name)}:
+                by_name[name].append(entry)
             by_inode[entry.stat().st_ino].append(entry)
-            if input_name == entry.name and not isinstance(entry, DecompressedEntry):
-                selected_names.add(entry.name)
+        selected_names = {entry.name for entry in entries if self._is_selected(entry)}
         attached: set[tuple[int, int]] = set()
 
-        def attach_first(file: FollowedFile, candidates: Iterable[Entry]) -> bool:
-            def rank_entry(entry: Entry) -> tuple[bool, bool, bool, int]:
-                # A proof that covers only a header also matches older generations.
-                is_older = not file.is_finished and entry.stat().st_ino != file.proof.inode and self._is_consumed(entry)
-                return is_older, entry.name not in selected_names, entry.name != file.proof.name, -entry.stat().st_size
+        def select_available(file: FollowedFile, candidates: Iterable[Entry]) -> list[Entry]:
+            may_share = not (file.is_finished or file.partition.inode)
+            return [entry for entry in candidates if may_share or _get_identity(entry) not in attached]
 
-            for entry in sorted(candidates, key=rank_entry):
-                is_available = _get_identity(entry) not in attached or not (file.is_finished or file.partition.inode)
-                if is_available and file.attach_file(entry, entry.name in selected_names):
+        def attach_first(file: FollowedFile, candidates: Iterable[Entry]) -> bool:
+            for entry in candidates:
+                is_rotated = entry.name != file.proof.name and not selected_names.isdisjoint(
+                    list_original_names(entry.name)
+                )
+                if file.attach_file(entry, entry.name in selected_names, is_rotated):
                     attached.add(_get_identity(entry))
                     return True
             return False
 
+        def attach_inode(file: FollowedFile) -> bool:
+            links = select_available(file, by_inode.get(file.proof.inode, ()))
+            links.sort(key=lambda entry: (entry.name not in selected_names, entry.name != file.proof.name))
+            return attach_first(file, links)
+
         def attach_copy(file: FollowedFile) -> bool:
-            if file.is_truncated:
-                return attach_first(file, entries)
-            name = file.proof.name
-            candidates = by_input_name.get(name) or by_input_name.get(file.partition.file_name, [])
+            name, first_names = file.proof.name, self._list_first_names(file)
+            related = [entry for each in dict.fromkeys([name, *first_names]) for entry in by_name.get(each, ())]
             # A rotated file does not return to the name of its successor by being copied.
-            related = [each for each in candidates if each.name == name or each.name not in selected_names]
-            return attach_first(file, self._select_decompressed(file)) or attach_first(file, related)
+            candidates = [each for each in related if each.name == name or each.name not in first_names]
+            if file.is_truncated:
+                candidates = entries
+            elif not (file.is_open or file.is_finished):
+                candidates += self._select_decompressed(file)
+            try:
+                return attach_first(file, self._rank_copies(file, select_available(file, candidates), related))
+            except FileNotFoundError:
+                self._pending_files += [(each.name, 0) for each in related]
+                return False
+
+        def may_be_truncated(file: FollowedFile) -> bool:
+            """After copytruncate the inode has a later generation, which matches a proof that covers only a header."""
+            names = [entry.name for entry in by_inode.get(file.proof.inode, ())]
+            return not (file.is_open or file.is_finished) and names == [file.proof.name] == [file.partition.file_name]
 
         identities = {partition: file.proof.get_identity() for partition, file in self.files.items()}
         attributes, previous_identity = os.stat(self.path), self._directory_identity
         self._directory_identity = attributes.st_dev, attributes.st_ino
-        detached = []
+        detached, unverified = [], []
         for file in sorted((self.files | self._proposed).values(), key=lambda each: each.is_finished):
             if file.is_open:
                 file.refresh_status()
-            if file.proof.inode not in by_inode or not attach_first(file, by_inode[file.proof.inode]):
+            if (
+                may_be_truncated(file)
+                and matches_proof(file, entry := by_inode[file.proof.inode][0])
+                and select_available(file, [entry])
+            ):
+                unverified.append((file, entry))
+                attached.add(_get_identity(entry))
+            elif not attach_inode(file):
                 detached.append(file)
-        for file in detached:
+        # The longest proof goes first, since a shorter one can match the same file.
+        for file in sorted(detached, key=lambda each: -max(each.size_bytes, each.proof.prefix.length)):
             if file.is_open and file.proof.inode not in by_inode:
                 file.trace_move(is_directory_unchanged=self._directory_identity == previous_identity)
             if not attach_copy(file) and (file.is_finished or file.proof.inode not in by_inode):
                 file.detach_file()
+        for file, entry in unverified:
+            attached.remove(_get_identity(entry))
+            with suppress(FileNotFoundError):
+                rotated = [each for each in by_name[entry.name] if not self._is_selected(each)]
+                copies = [each for each in select_available(file, rotated) if is_proof_ambiguous(file, entry, [each])]
+                attach_first(file, [*self._sort_unread_entries(file, copies), entry])
         changed = (name for name, file in self.files.items() if file.proof.get_identity() != identities[name])
         self.changed_partitions.update(changed)
         return [entry for entry in entries if _get_identity(entry) not in attached]
+
+    def _rank_copies(self, file: FollowedFile, candidates: list[Entry], related: list[Entry]) -> list[Entry]:
+        """Return the candidates in which file can continue, the best first. related has the files of its series."""
+        matches, offset = [entry for entry in candidates if matches_proof(file, entry)], file.proof.offset
+        if file.is_open:  # Only an edited version under its own name may lack unread bytes of the open file.
+            matches = [
+                each
+                for each in matches
+                if is_complete_copy(file, each) or (each.name == file.proof.name and not is_single_line(each, offset))
+            ]
+        if not matches:
+            return []
+        matches.sort(key=lambda entry: (-entry.stat().st_size, entry.name != file.proof.name))
+        if file.is_finished:
+            equal = [entry for entry in matches if entry.stat().st_size == offset]
+            return equal if equal or is_proof_ambiguous(file, matches[0], related) else matches
+        matches.sort(key=self._is_consumed)
+        if is_single_line(matches[0], offset) or is_proof_ambiguous(file, matches[0], matches):
+            return self._sort_unread_entries(file, matches) + ([] if file.is_open else matches)
+        return matches
+
+    def _sort_unread_entries(self, file: FollowedFile, entries: list[Entry]) -> list[Entry]:
+        """Return those of entries that can be file or its successors, in the order in which they were written."""
+        start_s = (file.proof.modified_ns or file.proof.first_modified_ns or 0) // 10**9
+        unread = [each for each in entries if each.stat().st_mtime >= start_s and not self._is_consumed(each)]
+        return sorted(
+            unread, key=lambda each: get_read_order(each.name, file.partition.file_name, each.stat().st_mtime_ns)
+        )
 
     def _is_consumed(self, entry: Entry) -> bool:
         """Return whether a rotated file is ignored, or equals a finished one."""
@@ -339,8 +483,14 @@ class InputDirectory:
         """
         self._watched_versions = {self.path: _read_version(self.path)}
         directory, entries = _stat_directory(self.path), self._list_entries()
-        self._decompress_missed_files(entries, is_primary)
-        identified = self._identify_entries(self.locate_files(entries))
+        self._is_primary = is_primary
+        self._decompress_missed_files(entries)
+        unattached = self.locate_files(entries)
+        if self._update_rotation_formats():
+            self._decompress_missed_files(entries)
+            unattached = self.locate_files(entries)
+        identified = sorted(self._identify_entries(unattached), key=lambda item: item[0].stat().st_mtime_ns)
+        self._check_numbered_files(unattached)
         self._record_listing(directory, entries)
         if not self._has_checked_moves:
             self._has_checked_moves = True
@@ -356,12 +506,16 @@ class InputDirectory:
                 if (is_decompressed or not matches_pattern) and self.ignored_files.contains_file(entry):
                     continue
                 is_candidate = is_decompressed or self._is_responsible(entry, name, is_primary)
-                if is_candidate and (matches_pattern or self._was_missed(entry, name)):
-                    found.setdefault(_get_identity(entry), (entry, name))
-                elif is_candidate and entry.stat().st_mtime < get_context().submitted_at_s:
+                if not is_candidate:
+                    continue
+                if matches_pattern or self._was_missed(entry, name):
+                    if not self._recognize_copy(entry, name):
+                        found.setdefault(_get_identity(entry), (entry, name))
+                elif entry.stat().st_mtime < get_context().submitted_at_s:
                     self.ignored_files.add_file(entry, name.file_name)
             except FileNotFoundError:
                 self._defer_entry(entry)
+        self._defer_replaced_files(found.values(), entries)
         self._propose_partitions(list(found.values()))
         if self._pending_files:
             self._watched_versions[self.path] = None
@@ -370,9 +524,23 @@ class InputDirectory:
             self.decompressed_entries = {key: each for key, each in entries_by_key if _get_identity(each) in found}
         return list(self._proposed)
 
+    def _defer_replaced_files(self, found: Iterable[tuple[Entry, PartitionName]], entries: list[Entry]) -> None:
+        """After a rotation that followed the listing of entries, a later generation can have a listed name and inode."""
+        if modified := [(entry, name) for entry, name in found if _is_modified(entry)]:
+            listed = {(entry.name, _get_identity(entry)) for entry in entries}
+            current, added_names = list_directory(self.path)
+            added_names += [each.name for each in current if (each.name, _get_identity(each)) not in listed]
+            for entry, name in modified:
+                if _follows_any_file(entry, name.file_name, [(each, 0) for each in added_names]):
+                    self._defer_entry(entry)
+
     def _propose_partitions(self, found: list[tuple[Entry, PartitionName]]) -> None:
+        originals = {entry.name: entry for entry, name in found if entry.name == name.file_name}
         for entry, name in sorted(found, key=lambda item: self._get_read_order(*item)):
-            if self._follows_pending_file(entry, name.file_name):
+            original = originals.get(name.file_name, entry)
+            if original is not entry and _is_recent(entry) and may_be_copy(entry, original):
+                self._defer_entry(entry)  # A rotation is about to truncate or remove original.
+            if _follows_any_file(entry, name.file_name, self._pending_files):
                 continue
             identity = name.fingerprint, name.inode
             name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
@@ -383,16 +551,6 @@ class InputDirectory:
                 self._warnings.record_discovery(name.file_name)
             else:
                 self._defer_entry(entry)
-
-    def _follows_pending_file(self, entry: Entry, input_name: str) -> bool:
-        """A file that is being written, such as an archive, can be newer than the one that has input_name."""
-        order = get_read_order(entry.name, input_name, entry.stat().st_mtime_ns)
-        for name, modified_ns in self._pending_files:
-            name = get_decompressed_name(name) or name
-            is_related = is_generation(name, input_name) and not name == entry.name == input_name
-            if is_related and get_read_order(name, input_name, modified_ns) <= order:
-                return True
-        return False
 
     def _get_read_order(self, entry: Entry, name: PartitionName) -> tuple[str, str, bool, int, int]:
         """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
@@ -449,7 +607,7 @@ class InputDirectory:
         """Return the entries that have an input name and a first line, each with its name as a partition."""
         cached, self._fingerprints, identified = self._fingerprints, {}, []
         for entry in entries:
-            if (input_name := find_input_name(entry.name, self._pattern)) is None:
+            if (input_name := self._find_input_name(entry.name)) is None:
                 continue
             attributes = entry.stat()
             version = (attributes.st_ino, attributes.st_ctime_ns, attributes.st_size)
@@ -465,7 +623,9 @@ class InputDirectory:
         return identified
 
     def _is_responsible(self, entry: Entry, name: PartitionName, is_primary: bool) -> bool:
-        same_inode, *related = map(self._latest_partitions.get, _list_relation_keys(name))
+        keys = _list_relation_keys(name)
+        keys[2:2] = [(name.fingerprint, get_series(each)) for each in list_original_names(name.file_name)]
+        same_inode, *related = map(self._latest_partitions.get, keys)
         if same_inode and (prefix := parse_partition_name(same_inode).prefix) != name.prefix:
             with open_entry(entry) as descriptor:
                 same_inode = same_inode if has_prefix(descriptor, prefix) else None
@@ -473,33 +633,84 @@ class InputDirectory:
         return is_primary if partition is None else partition in self._owned
 
     def _was_missed(self, rotated: Entry, name: PartitionName) -> bool:
-        """Return whether a rotated file was written after the job began, and is not a copy."""
+        """Return whether a rotated file was written after the job began."""
         legacy_partition = f"{name.file_name}@{name.fingerprint}"
         if legacy_partition in self._owned and legacy_partition not in self.files:
             return False  # Release 0.1 finished it, and stored no proof.
-        files = {
-            key: file
-            for key, file in (self.files | self._proposed).items()
-            if file.partition.file_name == name.file_name
-        }
-        for partition, file in files.items():
-            previous_copies = file.proof.copies
-            if file.recognize_copy(rotated):
-                if partition in self.files and file.proof.copies != previous_copies:
-                    self.changed_partitions.add(partition)
-                    self.ignored_files.add_file(rotated, name.file_name)
-                return False
         if _is_after_submission(rotated.stat().st_mtime):
             return True
-        if not files:  # The file has the first line of a partition of another series.
+        files = (self.files | self._proposed).values()
+        if all(file.partition.file_name != name.file_name for file in files):
+            # The file has the first line of a partition of another series.
             return get_series(name.file_name) in self._latest_partitions
-        times_ns = [file.proof.first_modified_ns for key, file in files.items() if key in self.files]
+        times_ns = [
+            each.proof.first_modified_ns for each in self.files.values() if each.partition.file_name == name.file_name
+        ]
         return any(time_ns is not None and time_ns < rotated.stat().st_mtime_ns for time_ns in times_ns)
+
+    def _recognize_copy(self, entry: Entry, name: PartitionName) -> bool:
+        """Return whether entry is a copy of a followed file, or may be one. That file continues in a longer copy."""
+        attributes, files = entry.stat(), self._select_files(name.fingerprint)
+        if any((attributes.st_ino, attributes.st_mtime_ns) in file.proof.copies for file in files):
+            return True
+        is_selected, originals = self._is_selected(entry), []
+        is_recent = _is_recent(entry)
+        for file in files:
+            has_first_name = entry.name == file.partition.file_name
+            is_replacement = has_first_name and is_selected and has_backup_name(file)
+            if not (is_replacement or self._is_rotation(entry.name, file) or (has_first_name and not is_selected)):
+                continue
+            is_contained = contains_entry(file, entry, self._find_last_modified_ns(file))
+            if (is_replacement or not is_contained) and is_superseded(file, entry, is_selected):
+                self._replace_file(file, entry)
+                return True
+            if is_contained and not is_replacement:
+                originals.append(file)
+            elif is_contained and is_recent and attributes.st_size < file.size_bytes:
+                self._defer_entry(entry)  # `cp --backup` may still be writing it.
+                return True
+        if original := next((file for file in reversed(originals) if not is_later_generation(file, entry)), None):
+            original.record_copy(attributes.st_ino, attributes.st_mtime_ns, self._listed_inodes)
+            self._record_change(original)
+            if not is_selected:
+                self.ignored_files.add_file(entry, name.file_name)
+        elif originals and is_recent:
+            self._defer_entry(entry)  # During a transfer, a mirror can have one generation under two names.
+        return bool(original or (originals and is_recent))
+
+    def _replace_file(self, file: FollowedFile, entry: Entry) -> None:
+        assert file.entry
+        previous = file.entry.stat()
+        if not file.attach_file(entry, self._is_selected(entry)):
+            raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
+        file.record_copy(previous.st_ino, previous.st_mtime_ns, self._listed_inodes)
+        self._record_change(file)
+
+    def _find_last_modified_ns(self, file: FollowedFile) -> float:
+        """Release 0.4 stored no modification time, so that of the file's successor is its upper bound."""
+        name, first_ns = file.partition.file_name, file.proof.first_modified_ns or 0
+        times_ns = (
+            each.proof.first_modified_ns or 0 for each in self.files.values() if each.partition.file_name == name
+        )
+        return file.proof.modified_ns or min((each for each in times_ns if each > first_ns), default=math.inf)
+
+    def _check_numbered_files(self, entries: list[Entry]) -> None:
+        """Report a renamed file such as app.1.jsonl that the pattern omits, while app.jsonl has no partition."""
+        for entry in entries if self._is_primary else ():
+            name, attributes = get_decompressed_name(entry.name) or entry.name, entry.stat()
+            originals = {each for each in list_original_names(name) if find_input_name(each, self._pattern) == each}
+            is_renamed = name != entry.name or attributes.st_ctime_ns > attributes.st_mtime_ns
+            is_omitted = originals - self._input_names - self._reported_names and not self._find_input_name(name)
+            if is_omitted and is_renamed and _is_after_submission(attributes.st_mtime):
+                self._reported_names |= originals
+                problem = f"may be a generation of {min(originals)!r}, but is not read, because pattern omits it"
+                self._warnings.add_warning(entry.name, problem)
 
     def _list_entries(self) -> list[Entry]:
         _stat_directory(self.path)
         entries, missing_names = list_directory(self.path)
         self._pending_files = [(name, 0) for name in missing_names]
+        self._listed_inodes = {entry.stat().st_ino for entry in entries}
         return list(entries)
 
 
@@ -530,6 +741,27 @@ def _get_identity(entry: Entry) -> tuple[int, int]:
 
 def _get_archive_key(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_ino, entry.stat().st_mtime_ns
+
+
+def _follows_any_file(entry: Entry, input_name: str, files: Iterable[tuple[str, int]]) -> bool:
+    """Return whether entry is read after one of files, each of which is a name and a modification time."""
+    order = get_read_order(entry.name, input_name, entry.stat().st_mtime_ns)
+    for name, modified_ns in files:
+        name = get_decompressed_name(name) or name
+        is_related = is_generation(name, input_name) and not name == entry.name == input_name
+        if is_related and get_read_order(name, input_name, modified_ns) <= order:
+            return True
+    return False
+
+
+def _is_modified(entry: Entry) -> bool:
+    with suppress(FileNotFoundError):
+        return os.stat(entry.path).st_mtime_ns != entry.stat().st_mtime_ns
+    return True
+
+
+def _is_recent(entry: Entry) -> bool:
+    return abs(time.time() - entry.stat().st_mtime) < ROTATION_TIMEOUT_S
 
 
 def _is_after_submission(time_s: float) -> bool:

@@ -95,8 +95,11 @@ class JsonLinesSource(JsonSource):
         directory = self._directory
         for partition, offset in offsets.items():
             if not (file := directory.files[partition]).advance_proof(offset):
+                inode = file.proof.inode
                 directory.locate_files()
-                if not file.advance_proof(offset):
+                if file.is_open and file.entry and file.size_bytes < offset and file.proof.inode != inode:
+                    file.rewind_proof(file.entry, offset)  # The last lines were read after copytruncate's copy.
+                elif not file.advance_proof(offset):
                     raise self._build_truncation_error(file)
         changed, directory.changed_partitions = directory.changed_partitions, set()
         return {name: msgspec.msgpack.encode(directory.files[name].proof) for name in changed.union(offsets)}

@@ -67,6 +67,19 @@ def has_prefix(descriptor: int, prefix: Prefix) -> bool:
     return compute_checksum(descriptor, prefix.length) == prefix.checksum
 
 
+def has_equal_start(descriptor: int, other_descriptor: int, size_bytes: int) -> bool:
+    """Return whether both files have size_bytes, and agree in the first and the last CHECKSUM_BYTES of those."""
+    return all(
+        (checksum := compute_checksum(descriptor, offset)) is not None
+        and checksum == compute_checksum(other_descriptor, offset)
+        for offset in (size_bytes, min(size_bytes, CHECKSUM_BYTES))
+    )
+
+
+def has_several_lines(descriptor: int, size_bytes: int) -> bool:
+    return _find_line_end(descriptor, 0, size_bytes - len(b"\r\n")) > 0
+
+
 @contextmanager
 def open_descriptor(path: str | Path) -> Iterator[int]:
     descriptor = os.open(path, os.O_RDONLY)

@@ -1,0 +1,133 @@
+"""Tells a copy of a followed file from another generation with the same start. See journal/file-copies.md."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+
+from streamscale.engine.connectors.compressed_files import Entry, has_gzip_trailer, open_entry
+from streamscale.engine.connectors.file_names import get_name_format, is_generation
+from streamscale.engine.connectors.followed_file import FollowedFile
+from streamscale.engine.connectors.line_files import (
+    CHECKSUM_BYTES,
+    has_equal_start,
+    has_prefix,
+    has_several_lines,
+    read_fingerprint,
+)
+
+# logrotate's copytruncate synchronizes the copy before it truncates the file, which its writer extends meanwhile.
+_MAX_TRUNCATION_DELAY_NS = 10 * 10**9
+
+
+def matches_proof(file: FollowedFile, entry: Entry) -> bool:
+    with suppress(FileNotFoundError, PermissionError), open_entry(entry) as descriptor:
+        return file.verify_proof(descriptor)
+    return False
+
+
+def is_single_line(entry: Entry, size_bytes: int) -> bool:
+    """Return whether the first size_bytes of entry are at most one line, which may be every generation's header."""
+    with open_entry(entry) as descriptor:
+        return not has_several_lines(descriptor, size_bytes)
+
+
+def is_proof_ambiguous(file: FollowedFile, match: Entry, others: Iterable[Entry]) -> bool:
+    """Return whether the proof of file also matches one of others that is no copy of match."""
+    for other in others:
+        if other is not match and matches_proof(file, other):
+            with open_entry(match) as descriptor, open_entry(other) as other_descriptor:
+                if not has_equal_start(descriptor, other_descriptor, min(match.stat().st_size, other.stat().st_size)):
+                    return True
+    return False
+
+
+def may_be_copy(entry: Entry, original: Entry) -> bool:
+    """Return whether original starts with all lines of entry, which has several, or either changed after the listing."""
+    size_bytes = entry.stat().st_size
+    with suppress(FileNotFoundError), open_entry(entry) as descriptor, open_entry(original) as original_descriptor:
+        return has_equal_start(descriptor, original_descriptor, size_bytes) and has_several_lines(
+            descriptor, size_bytes
+        )
+    return True
+
+
+def is_complete_copy(file: FollowedFile, entry: Entry) -> bool:
+    """Return whether entry starts with all bytes of file, which is open or finished."""
+    with open_entry(entry) as descriptor:
+        if file.is_open:
+            return file.verify_proof(descriptor) and has_equal_start(descriptor, file.descriptor, file.size_bytes)
+        return file.is_finished and file.verify_proof(descriptor)
+
+
+def is_gzip_archive(file: FollowedFile, compressed: Entry) -> bool:
+    """Return whether compressed is known, without decompressing it, to equal file, which was read to its end."""
+    content = file.proof.content
+    if not (content and (file.is_open or file.is_finished) and (content.start, content.end) == (0, file.size_bytes)):
+        return False
+    return has_gzip_trailer(compressed, content.crc, content.end)
+
+
+def is_incomplete_copy(file: FollowedFile, entry: Entry) -> bool:
+    """Return whether entry was copied from the truncated file just before the last bytes that were read from it."""
+    attributes, proof = entry.stat(), file.proof
+    is_shorter = attributes.st_size < max(proof.offset, proof.prefix.length)
+    if not (is_shorter and abs(attributes.st_mtime_ns - proof.modified_ns) < _MAX_TRUNCATION_DELAY_NS):
+        return False
+    with open_entry(entry) as descriptor:
+        if attributes.st_size < proof.prefix.length:
+            return read_fingerprint(descriptor) == file.partition.fingerprint
+        return has_prefix(descriptor, proof.prefix)
+
+
+def contains_entry(file: FollowedFile, entry: Entry, modified_ns: float) -> bool:
+    """Return whether file has all bytes of entry. Raise FileNotFoundError if either changed after the listing.
+
+    If file is gone, a shorter entry must have its first CHECKSUM_BYTES, and be no newer than modified_ns.
+    """
+    size_bytes, proof = entry.stat().st_size, file.proof
+    with open_entry(entry) as descriptor:
+        if file.is_open:
+            is_contained = has_equal_start(descriptor, file.descriptor, size_bytes)
+            if not file.verify_proof(file.descriptor):
+                raise FileNotFoundError(f"{proof.name} was truncated after the directory was listed")
+            return is_contained
+        if size_bytes >= proof.offset:
+            return size_bytes == proof.offset and file.verify_proof(descriptor)
+        if file.entry:
+            with open_entry(file.entry) as original_descriptor:
+                return has_equal_start(descriptor, original_descriptor, size_bytes)
+        is_older = entry.stat().st_mtime_ns <= modified_ns
+        return is_older and proof.prefix.length == CHECKSUM_BYTES and has_prefix(descriptor, proof.prefix)
+
+
+def is_later_generation(file: FollowedFile, entry: Entry) -> bool:
+    """Return whether the rotation that gave file its name produced entry afterwards, whatever their contents."""
+    return (
+        file.entry is not None
+        and get_name_format(file.entry.name) == get_name_format(entry.name)
+        and file.entry.stat().st_mtime_ns < entry.stat().st_mtime_ns
+    )
+
+
+def has_backup_name(file: FollowedFile) -> bool:
+    """Return whether file was renamed by something other than a rotation, as to app.jsonl~ by `rsync --backup`."""
+    return file.entry is not None and not is_generation(file.entry.name, file.partition.file_name)
+
+
+def is_superseded(file: FollowedFile, entry: Entry, is_selected: bool) -> bool:
+    """Return whether entry is a later version of file, although file is still in the directory.
+
+    entry has the first name of file, or a rotated one. is_selected says whether that name matches the pattern.
+    """
+    if file.entry is None or not is_complete_copy(file, entry):
+        return False
+    if file.entry.name.endswith("~"):
+        return True
+    attributes, modified_ns = entry.stat(), file.status.modified_ns
+    is_longer = attributes.st_size > file.size_bytes
+    if not file.is_open or attributes.st_mtime_ns < modified_ns:
+        return False
+    if has_backup_name(file):
+        return (is_longer or attributes.st_mtime_ns == modified_ns) and not is_single_line(entry, file.size_bytes)
+    # A mirror can receive the rotated file before the one that replaces file.
+    is_stale = is_longer and file.entry.name == file.partition.file_name
+    return is_stale and not (is_selected and is_single_line(entry, file.size_bytes))

@@ -1,0 +1,239 @@
+"""Copies of a JSON Lines file are not read again, and generations that only start like one are not skipped."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from streamscale.connectors import JsonLinesSource
+from streamscale.engine.connectors import compressed_files, followed_file, input_directory
+from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.context import get_context
+from tests.engine.connectors.test_file_losses import INTERRUPTIONS, get_warnings, read_all_ids
+from tests.engine.connectors.test_file_rotation import HEADER_ID, Log, compress_file
+from tests.support.source_job import SourceJob
+
+NAMINGS = [
+    (None, "events.jsonl.{}"),
+    ("events.jsonl*", "events.jsonl.{}"),
+    (None, "events.{}.jsonl"),
+    ("events.jsonl", "events.{}.jsonl"),
+]
+
+
+class RotatedLog(Log):
+    """A job on an empty directory, in which events.jsonl is rotated to falling counters."""
+
+    def __init__(self, directory, pattern=None, name_format="events.jsonl.{}"):
+        self.directory, self.path, self.name_format = directory, directory / "events.jsonl", name_format
+        SourceJob.__init__(self, lambda: JsonLinesSource(directory, pattern=pattern), worker_count=2)
+
+    def get_path(self, counter, suffix=None):
+        return self.directory / (self.name_format.format(counter) + (f".{suffix}" if suffix else ""))
+
+    def rotate_file(self, copies=False, suffix=None):
+        for counter in range(9, 0, -1):
+            if self.get_path(counter, suffix).exists():
+                self.get_path(counter, suffix).rename(self.get_path(counter + 1, suffix))
+        (shutil.copy2 if copies else os.rename)(self.path, self.get_path(1))
+        self.path.write_text("")
+        if suffix:
+            compress_file(self.get_path(1), suffix)
+
+    def replace_file(self, name, *ids):
+        """Transfer a file as rsync does."""
+        self.append_ids(*ids, name=".transfer")
+        (self.directory / ".transfer").rename(self.directory / name)
+
+    def assert_remaining_ids(self, expected):
+        assert (read_all_ids(self), get_warnings(self)) == (expected, "")
+        self.restart()
+        assert read_all_ids(self) == []
+
+
+@pytest.fixture(autouse=True)
+def remove_timeouts(monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
+
+
+def start_log(directory, ids, *naming):
+    log = RotatedLog(directory, *naming)
+    log.append_ids(*ids)
+    assert read_all_ids(log) == list(ids)
+    return log
+
+
+@pytest.mark.parametrize("suffix", ["gz", "xz"])
+@pytest.mark.parametrize("count", [2, 1000])
+def test_compressed_generation_that_is_longer_than_its_finished_file_is_continued(tmp_path, count, suffix):
+    log = start_log(tmp_path, range(count))
+    log.rotate_file()
+    read_all_ids(log)
+    log.append_ids(-2, name="events.jsonl.1")
+    compress_file(log.get_path(1), suffix)
+    log.restart()
+    log.assert_remaining_ids([-2])
+
+
+@pytest.mark.parametrize("suffix", ["gz", "xz"])
+def test_archive_of_a_finished_file_is_not_decompressed_in_each_attempt(tmp_path, monkeypatch, suffix):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file(suffix=suffix)
+    read_all_ids(log)
+    monkeypatch.setattr(compressed_files, "shutil", None)
+    log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("is_listed_between", [False, True])
+@pytest.mark.parametrize(
+    ("naming", "suffix"), [*((each, None) for each in NAMINGS), (NAMINGS[0], "gz"), (NAMINGS[2], "gz")]
+)
+def test_mirror_of_a_rotated_log_is_read_once(tmp_path, naming, suffix, is_listed_between):
+    log, received = start_log(tmp_path, range(500), *naming), []
+    for count in (1, 2):
+        contents = {log.get_path(count - index): range(1000 * index, 1000 * (index + 1)) for index in range(count)}
+        contents[log.path] = range(1000 * count, 1000 * count + 500)
+        for path, ids in sorted(contents.items()):
+            log.replace_file(path.name, *ids)
+            os.utime(path, (0, get_context().submitted_at_s + 100 + ids[-1]))
+            if suffix and path != log.path:
+                compress_file(path, suffix)
+            received += read_all_ids(log) if is_listed_between else []
+        received += read_all_ids(log)
+    assert (sorted(received) if is_listed_between else received) == list(range(500, 2500))
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("copies", [False, True])
+@pytest.mark.parametrize(("naming", "suffix"), [*((each, None) for each in NAMINGS[1:]), (NAMINGS[3], "gz")])
+def test_missed_generations_are_read_with_any_pattern(tmp_path, naming, suffix, copies, interrupt):
+    log = start_log(tmp_path, [0], *naming)
+    for value in (1, 2, 3):
+        log.append_ids(value)
+        log.rotate_file(copies, suffix)
+    log.append_ids(4)
+    interrupt(log)
+    log.assert_remaining_ids([1, 2, 3, 4])
+
+
+def test_archive_of_a_finished_file_shows_which_numbered_names_are_generations(tmp_path):
+    log = start_log(tmp_path, [0], *NAMINGS[3])
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    log.append_ids(1)
+    log.rotate_file(suffix="gz")
+    log.append_ids(100, name="events-2.jsonl")
+    log.restart()
+    log.assert_remaining_ids([1])
+
+
+def test_numbered_file_that_precedes_the_first_partition_is_reported(tmp_path):
+    log = RotatedLog(tmp_path, *NAMINGS[3])
+    log.append_ids(0)
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    assert "'events.1.jsonl.gz' may be a generation of 'events.jsonl'" in get_warnings(log)
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("copies", [False, True])
+@pytest.mark.parametrize("header_count", [1, 3, 500])
+@pytest.mark.parametrize(("first_ids", "second_ids"), [([1, 2], [3]), ([], [3]), ([1, 2], [])])
+def test_generations_with_an_equal_header_are_read(tmp_path, first_ids, second_ids, header_count, copies, suffix):
+    header, expected = [HEADER_ID] * header_count, []
+    log = start_log(tmp_path, header + first_ids)
+    log.rotate_file(copies, suffix)
+    read_all_ids(log)
+    log.append_ids(*header, *second_ids)
+    assert read_all_ids(log) == header + second_ids
+    for ids in ([4], [5, 6, 7], [8, 9]):
+        log.rotate_file(copies, suffix)
+        log.append_ids(*header, *ids)
+        expected += ids
+    log.restart()
+    assert [value for value in read_all_ids(log) if value != HEADER_ID] == expected
+    log.assert_remaining_ids([])
+
+
+def test_header_only_file_does_not_hide_the_archives_of_another_series(tmp_path):
+    log = RotatedLog(tmp_path)
+    log.append_ids(HEADER_ID, name="idle.jsonl")
+    read_all_ids(log)
+    log.append_ids(HEADER_ID, 1)
+    log.rotate_file(suffix="gz")
+    log.restart()
+    log.assert_remaining_ids([HEADER_ID, 1])
+
+
+def test_generations_with_equal_content_are_read(tmp_path):
+    log = start_log(tmp_path, [1, 1])
+    for _ in range(3):
+        log.rotate_file()
+        log.append_ids(1, 1)
+    log.restart()
+    log.assert_remaining_ids([1] * 6)
+
+
+@pytest.mark.parametrize("naming", NAMINGS)
+def test_growing_copy_is_not_read_before_the_truncation(tmp_path, naming):
+    log = start_log(tmp_path, range(1000), *naming)
+    for size_bytes in (100, 5000, None):
+        log.get_path(1).write_bytes(log.path.read_bytes()[:size_bytes])
+        assert read_all_ids(log) == []
+    log.path.write_text("")
+    log.append_ids(-2)
+    log.assert_remaining_ids([-2])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("pattern", [None, "events.jsonl*"])
+@pytest.mark.parametrize("backup_suffix", ["~", ".bak"])
+def test_longer_copy_that_leaves_a_backup_is_continued(tmp_path, monkeypatch, backup_suffix, pattern, interrupt):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log = start_log(tmp_path, range(2), pattern)
+    for count in (3, 4, 5):
+        log.append_ids(*range(count), name=".transfer")
+        log.path.rename(f"{log.path}{backup_suffix}")
+        log.replace_file(log.path.name)
+        interrupt(log)
+        assert read_all_ids(log) == [count - 1]
+    log.assert_remaining_ids([])
+
+
+def test_deleted_file_does_not_continue_in_a_shorter_backup(tmp_path):
+    log = start_log(tmp_path, range(1000))
+    shutil.copy2(log.path, f"{log.path}.20240131")
+    log.append_ids(-2)
+    log.path.unlink()
+    log.assert_remaining_ids([-2])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("count", [2, 1000])
+def test_lines_that_are_read_between_copy_and_truncation_do_not_stop_the_job(tmp_path, count, suffix, interrupt):
+    log = start_log(tmp_path, range(count))
+    shutil.copy2(log.path, log.get_path(1))
+    log.append_ids(-2)
+    assert read_all_ids(log) == [-2]
+    log.path.write_text("")
+    if suffix:
+        compress_file(log.get_path(1), suffix)
+    interrupt(log)
+    log.run_epoch()
+    interrupt(log)
+    log.append_ids(-3)
+    log.assert_remaining_ids([-3])
+
+
+def test_old_backup_does_not_hide_a_truncation(tmp_path):
+    log = start_log(tmp_path, range(1000))
+    os.utime(shutil.copy(log.path, log.get_path(1)), (0, time.time() - 60))
+    log.append_ids(-2)
+    read_all_ids(log)
+    log.path.write_text("")
+    with pytest.raises(InputDeletedError, match="truncated"):
+        read_all_ids(log)
