@@ -158,6 +158,15 @@ def test_generations_with_an_equal_header_are_read(tmp_path, first_ids, second_i
     log.assert_remaining_ids([])
 
 
+def test_unread_generation_with_a_long_header_is_not_overtaken(tmp_path):
+    log, header = RotatedLog(tmp_path), [HEADER_ID] * 500
+    log.append_ids(*header, 1)
+    log.run_epoch()
+    log.rotate_file(copies=True)
+    log.append_ids(*header, 2)
+    log.assert_remaining_ids([*header, 1, *header, 2])
+
+
 def test_header_only_file_does_not_hide_the_archives_of_another_series(tmp_path):
     log = RotatedLog(tmp_path)
     log.append_ids(HEADER_ID, name="idle.jsonl")

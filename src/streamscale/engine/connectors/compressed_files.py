@@ -65,10 +65,6 @@ def get_decompressed_name(name: str) -> str | None:
     return stem if suffix in _OPENERS else None
 
 
-def has_compressed_copy(path: str) -> bool:
-    return any(os.path.exists(path + suffix) for suffix in _OPENERS)
-
-
 def read_original_time_s(compressed: "Entry") -> float:
     """Return the latest Unix time at which the content can have been written. A copy keeps that of a gzip header."""
     header_time_s = 0

@@ -41,7 +41,7 @@ def is_proof_ambiguous(file: FollowedFile, match: Entry, others: Iterable[Entry]
 
 
 def may_be_copy(entry: Entry, original: Entry) -> bool:
-    """Return whether original starts with all lines of entry, which has several, or either changed after the listing."""
+    """Return whether original starts with the several lines of entry, or either changed after the listing."""
     size_bytes = entry.stat().st_size
     with suppress(FileNotFoundError), open_entry(entry) as descriptor, open_entry(original) as original_descriptor:
         return has_equal_start(descriptor, original_descriptor, size_bytes) and has_several_lines(
@@ -69,7 +69,9 @@ def is_gzip_archive(file: FollowedFile, compressed: Entry) -> bool:
 def is_incomplete_copy(file: FollowedFile, entry: Entry) -> bool:
     """Return whether entry was copied from the truncated file just before the last bytes that were read from it."""
     attributes, proof = entry.stat(), file.proof
-    is_shorter = attributes.st_size < max(proof.offset, proof.prefix.length)
+    is_shorter = attributes.st_size < max(
+        proof.offset, proof.prefix.length, proof.first_end[0] if proof.first_end else 0
+    )
     if not (is_shorter and abs(attributes.st_mtime_ns - proof.modified_ns) < _MAX_TRUNCATION_DELAY_NS):
         return False
     with open_entry(entry) as descriptor:

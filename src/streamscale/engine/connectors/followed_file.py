@@ -58,6 +58,11 @@ class FileProof(msgspec.Struct, array_like=True):
     listing: Listing | None = None  # of the directory; only in the proof of the source's first partition
     modified_ns: int = 0  # the latest that the file was seen to have
     archive: Archive | None = None
+    # Until the first read: the size at the first opening, with its checksum. prefix may cover only a header.
+    first_end: tuple[int, int | None] | None = None
+
+    def get_last_name(self) -> str:
+        return self.archive.name if self.archive else self.name
 
     def get_identity(self) -> tuple[object, ...]:
         return self.name, self.inode, self.checksum, self.moved_path, self.departed_modified_ns
@@ -74,6 +79,7 @@ class FollowedFile:
         self.is_finished = position.offset == DELETED_OFFSET
         self.is_selected = False  # it is in the directory under a name that matches the pattern
         self.is_truncated = False
+        self.is_awaited = False  # it was missing during a rotation, and the reader got a provisional end offset
         self.is_final = False  # it will not grow, so a half-written last line is read
         self.entry: Entry | None = None  # as of the latest listing, if the file was in it
         self.status = FileStatus()
@@ -101,6 +107,9 @@ class FollowedFile:
     @property
     def size_bytes(self) -> int:
         return self.status.size_bytes if self.is_open else self.proof.offset
+
+    def get_read_offset(self) -> int:
+        return max(self.proof.offset, self._read_offset)
 
     def close(self) -> None:
         for file in filter(None, (self._file, self._retained_file)):
@@ -145,7 +154,7 @@ class FollowedFile:
         with open_entry(entry) as descriptor:
             proof.offset, self._read_offset = min(read_offset, entry.stat().st_size), read_offset
             proof.prefix, proof.checksum = read_prefix(descriptor), compute_checksum(descriptor, proof.offset)
-            proof.content = None
+            proof.content = proof.first_end = None
 
     def record_copy(self, inode: int, modified_ns: int, listed_inodes: Container[int]) -> None:
         copies = [copy for copy in self.proof.copies if copy[0] != inode and copy[0] in listed_inodes]
@@ -222,7 +231,7 @@ class FollowedFile:
             time.monotonic() - self._changed_at_s >= ROTATION_TIMEOUT_S or os.fstat(self.descriptor).st_nlink == 0
         )
         # Bytes that follow a last line without a newline can make it incomplete again.
-        offset = max(self.proof.offset, self._read_offset)
+        offset = self.get_read_offset()
         end_offset = max(offset, self.status.size_bytes if self.is_final else self.status.end_offset)
         # The reader accepts the deletion only after it has seen the end offset.
         if may_finish and self.is_final and offset == end_offset == self._reported_end_offset:
@@ -243,12 +252,14 @@ class FollowedFile:
         proof = self.proof
         content = (proof.content or ContentChecksum(proof.offset, proof.offset)).extend_to(self.descriptor, offset)
         if is_verified := self.verify_proof(self.descriptor):
-            proof.offset, proof.checksum, proof.content = offset, checksum, content
+            proof.offset, proof.checksum, proof.content, proof.first_end = offset, checksum, content, None
         return is_verified
 
     def verify_proof(self, descriptor: int) -> bool:
         proof = self.proof
         if not has_prefix(descriptor, proof.prefix):
+            return False
+        if proof.first_end and compute_checksum(descriptor, proof.first_end[0]) != proof.first_end[1]:
             return False
         if proof.checksum is None:
             return read_fingerprint(descriptor) == self.partition.fingerprint and is_line_start(
@@ -276,10 +287,12 @@ class FollowedFile:
             file.close()
             return False
         self.close()
-        self._file, self._changed_at_s = file, time.monotonic()
+        self._file, self._changed_at_s, self.is_awaited = file, time.monotonic(), False
         self.status = inspect_file(file.fileno(), attributes, FileStatus())
         proof.inode, proof.modified_ns = attributes.st_ino, attributes.st_mtime_ns
         if proof.checksum is None:
             proof.checksum = compute_checksum(file.fileno(), proof.offset)
             proof.first_modified_ns = attributes.st_mtime_ns
+            if not proof.offset:
+                proof.first_end = self.status.end_offset, compute_checksum(file.fileno(), self.status.end_offset)
         return True

@@ -57,7 +57,7 @@ from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
-_MAX_LISTING_COUNT = 5  # per search for an unfinished file, while the directory changes
+_MAX_LISTING_COUNT = 3  # per search for an unfinished file, while the directory changes
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
 
@@ -92,6 +92,7 @@ class InputDirectory:
         self._checked_archives: set[tuple[int, int, bool, str | None]] = set()
         self._is_primary = False  # at the latest discovery
         self._listed_inodes: set[int] = set()
+        self._changing_names: list[str] = []  # during the latest search for a missing file
         self._input_names: set[str] = set()  # of all partitions
         # Each input name with the format of a name that a file was rotated to. Other numbered names may be shards.
         self._rotation_formats: set[tuple[str, str]] = set()
@@ -116,7 +117,7 @@ class InputDirectory:
         self._first_partition = self._first_partition or partition
         self._comparer.partitions.append(name)
         self._input_names.add(name.file_name)
-        self._warnings.record_discovery(name.file_name)
+        self._warnings.record_discovery(name)
         if file := self._proposed.pop(partition, None):
             self._admitted[partition] = file
             entries = self.decompressed_entries.items()
@@ -154,7 +155,7 @@ class InputDirectory:
         """Attach each partition to its file, and return the entries of the other files."""
         self._admitted.clear()
         entries = self._list_entries() if entries is None else entries
-        for remaining_count in reversed(range(_MAX_LISTING_COUNT)):
+        for _ in range(_MAX_LISTING_COUNT):
             if self._list_missing_files():
                 self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
@@ -165,17 +166,23 @@ class InputDirectory:
                     if not file.is_open and (copy := self._find_incomplete_copy(file, unattached)):
                         file.rewind_proof(copy, file.proof.offset)
                         unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
-            if not (remaining_count and self._list_missing_files()):
+            if not self._list_missing_files():
                 break
             # The missing file may have been renamed during or after the listing.
-            previous, pending_files = {(each.name, _get_identity(each)) for each in entries}, self._pending_files
+            previous, pending_files = _get_listing_keys(entries), self._pending_files
             entries = self._list_entries()
-            changed = [(each.name, 0) for each in entries if (each.name, _get_identity(each)) not in previous]
-            is_stable = not (changed or self._pending_files)
+            changed = [(name, 0) for name, _ in previous ^ _get_listing_keys(entries)]
+            self._changing_names = [get_decompressed_name(name) or name for name, _ in changed + self._pending_files]
             self._pending_files += pending_files + changed
-            if is_stable:
+            if not any(map(self.is_being_rotated, self._list_missing_files())):
                 break
         return unattached
+
+    def is_being_rotated(self, missing: FollowedFile) -> bool:
+        """Return whether the latest search for missing met a change to its series, so that it may yet be found."""
+        return any(
+            is_generation(name, each) for each in self._list_first_names(missing) for name in self._changing_names
+        )
 
     def _list_missing_files(self) -> list[FollowedFile]:
         return [file for file in self.files.values() if not (file.is_open or file.is_finished)]
@@ -207,7 +214,7 @@ class InputDirectory:
         """Return whether a format was added."""
         previous_count = len(self._rotation_formats)
         for file in self.files.values():
-            name = file.proof.archive.name if file.proof.archive else file.proof.name
+            name = file.proof.get_last_name()
             if file.partition.file_name in list_original_names(name) and not find_input_name(name, self._pattern):
                 self._rotation_formats.add((file.partition.file_name, get_name_format(name)))
         return len(self._rotation_formats) > previous_count
@@ -516,7 +523,9 @@ class InputDirectory:
             except FileNotFoundError:
                 self._defer_entry(entry)
         self._defer_replaced_files(found.values(), entries)
+        proposed_count = len(self._proposed)
         self._propose_partitions(list(found.values()))
+        self._check_expired_generations(list(self._proposed.values())[proposed_count:], entries)
         if self._pending_files:
             self._watched_versions[self.path] = None
         if not self._proposed:
@@ -525,11 +534,10 @@ class InputDirectory:
         return list(self._proposed)
 
     def _defer_replaced_files(self, found: Iterable[tuple[Entry, PartitionName]], entries: list[Entry]) -> None:
-        """After a rotation that followed the listing of entries, a later generation can have a listed name and inode."""
+        """If a rotation followed the listing of entries, a later generation can have a listed name and inode."""
         if modified := [(entry, name) for entry, name in found if _is_modified(entry)]:
-            listed = {(entry.name, _get_identity(entry)) for entry in entries}
             current, added_names = list_directory(self.path)
-            added_names += [each.name for each in current if (each.name, _get_identity(each)) not in listed]
+            added_names += [name for name, _ in _get_listing_keys(current) - _get_listing_keys(entries)]
             for entry, name in modified:
                 if _follows_any_file(entry, name.file_name, [(each, 0) for each in added_names]):
                     self._defer_entry(entry)
@@ -548,9 +556,28 @@ class InputDirectory:
             if file.attach_file(entry, self._is_selected(entry)):
                 self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
                 self._check_repetition(file)
-                self._warnings.record_discovery(name.file_name)
+                self._warnings.record_discovery(name)
             else:
                 self._defer_entry(entry)
+
+    def _check_expired_generations(self, added: list[FollowedFile], entries: list[Entry]) -> None:
+        """Report a missed generation whose predecessor is gone, since retention may have removed others too."""
+        for input_name, file in {each.partition.file_name: each for each in reversed(added)}.items():
+            previous = self.files.get(self._latest_partitions.get(get_series(input_name), ""))
+            if (
+                not previous
+                or previous.entry
+                or self._pending_files
+                or not self._is_rotation(file.proof.name, previous)
+            ):
+                continue
+            older = (each for each in entries if each.stat().st_mtime_ns <= file.proof.modified_ns)
+            names = {get_decompressed_name(each.name) or each.name for each in older} - {file.proof.name}
+            if not any(self._is_rotation(name, previous) for name in names):
+                problem = (
+                    "is the oldest generation left, so earlier ones may have been removed before the job opened them"
+                )
+                self._warnings.add_warning(file.proof.name, problem)
 
     def _get_read_order(self, entry: Entry, name: PartitionName) -> tuple[str, str, bool, int, int]:
         """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
@@ -597,7 +624,7 @@ class InputDirectory:
 
     def _list_numbered_inputs(self, unattached: list[PartitionName]) -> list[str]:
         """Return the names, such as app.jsonl, from which a file was renamed to one such as app.1.jsonl."""
-        renames = {(file.partition.file_name, file.proof.name) for file in self.files.values()}
+        renames = {(file.partition.file_name, file.proof.get_last_name()) for file in self.files.values()}
         for name in unattached:
             if partition := self._latest_partitions.get((name.fingerprint, name.inode)):
                 renames.add((parse_partition_name(partition).file_name, name.file_name))
@@ -739,6 +766,10 @@ def _get_identity(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_dev, entry.stat().st_ino
 
 
+def _get_listing_keys(entries: Iterable[Entry]) -> set[tuple[str, tuple[int, int]]]:
+    return {(entry.name, _get_identity(entry)) for entry in entries}
+
+
 def _get_archive_key(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_ino, entry.stat().st_mtime_ns
 
@@ -748,7 +779,7 @@ def _follows_any_file(entry: Entry, input_name: str, files: Iterable[tuple[str, 
     order = get_read_order(entry.name, input_name, entry.stat().st_mtime_ns)
     for name, modified_ns in files:
         name = get_decompressed_name(name) or name
-        is_related = is_generation(name, input_name) and not name == entry.name == input_name
+        is_related = is_generation(name, input_name) and (modified_ns or not name == entry.name == input_name)
         if is_related and get_read_order(name, input_name, modified_ns) <= order:
             return True
     return False

@@ -5,8 +5,8 @@ import sys
 import time
 from collections.abc import Callable
 
-from streamscale.engine.connectors.compressed_files import has_compressed_copy
 from streamscale.engine.connectors.directory_events import DirectoryWatcher
+from streamscale.engine.connectors.file_names import PartitionName
 
 WARNING_DURATION_S = 900.0
 # A file that exists for this long becomes a partition.
@@ -21,8 +21,8 @@ class InputWarnings:
         self._find_input_name = find_input_name
         self._watcher: DirectoryWatcher | None = None
         self._latest = "", -math.inf  # with its monotonic time
-        self._discovery_times_s: dict[str, float] = {}  # by input name
-        self._removed_names: list[str] = []
+        self._partitions: set[PartitionName] = set()
+        self._new_partitions: list[PartitionName] = []  # since the previous check_removed_files
 
     def get_warning(self) -> str:
         text, time_s = self._latest
@@ -35,20 +35,27 @@ class InputWarnings:
         self._latest = text, time.monotonic()
         print(f"warning: {self._directory}: {text}", file=sys.stderr, flush=True)
 
-    def record_discovery(self, input_name: str) -> None:
-        if self._watcher:
-            self._discovery_times_s[input_name] = time.monotonic()
+    def record_discovery(self, partition: PartitionName) -> None:
+        if self._watcher and partition not in self._partitions:
+            self._new_partitions.append(partition)
+        self._partitions.add(partition)
 
     def check_removed_files(self, is_primary: bool) -> None:
         """Call it at each discovery. Another worker gets until the next call to report that it has opened a file."""
-        now_s, times_s = time.monotonic(), self._discovery_times_s
-        for name in self._removed_names:
-            if self._find_input_name(name) not in times_s and not has_compressed_copy(f"{self._directory}/{name}"):
-                self.add_warning(name, "was removed before the job had opened it, so any records in it were not read")
+        partitions, self._new_partitions = self._new_partitions, []
         if not is_primary:
             self._watcher = None
-        elif self._watcher is None:
-            self._watcher = DirectoryWatcher(self._directory, self._find_input_name, _MAX_DISCOVERY_S)
-        names = self._watcher.take_removed_names() if self._watcher else []
-        self._removed_names = [name for name in names if self._find_input_name(name) not in times_s]
-        self._discovery_times_s = {name: each for name, each in times_s.items() if now_s - each < 2 * _MAX_DISCOVERY_S}
+            return
+        self._watcher = self._watcher or DirectoryWatcher(self._directory, self._find_input_name, _MAX_DISCOVERY_S)
+        for file in self._watcher.take_removed_files(partitions):
+            if file.is_replaced:
+                problem = "was replaced before the job had opened it, so records that its successor lacks were not read"
+                self.add_warning(file.name, problem)
+            elif not (file.is_empty and self._partitions):  # ListingComparer knows whether it stayed empty.
+                problem = "was removed before the job had opened it, so any records in it were not read"
+                self.add_warning(file.name, problem)
+        if self._watcher.has_overflowed:
+            self._watcher.has_overflowed = False
+            self.add_message(
+                "the directory changed too often between two listings to tell whether files were removed unread"
+            )

@@ -79,6 +79,8 @@ class JsonLinesSource(JsonSource):
         for file in map(directory.files.get, partitions):
             if file and file.is_open:
                 needs_scan |= not (file.is_unchanged_at(directory.path) if file.is_selected else file.refresh_status())
+            elif file:
+                needs_scan |= file.is_awaited
         if needs_scan:
             directory.locate_files()
         end_offsets = list(map(self._report_end_offset, partitions))
@@ -110,9 +112,12 @@ class JsonLinesSource(JsonSource):
             return 0 if partition in self._unpolled else DELETED_OFFSET
         if file.is_open:
             return file.report_end_offset(may_finish=not self._directory.decompressed_entries)
-        if file.is_truncated and not self.skips_deleted_input:
+        if not file.is_finished and self._directory.is_being_rotated(file):
+            file.is_awaited = True
+            return file.get_read_offset()
+        if (file.is_truncated or file.is_awaited) and not self.skips_deleted_input:
             raise self._build_truncation_error(file)
-        file.is_finished, file.is_truncated = True, False
+        file.is_finished, file.is_truncated, file.is_awaited = True, False, False
         return DELETED_OFFSET
 
     def _read_range(self, file: FollowedFile, offset: int, end: int, builder: SourceBatchBuilder) -> int:
@@ -130,7 +135,8 @@ class JsonLinesSource(JsonSource):
         return offset
 
     def _build_truncation_error(self, file: FollowedFile) -> InputDeletedError:
+        cause = "deleted" if file.is_awaited and not file.is_truncated else "truncated"
         return InputDeletedError(
-            f"{self._directory.path}/{file.proof.name} was truncated or replaced after {file.proof.offset} bytes were "
+            f"{self._directory.path}/{file.proof.name} was {cause} or replaced after {file.proof.offset} bytes were "
             "read, and the directory has no copy of it; restore it, or set skip_deleted=True"
         )

@@ -10,7 +10,12 @@ import msgspec
 import xxhash
 
 from streamscale.engine.connectors.compressed_files import Entry
-from streamscale.engine.connectors.file_names import DECOMPRESSED_INODE, PartitionName, is_generation
+from streamscale.engine.connectors.file_names import (
+    DECOMPRESSED_INODE,
+    PartitionName,
+    is_generation,
+    list_original_names,
+)
 from streamscale.engine.connectors.input_warnings import InputWarnings
 
 # Another worker may have opened a removed file, and gets this long to register its partition.
@@ -68,7 +73,9 @@ class ListingComparer:
                     "a file was created and removed while the job was not running; if it was input, it was not read"
                 )
             for inode, file in previous.empty_files.items():
-                if inode in listing.empty_files or not (inode in inodes.values() or self._check_removal(inode, file)):
+                if inode in listing.empty_files or not (
+                    inode in inodes.values() or self._check_removal(inode, file, inodes)
+                ):
                     listing.empty_files[inode] = file
         for inode in self._open_files.keys() - listing.empty_files.keys():
             self._open_files.pop(inode).close()
@@ -77,11 +84,13 @@ class ListingComparer:
         self._latest = listing
         return listing
 
-    def _check_removal(self, inode: int, file: EmptyFile) -> bool:
+    def _check_removal(self, inode: int, file: EmptyFile, inodes: dict[str, int]) -> bool:
         """Return False while the outcome is unknown."""
         name, now_s = os.fsdecode(file.name), time.monotonic()
+        # A rotation may have compressed or copied it.
+        copy_inodes = {DECOMPRESSED_INODE, *(inodes[each] for each in inodes if name in list_original_names(each))}
         if (inode in self._open_files and not os.fstat(self._open_files[inode].fileno()).st_size) or any(
-            each.inode == inode or (each.inode == DECOMPRESSED_INODE and is_generation(each.file_name, name))
+            each.inode == inode or (each.inode in copy_inodes and is_generation(each.file_name, name))
             for each in self.partitions[file.partition_count :]
         ):
             return True
