@@ -47,6 +47,7 @@ class Savepoint(msgspec.Struct, frozen=True):
     segments: list[SegmentRef]
     # The output that sinks had not published when a later version removed them. They get it if they return.
     unpublished: list[OutputRef] = []
+    needs_initial_state: bool = False  # see CommittedJob
 
     def has_data(self, operator: str) -> bool:
         return operator in self.offsets or any(segment.info.operator == operator for segment in self.segments)
@@ -83,6 +84,8 @@ class CommittedJob(msgspec.Struct):
     partition_states: dict[str, dict[int, bytes]] = {}
     covered_until_s: float = 0.0
     state_bytes: dict[str, int] = {}
+    # The job has returned to a savepoint from before its first checkpoint, so its next epoch acts as epoch 1.
+    needs_initial_state: bool = False
     # Slots that joined the assignment after it. What a worker there has on disk may be out of date.
     cold_slots: set[Slot] = set()
     unpublished: list[OutputRef] = []  # oldest first
@@ -127,6 +130,7 @@ class CommittedJob(msgspec.Struct):
             state_bytes=dict(self.state_bytes),
             output_counts=dict(self.output_counts),
             segments=segments,
+            needs_initial_state=self.needs_initial_state,
         )
         self.savepoints = [*self.savepoints, savepoint][-MAX_SAVEPOINT_COUNT:]
 
@@ -137,6 +141,7 @@ class CommittedJob(msgspec.Struct):
         self.watermark_ms, self.watermarks = savepoint.watermark_ms, savepoint.watermarks
         self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
         self.partition_states = deepcopy(savepoint.partition_states)
+        self.needs_initial_state = savepoint.needs_initial_state or savepoint.epoch == 0
         self.state_bytes, self.covered_until_s = dict(savepoint.state_bytes), savepoint.time_s
         self.invalidate_local_state()
 
@@ -201,6 +206,7 @@ class CommittedJob(msgspec.Struct):
         self.state_bytes = checkpoint.state_bytes
         self.covered_until_s = checkpoint.covered_until_s or checkpoint.cut_time_s
         self.cold_slots.clear()
+        self.needs_initial_state = False
         for source, states in checkpoint.partition_states.items():
             self.partition_states.setdefault(source, {}).update(states)
         for source, names in checkpoint.new_partitions.items():

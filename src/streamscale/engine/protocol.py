@@ -125,6 +125,7 @@ class StartEpoch(Message):
     # A worker with more work in flight sends EpochAbandoned. 0 if epochs cannot shrink, so that none is abandoned.
     max_work_s: float = 0.0
     idle_rules: dict[str, IdleRule] = {}  # by source
+    initial_epoch: int = 1  # the one that loads the initial state of each operator
 
 
 class Commit(Message):

@@ -33,6 +33,7 @@ class Attempt:
         self.epochs = EpochTracker(context.record.graph, committed, now_s)
         self.started_at_s = now_s
         self.restored_epoch = committed.epoch
+        self._initial_epoch = committed.epoch + 1 if committed.needs_initial_state else 1  # it loads the initial state
         # The latest checkpoint that is committed, or that needed no commit because nothing changed.
         self.durable_epoch = committed.epoch
         self.last_checkpoint_epoch = committed.epoch  # the latest that was started
@@ -232,7 +233,7 @@ class Attempt:
         running_count = epochs.started_epoch - epochs.processed_epoch
         if (
             (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
-            or (running_count and epochs.processed_epoch == 0)  # epoch 1 loads the initial state
+            or (running_count and epochs.processed_epoch < self._initial_epoch)
             or self._publications.is_full()
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)
         ):
@@ -262,6 +263,7 @@ class Attempt:
             epoch=epoch,
             generation=self.assignment.generation,
             is_checkpoint=is_checkpoint,
+            initial_epoch=self._initial_epoch,
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
@@ -313,7 +315,12 @@ class Attempt:
     ) -> int | None:
         """Return the commit's number, or None if the checkpoint needs no commit."""
         published_epoch = self._publications.published_epoch
-        if not (draft.has_changes() or rescale or draft.epoch == 1 or published_epoch > self._logged_published_epoch):
+        if not (
+            draft.has_changes()
+            or rescale
+            or draft.epoch == self._initial_epoch
+            or published_epoch > self._logged_published_epoch
+        ):
             self.epochs.carry_over(draft)
             return None
         self._logged_published_epoch = published_epoch

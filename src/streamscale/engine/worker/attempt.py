@@ -25,7 +25,7 @@ from streamscale.engine.protocol import (
 )
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
-from streamscale.engine.worker.executor import FIRST_EPOCH, Executor
+from streamscale.engine.worker.executor import Executor
 from streamscale.engine.worker.lookahead import list_blocked_operators
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
@@ -268,7 +268,7 @@ class Attempt:
         epoch = task.epoch
         plan = epoch.plan.operators[task.operator_index]
         # Loading the initial state is not a cost of processing records.
-        is_measured = epoch.command.epoch != FIRST_EPOCH
+        is_measured = epoch.command.epoch != epoch.command.initial_epoch
         counters = epoch.meter.counters[task.operator_index] if is_measured else OperatorMetrics()
         previous_busy_s = counters.busy_s
         self._start_task(plan.name, counters, start_s)

@@ -47,8 +47,6 @@ from streamscale.engine.worker.tasks import (
 from streamscale.engine.worker.uploads import Uploader
 from streamscale.engine.worker.work_timer import WorkTimer
 
-FIRST_EPOCH = 1
-
 
 class Executor:
     def __init__(
@@ -230,7 +228,7 @@ class Executor:
         index, generation = step.operator_index, epoch.command.generation
         if isinstance(operator, StatefulOperator):
             operator.store.begin_epoch(epoch.command.epoch)
-            if epoch.command.epoch == FIRST_EPOCH:
+            if epoch.command.epoch == epoch.command.initial_epoch:
                 for _ in operator.load_initial_state(epoch.plan.operators[index].owned):
                     self._report_progress()
         if isinstance(operator, TimedOperator) and self._counted_generations.get(index) != generation:
