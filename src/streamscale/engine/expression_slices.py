@@ -23,6 +23,7 @@ from streamscale.engine.field_paths import (
     FieldPath,
     FieldPaths,
     list_fields,
+    merge_paths,
     prefix_paths,
     select_paths,
 )
@@ -62,7 +63,7 @@ class ExpressionSlicer(ABC):
             case ast.Constant(value):
                 return None if value is None and fields else self._values.describe_value(value)
             case ast.Name(name) | ast.arg(name):
-                self.read_paths[name] = self.read_paths.get(name, NOTHING) | paths
+                self.read_paths[name] = merge_paths(self.read_paths.get(name, NOTHING), paths)
                 if name in self._local_names:
                     return self._describe_variable(name, paths)
                 return self._describe_members(self._namespace.get(name, name), paths)

@@ -16,8 +16,14 @@ _MAX_PATH_COUNT = 32
 
 def prefix_paths(prefix: FieldPath, paths: FieldPaths) -> FieldPaths:
     """A path that is shortened selects more, which can only make a key count as changed."""
-    extended = frozenset((*prefix, *path)[:_MAX_PATH_LENGTH] for path in (WHOLE if () in paths else paths))
+    extended = frozenset((*prefix, *path)[:_MAX_PATH_LENGTH] for path in merge_paths(paths))
     return extended if len(extended) <= _MAX_PATH_COUNT else frozenset(path[:1] for path in extended)
+
+
+def merge_paths(*path_sets: FieldPaths) -> FieldPaths:
+    """Leave out the paths that a shorter one includes."""
+    paths = NOTHING.union(*path_sets)
+    return frozenset(path for path in paths if not any(path[:length] in paths for length in range(len(path))))
 
 
 def select_paths(prefix: FieldPath, paths: Iterable[FieldPath]) -> FieldPaths:

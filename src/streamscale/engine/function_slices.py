@@ -29,6 +29,7 @@ from streamscale.engine.field_paths import (
     FieldPath,
     FieldPaths,
     list_fields,
+    merge_paths,
     prefix_paths,
     select_paths,
 )
@@ -372,7 +373,7 @@ class _FunctionSlicer(ExpressionSlicer):
                     for target, prefix, value in self._assignments
                     if isinstance(target, ast.Name) and target.id == name
                 )
-                return self.read_paths.get(name, NOTHING).union(*aliased)
+                return merge_paths(self.read_paths.get(name, NOTHING), *aliased)
         return NOTHING
 
 
