@@ -16,3 +16,12 @@ def test_drop_state_is_obeyed_or_refused_although_the_code_could_keep_the_state(
     assert "not dropped again" in project.submit_job("--drop-state=sum")
     project.run_command("rollback", "--state", "--drop-state=sum")
     project.assert_output("1eur 2eur 2eur")
+
+
+def test_rollback_does_not_silently_drop_the_records_that_sort_by_time_holds(project):
+    project.submit_job(code=JOB.replace("events.process", "events.sort_by_time('ordered').process"))
+    project.wait_for_savepoint()
+    message = project.run_command("rollback", expected_status=2)
+    assert "--drop-state ordered" in message and "--state" in message
+    assert "--drop-state ordered" in project.submit_job(expected_status=2)
+    project.run_command("rollback", "--drop-state=ordered", "--dry-run")

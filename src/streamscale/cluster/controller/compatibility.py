@@ -13,7 +13,8 @@ from streamscale.graph.spec import JobGraph, KeyDescription
 
 class DataLoss(NamedTuple):
     # "return" is the addition of an operator whose data a rollback has removed, or a rollback to a dropped one.
-    kind: Literal["removal", "type", "key", "return"]
+    # "input" is the removal of an operator that holds records which it has yet to emit.
+    kind: Literal["removal", "input", "type", "key", "return"]
     operator: str
     path: str  # the argument of --drop-state that accepts it: the operator, or a field. Empty if none does
     description: str
@@ -35,7 +36,8 @@ def plan_data_change(
 ) -> DataChange:
     """Return the effect of replacing record.graph by graph. Raise InvalidInputError for a loss that is not accepted.
 
-    A rollback needs no --drop-state to remove operators, and keeps the offsets of sources. Their return needs it.
+    A rollback needs no --drop-state to remove operators, and keeps the offsets of sources. Their return needs it,
+    as does the removal of held records.
     """
     old_names, new_names = record.graph.operators_by_name.keys(), graph.operators_by_name.keys()
     changes = list(find_data_losses(record.graph, graph))
@@ -99,7 +101,15 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
             continue
         name, after = before.name, new.operators_by_name.get(before.name)
         subject = f"{before.kind} operator {name!r}"
-        if after is None:
+        if after is None and before.holds_records:
+            remedy = "`rollback --state` to a version without it reads them again"
+            yield DataLoss(
+                "input",
+                name,
+                name,
+                f"sort_by_time operator {name!r} would be removed with the records that it holds ({remedy})",
+            )
+        elif after is None:
             yield DataLoss("removal", name, name, f"{subject} was removed or renamed")
         elif after.kind != before.kind:
             yield DataLoss("type", name, "", f"{subject} became a {after.kind} operator, which needs a new name")
