@@ -6,10 +6,10 @@ import sys
 from collections.abc import Iterator
 from contextlib import chdir, contextmanager, redirect_stdout, suppress
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from streamscale.cluster.client import ClusterClient
-from streamscale.cluster.submission import SourcePosition, StoredSubmission
+from streamscale.cluster.submission import StoredSubmission
 from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
 from streamscale.engine.operators.source_verification import verify_positions
@@ -72,18 +72,47 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
         return None
 
 
-def verify_input(program: JobProgram, positions: dict[str, SourcePosition]) -> None:
-    """Raise InvalidInputError unless the sources of program can read their input from positions."""
+def verify_input(client: ClusterClient, name: str, version: int) -> None:
+    """Raise InvalidInputError unless the sources of a version can read their input from its savepoint."""
+    program, positions = (
+        client.get_submission(name, version).require_program(),
+        client.get_source_positions(name, version),
+    )
+    for source, position in positions.items():
+        for successor in position.successors:
+            later_program = client.get_submission(name, successor.version).program
+            if not (later_program and _has_other_input(program, source, later_program, successor.source)):
+                position.later_partitions = list(dict.fromkeys(position.later_partitions + successor.later_partitions))
     try:
         with _load_stored_job(program) as job:
-            for vertex in job.vertices:
-                if isinstance(vertex.implementation, Source) and (position := positions.get(vertex.spec.name)):
-                    verify_positions(vertex.implementation, *astuple(position))
+            for source, connector in _get_sources(job).items():
+                if source in positions:
+                    position = positions[source]
+                    verify_positions(
+                        connector, position.partitions, position.offsets, position.states, position.later_partitions
+                    )
     except Exception as error:
         raise InvalidInputError(
             f"the input after the savepoint cannot be read: {error}. If only this host lacks access to it, "
             "pass --skip-input-check"
         ) from error
+
+
+def _has_other_input(program: JobProgram, source: str, later_program: JobProgram, later_source: str) -> bool:
+    """Return True only if the two sources are shown to list different partitions now."""
+
+    def list_partitions(stored: JobProgram, name: str) -> set[str]:
+        with _load_stored_job(stored) as job:
+            return set(_get_sources(job)[name].list_partitions())
+
+    with suppress(Exception):  # The later code can be broken in any way.
+        names, later_names = list_partitions(program, source), list_partitions(later_program, later_source)
+        return names != later_names and names.isdisjoint(later_names) and names == list_partitions(program, source)
+    return False
+
+
+def _get_sources(job: Job) -> dict[str, Source]:
+    return {each.spec.name: each.implementation for each in job.vertices if isinstance(each.implementation, Source)}
 
 
 @contextmanager

@@ -61,8 +61,7 @@ def run_rollback(arguments: argparse.Namespace) -> None:
     if arguments.state and not arguments.skip_input_check:
         from streamscale.cli.job_loading import verify_input
 
-        program = client.get_submission(name, target.version).require_program()
-        verify_input(program, client.get_source_positions(name, target.version))
+        verify_input(client, name, target.version)
     elif preview.deleted_partitions:
         partitions = ", ".join(preview.deleted_partitions)
         print(f"streamscale: warning: unless it was only rotated, this input is lost: {partitions}", file=sys.stderr)

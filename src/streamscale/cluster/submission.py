@@ -48,6 +48,14 @@ class StoredSubmission(msgspec.Struct, kw_only=True):
         return self.program
 
 
+class SourceSuccessor(msgspec.Struct):
+    """A source that a later version has instead of another one. It can be the same source under a new name."""
+
+    version: int
+    source: str
+    later_partitions: list[str]
+
+
 class SourcePosition(msgspec.Struct):
     """Where a source stands in a savepoint. offsets and states are by index in partitions."""
 
@@ -55,3 +63,5 @@ class SourcePosition(msgspec.Struct):
     offsets: dict[int, int]
     states: dict[int, bytes]
     later_partitions: list[str] = []  # that the job began to read after the savepoint
+    successors: list[SourceSuccessor] = []
+    deleted_partitions: list[str] = []  # the later ones, also of successors, that were deleted or rotated

@@ -30,6 +30,7 @@ from streamscale.cluster.controller.job_changes import (
     validate_bounds_fit,
 )
 from streamscale.cluster.controller.job_table import JobTable
+from streamscale.cluster.controller.later_input import build_position
 from streamscale.cluster.controller.unpublished_output import find_output_losses
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.logged_records import LoggedJob, is_outdated, load_logged_job, recover_record
@@ -46,7 +47,6 @@ from streamscale.cluster.records import (
     encode_program,
 )
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
-from streamscale.engine.connectors.base import DELETED_OFFSET
 from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph, OperatorSpec
@@ -154,14 +154,9 @@ class Upgrades:
         base, target = _complete_graph(base, request.current_graph), _complete_graph(target, request.target_graph)
         program, deleted_partitions = (await self.read_submission(base, target.version)).require_program(), []
         if request.restores_state:
-            change, committed = plan_restore(base, target.graph, request.dropped_state), logged.committed
+            change = plan_restore(base, target.graph, request.dropped_state)
             for source, position in _select_positions(base, logged, target).items():
-                indexes = {name: index for index, name in enumerate(committed.partitions.get(source, ()))}
-                deleted_partitions += [
-                    f"{source}/{name}"
-                    for name in position.later_partitions
-                    if committed.offsets.get(source, {}).get(indexes[name]) == DELETED_OFFSET
-                ]
+                deleted_partitions += [f"{source}/{name}" for name in dict.fromkeys(position.deleted_partitions)]
         else:
             uncomparable = _select_uncomparable_fields(target.graph, request.dropped_state)
             dropped = set(request.dropped_state).difference(uncomparable)
@@ -374,13 +369,9 @@ def _select_positions(record: JobRecord, logged: LoggedJob, code: CodeVersion) -
         )
     for savepoint in logged.committed.savepoints:
         if savepoint.version == code.version and _is_restorable(savepoint):
-            positions = {}
-            for source in code.graph.sources:
-                known = set(names := savepoint.partitions.get(source, []))
-                later = [name for name in logged.committed.partitions.get(source, ()) if name not in known]
-                offsets, states = savepoint.offsets.get(source, {}), savepoint.partition_states.get(source, {})
-                positions[source] = SourcePosition(names, offsets, states, later)
-            return positions
+            return {
+                source: build_position(record, logged.committed, savepoint, source) for source in code.graph.sources
+            }
     raise NotFoundError(f"version {code.version} of job {record.name!r} has no savepoint")
 
 
