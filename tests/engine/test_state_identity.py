@@ -2,7 +2,7 @@
 
 import re
 from dataclasses import dataclass, field
-from datetime import UTC, datetime, time, timedelta, timezone
+from datetime import UTC, datetime, time, timedelta, timezone, tzinfo
 from enum import StrEnum
 from zoneinfo import ZoneInfo
 
@@ -13,6 +13,11 @@ from dateutil import tz
 from tests.engine.test_values import Point, store_value
 
 Quality = StrEnum("Quality", ["HIGH"])
+
+
+class SummerTime(tzinfo):
+    def utcoffset(self, value):
+        return timedelta(hours=4 <= value.month <= 10)
 
 
 @dataclass
@@ -66,6 +71,7 @@ def test_change_inside_an_undeclared_object_is_refused():
         (set, {Point(1, 2)}, "Point"),
         (frozenset[str], frozenset({Quality.HIGH, "low"}), "Quality"),
         (datetime, datetime(2024, 7, 1, tzinfo=tz.tzstr("CET-1CEST")), "tzstr"),
+        (datetime, datetime(2024, 7, 1, tzinfo=SummerTime()), "SummerTime"),
     ],
 )
 def test_equal_value_of_another_type_is_refused(state_type, value, name):

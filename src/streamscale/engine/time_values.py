@@ -1,5 +1,6 @@
 """The stored form of a datetime or time: ISO 8601 text, the key of its zone, its fold and the name of its offset."""
 
+from contextlib import suppress
 from datetime import datetime, time, timezone
 from typing import Any
 from zoneinfo import ZoneInfo
@@ -8,8 +9,9 @@ from zoneinfo import ZoneInfo
 def encode_time(value: datetime | time) -> list[Any]:
     content = [value.isoformat(), getattr(value.tzinfo, "key", None), value.fold]
     offset = value.utcoffset()
-    if not content[1] and offset is not None and value.tzname() not in (None, str(timezone(offset))):
-        content.append(value.tzname())
+    with suppress(NotImplementedError):  # tzname is optional.
+        if not content[1] and offset is not None and value.tzname() not in (None, str(timezone(offset))):
+            content.append(value.tzname())
     return content
 
 
@@ -26,4 +28,6 @@ def decode_time(value_type: type[datetime | time], content: str | list[Any]) -> 
 def is_zone_stored(value: datetime | time) -> bool:
     """Return False if the offset of value's zone varies by rules that encode_time would drop."""
     zone = value.tzinfo
-    return zone is None or zone.utcoffset(None) is not None or (type(zone) is ZoneInfo and zone.key is not None)
+    with suppress(AttributeError, TypeError):  # A zone with rules may not accept None.
+        return zone is None or zone.utcoffset(None) is not None or (type(zone) is ZoneInfo and zone.key is not None)
+    return False
