@@ -312,3 +312,11 @@ def test_postgres_record_without_fields_gets_every_default(postgres_dsn):
     part.batch = part.batch.with_records([{}, {"index": 7}])
     PostgresSink(postgres_dsn, "events").publish(part)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (7,)]
+
+
+def test_postgres_sink_inside_a_custom_sink_ignores_the_server_id_of_an_earlier_release(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    PostgresSink(postgres_dsn, "events").publish(build_part(1, [{"id": 1}]))
+    run_sql(postgres_dsn, "INSERT INTO streamscale_cursors VALUES ('server:first', 'job', 'sink', -1, 123)")
+    PostgresSink(postgres_dsn, "events").publish(build_part(2, [{"id": 2}]))
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]

@@ -221,9 +221,9 @@ class PostgresSession:
     def _build_intact_check(self, part: OutputPart) -> Composable:
         """Every write includes it, because a pooler can change the server without closing the connection."""
         if (previous := part.previous) is None:
-            return self._compose_sql(_IS_LEGACY_SERVER_UNCHANGED, part)
-        if not previous.epoch:
             return SQL("true")
+        if not previous.epoch:
+            return SQL("true") if previous.is_same_destination else self._compose_sql(_IS_LEGACY_SERVER_UNCHANGED, part)
         if not previous.part_indexes:
             return self._compose_sql(_HAS_EPOCH_BETWEEN, part, previous.epoch, sys.maxsize)
         rows = sorted(set(map(_get_part_cursor, previous.part_indexes)))

@@ -264,8 +264,9 @@ class Publisher:
         return self._describe_receipt(receipt, destination_id)
 
     def _describe_receipt(self, receipt: SinkReceipt | None, destination_id: str) -> PreviousOutput | None:
-        if not (receipt and destination_id):
+        if not destination_id:
             return None
+        receipt = receipt or SinkReceipt()
         term_id, is_same = self._lineage.get_term_id(receipt.epoch), receipt.destination_id == destination_id
         return PreviousOutput(term_id, receipt.epoch, receipt.part_indexes, receipt.first_epoch, is_same)
 
@@ -273,8 +274,6 @@ class Publisher:
         first_epoch = part.epoch
         if part.previous and (part.previous.is_same_destination or part.sink in self._continued_sinks):
             first_epoch = part.previous.first_epoch
-        elif part.sink in self._continued_sinks:
-            first_epoch = 0  # An earlier release logged no receipts.
         receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch)
         if part.sink in self._repetition_receipts:
             self._repetition_receipts[part.sink] = self._repetition_receipts[part.sink][0], receipt
