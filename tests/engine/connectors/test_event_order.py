@@ -373,3 +373,18 @@ def test_records_fire_no_timer_ahead_of_partitions_that_sometimes_deliver_late(t
         job.read_records()
         assert step < 100 or job.reached_times_ms[0] <= min(latest_times_s.values()) * 1000
         generator.choice([job.restart, job.rescale, *[lambda: None] * 8])()
+
+
+@pytest.mark.parametrize("move", [None, SourceJob.restart, SourceJob.rescale])
+@pytest.mark.parametrize(("history_count", "pause_s"), [(0, 0), (3, 0), (3, 12), (300, 12)])
+def test_record_from_a_fast_clock_fires_no_timer_of_its_successors(
+    tmp_path, confirmation_clock, move, history_count, pause_s
+):
+    job = start_job(tmp_path, 2)
+    for lead_s in [0] * history_count + [300, 0, 0, 0]:
+        confirmation_clock.return_value += 1 + pause_s * bool(lead_s)
+        append_times(tmp_path / "a.jsonl", [time_s := START_S + confirmation_clock.return_value + lead_s])
+        job.read_records()
+        assert lead_s or job.reached_times_ms == [time_s * 1000]
+        if move and confirmation_clock.return_value > history_count:
+            move(job)

@@ -99,6 +99,11 @@ class SeriesTimes:
         """Return the merge keys of the next count records, and the event time that the series has reached at each."""
         rows = slice(self._taken_count + 1, self._taken_count + 1 + count)
         keys, reached_ms = self._merge_keys[rows], self._merge_times_ms[rows]
+        times_ms = self._times_ms[self._taken_count : self._taken_count + count]
+        if np.count_nonzero(is_behind := reached_ms - times_ms > self._max_step_s * 1000):
+            # They may follow an outlier that lacks successors, and so do not pass what the watermark accepts.
+            limit_ms = min(self._merge_times_ms[self._confirm_records()], round(time.time() * 1000))
+            reached_ms = np.where(is_behind, np.clip(limit_ms, times_ms, reached_ms), reached_ms)
         if self._has_outliers:
             reached_ms = np.minimum(reached_ms, self._merge_times_ms[self._confirm_records()])
         self._taken_count += count
@@ -115,7 +120,7 @@ class SeriesTimes:
         return min([time_ms, *self._times_ms[self._taken_count : self._taken_count + _NEXT_RECORD_COUNT].tolist()])
 
     def export_state(self) -> SeriesState:
-        index = min(self._confirm_records(), self._taken_count)
+        index = min(self._confirm_records(), self._count_records_before_clock_jump(), self._taken_count)
         count = min(index, LOOKAHEAD_COUNT)
         samples = index - count + _list_sample_indexes(count)
         read_at_s = np.append(self._read_at_s[samples], self._read_at_s[index : self._taken_count])
@@ -157,6 +162,19 @@ class SeriesTimes:
             count = next(iter((start + np.flatnonzero(is_jump[start - first :])).tolist()), count)
         self._confirmed_count = count
         return count
+
+    def _count_records_before_clock_jump(self) -> int:
+        """Return the number of records before a recent one that took the series ahead of the clock.
+
+        The watermark has not followed it, even if it is confirmed, so a restored series must be able to reclassify it.
+        """
+        count, clock_ms = len(self._times_ms), (time.time() + _ARRIVAL_TOLERANCE_S) * 1000
+        if self.latest_time_ms <= clock_ms:
+            return count
+        start = max(self._history_count, count - LOOKAHEAD_COUNT)
+        read_at_ms = clock_ms - (time.monotonic() - self._read_at_s[start:]) * 1000
+        is_jump = (self._merge_times_ms[start:-1] <= read_at_ms) & (self._merge_times_ms[start + 1 :] > clock_ms)
+        return next(iter((start + np.flatnonzero(is_jump)).tolist()), count)
 
     def _find_majority_time_ms(self, first: int) -> int:
         """Return the time that most of the recent records from index first have reached."""
