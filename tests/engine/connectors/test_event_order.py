@@ -388,3 +388,28 @@ def test_record_from_a_fast_clock_fires_no_timer_of_its_successors(
         assert lead_s or job.reached_times_ms == [time_s * 1000]
         if move and confirmation_clock.return_value > history_count:
             move(job)
+
+
+@pytest.mark.parametrize("record_limit", [1, 8, 100])
+@pytest.mark.parametrize(("first_index", "run_length"), [(0, 16), (30, 16), (30, 100)])
+def test_fast_clock_in_a_backlog_makes_no_record_late_at_any_record_limit(
+    tmp_path, monkeypatch, record_limit, first_index, run_length
+):
+    monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 0.0)  # In a slow job, no read is recent.
+    times_s = [START_S + index / 8 for index in range(300)]
+    append_times(tmp_path / "a.jsonl", times_s[:first_index] + [START_S + 600] * run_length + times_s[first_index:])
+    append_times(tmp_path / "b.jsonl", times_s[::10])
+    job, watermark_ms, record_count = start_job(tmp_path), 0, 0
+    while record_count < 330 + run_length:
+        records = job.run_epoch(record_limit)
+        assert all(record["at"] * 1000 >= watermark_ms for record in records)
+        record_count, watermark_ms = record_count + len(records), max(watermark_ms, job.get_watermark_ms() or 0)
+
+
+def test_successors_of_a_jump_are_read_ahead_only_up_to_a_size(tmp_path, monkeypatch):
+    monkeypatch.setattr("streamscale.engine.operators.source_merge._MAX_JUMP_LOOKAHEAD_BYTES", 400_000)
+    records, parsed = [{"at": START_S + 60 * index, "text": "x" * 10_000} for index in range(300)], []
+    (tmp_path / "a.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    job = start_job(tmp_path, key=lambda record: parsed.append(record) or 0)
+    received = [record for _ in range(20) for record in job.run_epoch(1)]
+    assert received == records[:19] and len(parsed) - len(received) <= 40

@@ -50,6 +50,7 @@ class SeriesTimes:
         self.lagged_at_ms = state.lagged_at_ms  # the Unix time at which a record last arrived behind the merge
         self.activity = state.activity or SeriesActivity()
         self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
+        self._min_jump_ms = min(max_delay_s, _ARRIVAL_TOLERANCE_S) * 1000
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
         self._has_outliers = state.has_outliers
         count, offsets_ms = state.history_count * bool(state.merge_key), state.history_offsets_ms
@@ -78,6 +79,14 @@ class SeriesTimes:
     def get_last_key(self, successor_count: int) -> int:
         """Return the key of the last pending record with successor_count successors, or else of the last taken one."""
         return int(self._merge_keys[max(self._taken_count, len(self._times_ms) - successor_count)])
+
+    def has_provisional_jump(self, end_key: int) -> bool:
+        """Return whether a pending record up to end_key, or the next, jumps ahead and may still be an outlier."""
+        start = max(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)
+        end = self._taken_count + int(self.pending_keys.searchsorted(end_key, "right")) + 1
+        return start < end and bool(
+            np.count_nonzero(np.diff(self._merge_times_ms[start : end + 1]) > self._min_jump_ms)
+        )
 
     def append_times(self, times_ms: Array) -> None:
         old_count, start = len(self._times_ms), max(self._history_count, len(self._times_ms) - LOOKAHEAD_COUNT)

@@ -15,10 +15,13 @@ from streamscale.engine.connectors.base import DeadLetter, OffsetRange, SourceBa
 from streamscale.engine.operators.series_times import LOOKAHEAD_COUNT, SeriesTimes
 from streamscale.engine.operators.source_cut import START_POSITION, MergePosition
 from streamscale.engine.operators.source_partition import Partition
+from streamscale.engine.sizes import estimate_batch_bytes
 
 # With a small record limit, which large records have, each series reads less than LOOKAHEAD_COUNT records ahead.
 _MIN_LOOKAHEAD_COUNT = 14
 _MAX_LOOKAHEAD_EPOCH_COUNT = 4
+# A jump in event time gets LOOKAHEAD_COUNT successors at any record limit, while the reader holds less than this.
+_MAX_JUMP_LOOKAHEAD_BYTES = 32 << 20
 _LAST_PARTITION_INDEX = 2**62
 
 
@@ -49,6 +52,12 @@ class _Series:
     # What follows the chunks as of the last poll: each partition with its next offset.
     unread: deque[tuple[Partition, int]] = field(default_factory=deque)
     stalled_at_s: float | None = None  # since when its reads have returned nothing
+
+    def estimate_bytes(self) -> int:
+        return sum([estimate_batch_bytes(chunk.batch) for chunk in self.chunks])
+
+    def count_dead_letters(self) -> int:
+        return sum([len(chunk.dead_letters) for chunk in self.chunks])
 
     def count_records_until(self, end: MergePosition, source_index: int) -> Iterator[tuple[_Chunk, int]]:
         """Yield the chunks up to the first that has a record after end, each with its number of records up to end."""
@@ -96,6 +105,7 @@ class EventTimeMerger:
     ) -> MergePosition | None:
         """Return the last position up to which all records are read and fit record_limit, or None if all of them do."""
         behind = self._list_unread_series(unread)
+        blocked = {partition.series for partition in unread if partition.name in blocked_names}
         for series in self._series.values():
             series.stalled_at_s = series.stalled_at_s if series.unread else None
         chunk_count = max(1, math.ceil(record_limit / max(1, len(self._series))))
@@ -104,19 +114,10 @@ class EventTimeMerger:
             self._read_chunks(behind, record_limit)
         else:
             self._read_chunks([each for each in behind if not each.chunks], chunk_count + self._lookahead_count)
-        while horizon := min([self._get_horizon(each) for each in behind if each.unread], default=None):
-            if (missing_count := record_limit - self._count_records_until(horizon)) <= 0:
-                break
-            self._advance_horizon(missing_count, chunk_count)
-        # The merge waits for a slow fetch, but not for a partition that is unavailable.
-        waits_since_s = time.monotonic() - self._stall_timeout_s
-        blocked = {partition.series for partition in unread if partition.name in blocked_names}
-        stalled_horizons = [
-            self._get_horizon(series)
-            for index, series in self._series.items()
-            if series.stalled_at_s and series.stalled_at_s > waits_since_s and index not in blocked
-        ]
-        return min(filter(None, [horizon, self._find_limit_position(record_limit), *stalled_horizons]), default=None)
+        end = self._read_until_limit(behind, blocked, record_limit, chunk_count)
+        while end and self._lookahead_count < LOOKAHEAD_COUNT and self._read_jump_successors(behind, end):
+            end = self._read_until_limit(behind, blocked, record_limit, chunk_count)
+        return end
 
     def read_arrivals(self, unread: Sequence[Partition], record_limit: int, end: MergePosition) -> None:
         """Continue the series that read_ahead exhausted up to end, which other readers deliver in any case.
@@ -147,6 +148,36 @@ class EventTimeMerger:
                     head, series.chunks[0] = chunk.split_records(count)
                     taken.append(head)
         return ([chunk.partition for chunk in taken], _concatenate_chunks(taken)) if taken else None
+
+    def _read_until_limit(
+        self, behind: list[_Series], blocked: set[int], record_limit: int, chunk_count: int
+    ) -> MergePosition | None:
+        while horizon := min([self._get_horizon(each) for each in behind if each.unread], default=None):
+            if (missing_count := record_limit - self._count_records_until(horizon)) <= 0:
+                break
+            self._advance_horizon(missing_count, chunk_count)
+        # The merge waits for a slow fetch, but not for a partition that is unavailable.
+        waits_since_s = time.monotonic() - self._stall_timeout_s
+        stalled_horizons = [
+            self._get_horizon(series)
+            for index, series in self._series.items()
+            if series.stalled_at_s and series.stalled_at_s > waits_since_s and index not in blocked
+        ]
+        return min(filter(None, [horizon, self._find_limit_position(record_limit), *stalled_horizons]), default=None)
+
+    def _read_jump_successors(self, behind: list[_Series], end: MergePosition) -> bool:
+        """Read further in each series whose jump the cut at end or its watermark would follow; False if none."""
+        selected, has_read = behind, False
+        while selected := [each for each in selected if each.unread and each.times.has_provisional_jump(end.merge_key)]:
+            # Dead letters count too, or else a run of them would be read whole.
+            selected = [each for each in selected if each.count_dead_letters() < LOOKAHEAD_COUNT]
+            free_bytes = _MAX_JUMP_LOOKAHEAD_BYTES - sum([each.estimate_bytes() for each in self._series.values()])
+            step_bytes = sum([each.estimate_bytes() / len(each.times.pending_keys) for each in selected])
+            if not 0 < step_bytes <= free_bytes:
+                break
+            self._read_chunks(selected, min(LOOKAHEAD_COUNT, int(free_bytes / step_bytes)))
+            has_read = True
+        return has_read
 
     def _list_unread_series(self, unread: Sequence[Partition]) -> list[_Series]:
         indexes = {partition.series for partition in unread}
