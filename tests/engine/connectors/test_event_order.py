@@ -413,3 +413,23 @@ def test_successors_of_a_jump_are_read_ahead_only_up_to_a_size(tmp_path, monkeyp
     job = start_job(tmp_path, key=lambda record: parsed.append(record) or 0)
     received = [record for _ in range(20) for record in job.run_epoch(1)]
     assert received == records[:19] and len(parsed) - len(received) <= 40
+
+
+@pytest.mark.parametrize("record_limit", [3, 1000])
+@pytest.mark.parametrize("offset_h", [1, 8])
+def test_records_in_time_order_are_plausible_at_any_file_time(tmp_path, offset_h, record_limit):
+    append_times(tmp_path / "a.jsonl", times_s := range(START_S, START_S + 24 * 3600, 3600))
+    os.utime(tmp_path / "a.jsonl", (START_S, times_s[-1] - offset_h * 3600))
+    job = start_job(tmp_path)
+    job.read_records(record_limit)
+    assert job.get_watermark_ms() == job.reached_times_ms[-1] == times_s[-1] * 1000
+
+
+def test_old_backlog_without_event_times_is_plausible(tmp_path):
+    append_times(tmp_path / "a.jsonl", [0])
+    job = SourceJob(lambda: JsonLinesSource(tmp_path))
+    job.read_records()
+    job.readers[0].partitions[0].max_time_ms = START_S * 1000  # as if the job had been stopped since then
+    append_times(tmp_path / "a.jsonl", [0] * 100)
+    os.utime(tmp_path / "a.jsonl", (START_S, START_S))
+    assert (len(job.read_records()), job.readers[0].describe_warning()) == (100, "")

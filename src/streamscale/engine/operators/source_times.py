@@ -90,7 +90,7 @@ class EventTimeTracker:
     def add_records(self, partitions: list[Partition], result: SourceBatch) -> None:
         """Advance the event times of partitions, which are those of the ranges of result."""
         counts, now_ms = list(map(int, result.record_counts)), self._clock.get_time_ms()
-        times_ms, latest_times_ms, implausible_counts = _measure_times(partitions, result, now_ms)
+        times_ms, latest_times_ms, implausible_counts = _measure_times(result, now_ms)
         for index, (partition, count, end) in enumerate(zip(partitions, counts, accumulate(counts), strict=True)):
             letter_count, latest_ms = result.dead_letter_counts[index], latest_times_ms[index]
             partition.count_records(count + letter_count, implausible_counts[index] + letter_count)
@@ -244,13 +244,13 @@ class EventTimeTracker:
             self._raise_watermark(partition, head.max_time_ms)
         elif partition.watermark_ms == NO_WATERMARK_MS and partition.offset is not None:
             result = self._source.read([OffsetRange(partition.name, partition.offset, partition.offset + 1)])
-            self._raise_watermark(partition, _measure_times([partition], result, self._clock.get_time_ms())[1][0])
+            self._raise_watermark(partition, _measure_times(result, self._clock.get_time_ms())[1][0])
 
     def _raise_watermark(self, partition: Partition, time_ms: int) -> None:
         partition.watermark_ms = max(partition.watermark_ms, time_ms - self._delay_ms)
 
 
-def _measure_times(partitions: list[Partition], result: SourceBatch, now_ms: int) -> tuple[Array, list[int], list[int]]:
+def _measure_times(result: SourceBatch, now_ms: int) -> tuple[Array, list[int], list[int]]:
     """Return the masked times of the records, and each range's latest time and number of implausible times."""
     times_ms, append_times_ms = result.batch.times_ms, result.append_times_ms
     counts = list(map(int, result.record_counts))
@@ -265,21 +265,20 @@ def _measure_times(partitions: list[Partition], result: SourceBatch, now_ms: int
         for index, end in enumerate(accumulate(counts)):
             rows = slice(end - counts[index], end)
             clock_ms = None if append_times_ms is None else append_times_ms[rows]
-            is_implausible = _select_implausible_times(times_ms[rows], clock_ms, partitions[index].max_time_ms, now_ms)
+            is_implausible = _select_implausible_times(times_ms[rows], clock_ms, now_ms)
             latest_times_ms[index] = int(times_ms[rows].max(initial=NO_WATERMARK_MS, where=~is_implausible))
             implausible_counts[index] = int(np.count_nonzero(is_implausible))
             times_ms[rows][is_implausible] = IMPLAUSIBLE_TIME_MS
     return times_ms, latest_times_ms, implausible_counts
 
 
-def _select_implausible_times(times_ms: Array, append_times_ms: Array | None, max_time_ms: int, now_ms: int) -> Array:
-    """Return a mask of those of one partition's times_ms that are too far ahead of their clock.
+def _select_implausible_times(times_ms: Array, append_times_ms: Array | None, now_ms: int) -> Array:
+    """Return a mask of those of one partition's times_ms that are too far ahead of now_ms or of their append times.
 
-    The clock is the append time, unless the partition is already past it: then the append time is the wrong one.
+    An append time can itself be wrong, so it counts only if at least half of the remaining records precede theirs.
     """
-    limits_ms: Array | int = now_ms + _TOLERANCE_MS
-    if append_times_ms is not None and np.any(times_ms > (append_limits_ms := append_times_ms + _TOLERANCE_MS)):
-        if max_time_ms == NO_WATERMARK_MS:
-            max_time_ms = int(np.quantile(times_ms, 0.5, method="lower"))
-        limits_ms = np.where(append_limits_ms < max_time_ms, limits_ms, np.minimum(append_limits_ms, limits_ms))
-    return times_ms > limits_ms
+    is_implausible = times_ms > now_ms + _TOLERANCE_MS
+    if append_times_ms is not None:
+        is_confirmed = np.where(times_ms <= append_times_ms, 1, -1)[::-1].cumsum()[::-1] >= 0
+        is_implausible |= is_confirmed & (times_ms > append_times_ms + _TOLERANCE_MS)
+    return is_implausible
