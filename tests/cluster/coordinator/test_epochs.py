@@ -115,3 +115,17 @@ def test_watermark_advances_although_every_epoch_discovers_a_partition():
         run_epoch(tracker, build_times(time_ms), {"discovered_partitions": {"events": [str(time_ms)]}})
         watermarks_ms.append(get_planned_time_ms(tracker))
     assert watermarks_ms == [Watermark().time_ms, 10, 20]
+
+
+@pytest.mark.parametrize(
+    ("source", "groups", "expected_names"),
+    [
+        ("lookup", [], {"lookup", "merged"}),
+        ("events", ["events", "count"], {"events", "count"}),
+        ("lookup", ["lookup", "count"], {"lookup", "count"}),
+    ],
+)
+def test_only_operators_that_existed_get_the_watermark_of_format_version_1(source, groups, expected_names):
+    committed = CommittedJob(watermark_ms=40, partitions={source: ["a"]}, state_bytes=dict.fromkeys(groups, 0))
+    watermarks = run_epoch(EpochTracker(GRAPH, committed, 0.0), {}, {}).cuts[-1].watermarks
+    assert {name for name, watermark in watermarks.items() if watermark.time_ms == 40} == expected_names

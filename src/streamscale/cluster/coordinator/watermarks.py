@@ -33,13 +33,27 @@ class _SourceWatermark:
         self.time_ms = max(self.time_ms, min([self._reported_ms, *self._limits_ms.values()]))
 
 
+def _expand_job_watermark(graph: JobGraph, committed: CommittedJob) -> Watermarks:
+    """Format version 1 has one watermark for the whole job. An operator that was added since does not get it."""
+    if committed.watermark_ms is None:
+        return {}
+    names: set[str] = set()
+    for operator in graph.operators:
+        if not operator.inputs:
+            has_existed = operator.name in committed.partitions or not committed.partitions
+        elif operator.is_stateful and committed.state_bytes:
+            has_existed = not committed.state_bytes.keys().isdisjoint([operator.name, graph.group_names[operator.name]])
+        else:
+            has_existed = any(edge.upstream in names for edge in operator.inputs)
+        if has_existed:
+            names.add(operator.name)
+    return dict.fromkeys(names, Watermark(committed.watermark_ms))
+
+
 class WatermarkTracker:
     def __init__(self, graph: JobGraph, committed: CommittedJob) -> None:
         self._graph = graph
-        restored = dict(committed.watermarks)
-        if not restored and committed.watermark_ms is not None:
-            # Format version 1 has one watermark for the whole job.
-            restored = dict.fromkeys(graph.operators_by_name, Watermark(committed.watermark_ms))
+        restored = committed.watermarks or _expand_job_watermark(graph, committed)
         self._upstream_sources: dict[str, set[str]] = {}
         for operator in graph.operators:
             upstream = {source for edge in operator.inputs for source in self._upstream_sources[edge.upstream]}
