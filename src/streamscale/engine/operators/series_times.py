@@ -80,6 +80,11 @@ class SeriesTimes:
         """Return the key of the last pending record with successor_count successors, or else of the last taken one."""
         return int(self._merge_keys[max(self._taken_count, len(self._times_ms) - successor_count)])
 
+    def find_usual_step_ms(self) -> int | None:
+        """Return the median distance between the merge times of recent records, or None before the second record."""
+        merge_times_ms = self._merge_times_ms[1:][-LOOKAHEAD_COUNT:]
+        return _find_low_median(np.diff(merge_times_ms)) if len(merge_times_ms) > 1 else None
+
     def has_provisional_jump(self, end_key: int) -> bool:
         """Return whether a pending record up to end_key, or the next, jumps ahead and may still be an outlier."""
         start = max(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)

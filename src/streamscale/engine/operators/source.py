@@ -173,7 +173,7 @@ class SourceReader:
             latest,
             len({partition.series for partition in self.partitions}),
             self._times.find_lowest_time_ms(self._times.select_lagging_partitions(active)),
-            self._times.find_lowest_time_ms(active),
+            self._times.find_lowest_overdue_time_ms(active),
             ends_outage,
             max(latest, self._latest) if self._detects_changes else None,
         )

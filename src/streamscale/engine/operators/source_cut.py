@@ -26,7 +26,7 @@ class CutProposal(msgspec.Struct, array_like=True, gc=False):
     series_count: int
     # The lowest event time of the partitions whose records arrive after later records of other partitions.
     lagging_time_ms: int | None
-    active_time_ms: int | None  # the same of all partitions that are not idle
+    active_time_ms: int | None  # the same of those that may have buffered records, if there was an outage
     ends_outage: bool  # a partition delivers records that it had buffered, so the silent ones may have some too
     # The records up to it had arrived when it last looked for new partitions. None if looking again finds no more.
     listed_until: MergePosition | None

@@ -145,12 +145,18 @@ class EventTimeTracker:
         """Return the lowest time up to which the series of partitions were read."""
         return min([self.series_times[each.series].latest_time_ms for each in partitions], default=None)
 
+    def find_lowest_overdue_time_ms(self, partitions: list[Partition]) -> int | None:
+        """Like find_lowest_time_ms, for the series that may have buffered records if there was an outage."""
+        ordered = sorted([self.series_times[each.series] for each in partitions], key=lambda each: each.latest_time_ms)
+        return next((each.latest_time_ms for each in ordered if self._is_overdue(each)), None)
+
     def record_cut(self, cut: CombinedCut, partitions: list[Partition]) -> None:
-        self._merged_until_ms = cut.end.merge_key >> MERGE_RANK_BITS
         for each in self.select_active_partitions(partitions) if cut.ends_outage else ():
-            if (activity := self.series_times[each.series].activity).active_epoch < self._epoch:
-                activity.lagging_since_ms = activity.lagging_since_ms or self._clock.get_time_ms()
+            series = self.series_times[each.series]
+            if series.activity.active_epoch < self._epoch and self._is_overdue(series):
+                series.activity.lagging_since_ms = series.activity.lagging_since_ms or self._clock.get_time_ms()
                 self._unsaved[each.index] = each
+        self._merged_until_ms = cut.end.merge_key >> MERGE_RANK_BITS
 
     def take_unsaved_partitions(self) -> dict[int, Partition]:
         """Return by index those whose SeriesActivity has changed without a record since the previous call."""
@@ -221,6 +227,12 @@ class EventTimeTracker:
     def _is_idle(self, partition: Partition) -> bool:
         active_epoch = self.series_times[partition.series].activity.active_epoch
         return 0 < active_epoch < self._idle_rule.first_active_epoch and not self.has_append_times
+
+    def _is_overdue(self, series: SeriesTimes) -> bool:
+        """Return whether its next record is usually here by now, or after a single one, whether all stopped too."""
+        if (step_ms := series.find_usual_step_ms()) is None:
+            return series.latest_time_ms + max(self._delay_ms, _MIN_OUTAGE_MS) >= (self._merged_until_ms or 0)
+        return series.latest_time_ms - series.activity.clock_lead_ms + step_ms < self._clock.get_time_ms()
 
     def _measure_lag(self, partition: Partition, times_ms: Array, now_ms: int) -> None:
         """Note whether the records with times_ms arrived later than usual, or after later ones of other series."""
