@@ -1,6 +1,7 @@
 """A sink stores a value as it was committed, or rejects it."""
 
 import math
+from uuid import UUID
 
 import pandas
 import pyarrow.parquet
@@ -45,3 +46,14 @@ def test_postgres_has_the_documented_names_of_non_finite_numbers(postgres_dsn, c
     run_sql(postgres_dsn, f"CREATE TABLE events (id int, value {column_type})")
     publish_values(PostgresSink(postgres_dsn, "events"), 1, [math.nan, math.inf, -math.inf])
     assert run_sql(postgres_dsn, "SELECT value FROM events") == [("NaN",), ("Infinity",), ("-Infinity",)]
+
+
+def test_parquet_stores_a_uuid_as_its_text(tmp_path):
+    publish_values(ParquetSink(tmp_path, {"value": str}), 1, [UUID(int=5)])
+    assert pyarrow.parquet.read_table(tmp_path)["value"].to_pylist() == [str(UUID(int=5))]
+
+
+def test_parquet_does_not_parse_a_unix_time_as_a_date(tmp_path):
+    with pytest.raises(RejectedRecordsError) as caught:
+        publish_values(ParquetSink(tmp_path, {"value": pyarrow.timestamp("us")}), 1, ["20270127T0053", "1801011200000"])
+    assert list(caught.value.reasons) == [1]

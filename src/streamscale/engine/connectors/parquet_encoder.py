@@ -1,6 +1,7 @@
 """Converts records to a Parquet file. Each value is converted by itself, to its column's declared type."""
 
 import math
+import re
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from datetime import UTC, date, datetime, time
@@ -9,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from types import NoneType
 from typing import Any
+from uuid import UUID
 
 import pyarrow
 import pyarrow.parquet
@@ -116,6 +118,8 @@ def _select_conversion(column_type: pyarrow.DataType) -> tuple[type | None, Conv
 
 def _cast_scalar(column_type: pyarrow.DataType, value: Any) -> Any:
     """Unlike a typed conversion, a cast refuses to truncate 1.5 to an integer."""
+    if isinstance(value, UUID) and column_type in (pyarrow.string(), pyarrow.large_string()):
+        return str(value)  # The cast would take its 16 bytes for text.
     return pyarrow.scalar(value).cast(column_type).as_py()
 
 
@@ -147,7 +151,8 @@ def _convert_boolean(value: Any) -> Any:
 
 
 def _convert_timestamp(column_type: pyarrow.TimestampType, value: Any) -> Any:
-    if not isinstance(value, str | date):
+    # fromisoformat accepts any character between the date and the time, including a digit of a Unix time.
+    if not isinstance(value, str | date) or (isinstance(value, str) and re.match(r"\d{9}", value)):
         raise TypeError(f"{value!r} has no time unit; expected a datetime or ISO 8601 text")
     parsed = value if isinstance(value, datetime) else datetime.fromisoformat(str(value).upper())
     if isinstance(value, str) and column_type.unit == "ns":  # A datetime has only microseconds.
