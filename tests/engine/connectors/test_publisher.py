@@ -10,10 +10,11 @@ from streamscale import Batch, Sink, get_context
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors import JsonLinesSink, PostgresSink
-from streamscale.engine.encoding import encode_batch
+from streamscale.engine.encoding import encode_batch, encode_json_lines
 from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
 from streamscale.engine.worker.publisher import Publisher
 from tests.support.services import run_sql
+from tests.support.unreadable_parts import encode_unreadable_part
 
 
 @pytest.fixture(autouse=True)
@@ -122,3 +123,17 @@ def test_part_is_not_published_by_a_method_whose_body_has_not_run(method):
     publisher = create_publisher(type("CustomSink", (Sink,), {"publish": method})(), Lineage("id"))
     assert publish_ids(publisher, 1, 1) is None
     assert "without async and yield" in publisher.stall_reason
+
+
+@pytest.mark.parametrize("dtype", ["numbers", "<c8"])
+def test_unreadable_part_of_an_earlier_release_becomes_a_dead_letter(destination, variables, dtype):
+    sink, read_ids = destination
+    publisher, content = create_publisher(sink, Lineage("id"), mock.Mock()), encode_unreadable_part(dtype)
+    publisher.add_part(OutputRef(OutputInfo("output", 1, 0, 1, xxhash.xxh3_64_intdigest(content)), content))
+    publisher.committed_epoch = 1
+    assert publisher.publish_next() is None
+    assert "repair-sink job output --dead-letter 1`" in publisher.stall_reason
+    variables[get_dead_letter_variable("output")] = "1"
+    assert publisher.publish_next() is None
+    assert json.loads(encode_json_lines(publisher.take_dead_letters(1)))["partition"] == "epoch 1 part 0"
+    assert (publisher.publish_next(), publish_ids(publisher, 2, 2), read_ids()) == (1, 2, [2])

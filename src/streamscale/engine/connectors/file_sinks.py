@@ -16,7 +16,7 @@ from streamscale.engine.connectors.rejections import find_rejections
 from streamscale.engine.encoding import encode_json_lines
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
 
-_ENCODING_ERRORS = (TypeError, ValueError)
+_ENCODING_ERRORS = (TypeError, ValueError, RecursionError)
 
 
 class FileSink(Sink):

@@ -4,13 +4,11 @@ import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
-import msgspec
 import xxhash
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
 from streamscale.engine.batch import Batch, fan_out_check
-from streamscale.engine.connectors.base import DeadLetter
-from streamscale.engine.encoding import encode_batch, encode_output_values
+from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
@@ -28,6 +26,7 @@ from streamscale.engine.ordering import (
 )
 from streamscale.engine.protocol import EpochWatermark, PartitionNames
 from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
+from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.key_functions import replace_keys
@@ -290,7 +289,7 @@ class Executor:
         ]
         counters.dead_letter_count += len(step.dead_letters)
         if step.dead_letters:
-            epoch.dead_letters += [_complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
+            epoch.dead_letters += [complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
             epoch.done.output_load += estimate_bytes(step.dead_letters) / self._environment.memory_budget.epoch_bytes
         messages: list[tuple[str, PeerMessage]] = []
         for edge, records in zip(plan.outputs, outputs, strict=True):
@@ -321,11 +320,3 @@ class Executor:
         )
         self._uploader.add_output(epoch.done, info, content)
         self._publisher.add_part(OutputRef(info, content))
-
-
-def _complete_dead_letter(letter: DeadLetter, operator: str) -> DeadLetter:
-    try:
-        encode_output_values([record := letter.record])
-    except (TypeError, ValueError, RecursionError):
-        record = ascii(letter.record)
-    return msgspec.structs.replace(letter, record=record, operator=letter.operator or operator)

@@ -34,6 +34,7 @@ from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
 from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.destination_monitor import DestinationMonitor, start_thread
 from streamscale.engine.worker.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
 from streamscale.error_messages import get_error_message
@@ -198,10 +199,12 @@ class Publisher:
         if self._dead_letters or self._dead_letter_epoch > self.committed_epoch:
             return False
         try:
-            part = self._load_part(self._parts[0])
+            part = self._build_part(self._parts[0].info, self._load_batch(self._parts[0]))
         except ObjectNotFoundError:
             self._restart_repetition(self._parts[0].info)
             raise
+        if self._dead_letters:
+            return False
         sink = self._sinks[part.sink]
         destination_id = sink.get_receipt_destination_id()
         part.previous = self._get_previous_output(part, destination_id)
@@ -214,7 +217,7 @@ class Publisher:
             return self._publish_oldest_part()
         if part.part_index == _PLACEHOLDER_INDEX:
             return True
-        indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes)
+        indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes if len(part.batch) else [])
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
         try:
@@ -244,7 +247,7 @@ class Publisher:
         self._verified_sinks.discard(sink)  # It may also have lost a rewind.
 
     def _verify_destination(self, placeholder: OutputRef, receipt: SinkReceipt) -> None:
-        part, sink = self._load_part(placeholder), self._sinks[placeholder.info.sink]
+        part, sink = self._build_part(placeholder.info, None), self._sinks[placeholder.info.sink]
         part.previous = self._describe_receipt(receipt, sink.get_receipt_destination_id())
         sink.verify_previous_output(part)
 
@@ -334,10 +337,29 @@ class Publisher:
             reason = f"{error}, and output retention has deleted it up to epoch {expired_epoch}"
             self._dead_letters.append(DeadLetter(reason, None, operator=sink))
 
-    def _load_part(self, reference: OutputRef) -> OutputPart:
-        info = reference.info
-        is_placeholder = info.part_index == _PLACEHOLDER_INDEX
-        batch = Batch.from_records([], 0, []) if is_placeholder else decode_batch(read_output(self._store, reference))
+    def _load_batch(self, reference: OutputRef) -> Batch | None:
+        """Return None for a placeholder, and for a part that cannot be decoded and is replaced by a dead letter."""
+        if (info := reference.info).part_index == _PLACEHOLDER_INDEX:
+            return None
+        content = read_output(self._store, reference)
+        try:
+            return decode_batch(content)
+        except (TypeError, ValueError, RecursionError) as error:
+            reason = f"cannot decode {info.record_count} records of epoch {info.epoch}: {error}"
+        if not (self._rejected_indexes or self._omit_earlier_rejections(self._build_part(info, None))):
+            if not _allows_dead_letters(info.sink, info.epoch):
+                raise _RepairRequiredError(f"{reason}. To skip them, run {self._format_dead_letter_command(info.sink)}")
+            self._rejected_indexes = [0]
+            self._dead_letters.append(
+                DeadLetter(reason, None, format_part_name(info.epoch, info.part_index), 0, info.sink)
+            )
+        return None
+
+    def _format_dead_letter_command(self, sink: str) -> str:
+        return f"`streamscale repair-sink {self._job_name} {sink} --dead-letter {self.committed_epoch}`"
+
+    def _build_part(self, info: OutputInfo, batch: Batch | None) -> OutputPart:
+        batch = Batch.from_records([], 0, []) if batch is None else batch
         return OutputPart(
             self._job_name,
             info.sink,
@@ -382,13 +404,13 @@ class Publisher:
             index, reason = min(reasons.items())
             raise _RepairRequiredError(
                 f"rejects the record with key {part.batch.keys.item(index)!r:.200} in epoch {part.epoch}. Fix the "
-                f"destination, or run `streamscale repair-sink {part.job_name} {part.sink} --dead-letter "
-                f"{self.committed_epoch}`. The cause: {mark_private(reason)}"
+                f"destination, or run {self._format_dead_letter_command(part.sink)}. The cause: {mark_private(reason)}"
             )
         records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)
         for index, reason in sorted(reasons.items()):
             self._rejected_indexes.append(offset := int(indexes[index]))
-            self._dead_letters.append(DeadLetter(reveal_text(reason), records[index], part_name, offset, part.sink))
+            letter = DeadLetter(reveal_text(reason), records[index], part_name, offset)
+            self._dead_letters.append(complete_dead_letter(letter, part.sink))
 
 
 def _require_synchronous_call(method: Callable[..., object], *arguments: object) -> None:
