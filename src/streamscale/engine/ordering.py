@@ -4,8 +4,8 @@ Records sort by position and then by derivation path. A position is (source, par
 (merge key, source) for a source that merges by event time, or the firing time for a record that a
 window or timer produced when the watermark reached it. A path has one column per level; a
 missing level is 0 for all records. Levels are numbered from operator indexes so that, in ascending
-order, they hold the input index of each merge (most downstream first) and then each operator's
-emission rank (most upstream first).
+order, they hold each operator's firing order, emission rank and branch rank (most upstream first).
+The operator at which two paths diverge therefore decides their order for all operators below it.
 """
 
 from collections.abc import Sequence
@@ -27,7 +27,8 @@ _SOURCE_SHIFT = 59
 MAX_OFFSET = 2**_OFFSET_BITS - 1
 MAX_PARTITION_COUNT = 2 ** (_SOURCE_SHIFT - _OFFSET_BITS)
 _FIRED_POSITION_BASE = np.uint64((MAX_SOURCE_COUNT << _SOURCE_SHIFT) + 2 ** (_SOURCE_SHIFT - 1))
-_LEVELS_PER_OPERATOR = 3
+_LEVELS_PER_OPERATOR = 4
+_RANK_OFFSET, _BRANCH_OFFSET = 2, 3  # among an operator's levels, after the two of order_fired_records
 # A merge key has this many bits for the rank among the records of one series that have equal merge times.
 MERGE_RANK_BITS = 17
 _SOURCE_BITS = 64 - _SOURCE_SHIFT
@@ -91,14 +92,15 @@ class OrderedBatch:
         indexes = output.input_indexes % max(len(self), 1)
         derived = self._attach_order(output, indexes)
         if not _is_increasing(indexes):
-            derived.paths[operator_index * _LEVELS_PER_OPERATOR + 2] = _rank_emissions(indexes)
+            derived.paths[operator_index * _LEVELS_PER_OPERATOR + _RANK_OFFSET] = _rank_emissions(indexes)
         return derived
 
-    def mark_input(self, operator_index: int, input_index: int) -> "OrderedBatch":
-        """Record through which input the records reach an operator."""
-        if input_index == 0:
+    def mark_branch(self, operator_index: int, branch_rank: int) -> "OrderedBatch":
+        """Record through which edge the records leave an operator. See compute_branch_ranks."""
+        if branch_rank == 0:
             return self
-        paths = {**self.paths, -operator_index: np.full(len(self), input_index, np.uint64)}
+        level = operator_index * _LEVELS_PER_OPERATOR + _BRANCH_OFFSET
+        paths = {**self.paths, level: np.full(len(self), branch_rank, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
 
     def locate_record(self, index: int) -> tuple[int, int, int] | None:

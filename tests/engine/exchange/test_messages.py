@@ -27,7 +27,7 @@ def records():
 
 
 def receive_out_of_order(records):
-    (received,) = decode_chunks(encode_chunks(records, 0, [(1000, ROW_COUNT), (0, 1000)]), operator_index=1)
+    (received,) = decode_chunks(encode_chunks(records, [(1000, ROW_COUNT), (0, 1000)]))
     return received.sort_records().batch
 
 
@@ -35,7 +35,7 @@ def receive_out_of_order(records):
     "build_message", [lambda chunk: LargeChunk(1, 2, 3, chunk), lambda chunk: Records(1, 2, 3, [chunk])]
 )
 def test_large_chunk_is_encoded_without_a_copy(records, build_message):
-    message = build_message(*encode_chunks(records, 0, [(0, ROW_COUNT)]))
+    message = build_message(*encode_chunks(records, [(0, ROW_COUNT)]))
     parts = encode_message_parts(message)
     assert any(np.shares_memory(np.frombuffer(part, np.uint8), records.batch["vector"]) for part in parts)
     assert msgspec.msgpack.decode(b"".join(parts), type=PeerMessage) == message
@@ -65,7 +65,7 @@ def test_change_to_a_received_column_persists_and_does_not_reach_the_sender(reco
 
 @pytest.mark.parametrize("ranges", [[(0, ROW_COUNT)], [(0, 1000), (1000, ROW_COUNT)]])
 def test_derived_batches_behave_as_if_every_column_were_loaded(records, ranges):
-    (received,) = decode_chunks(encode_chunks(records, 0, ranges), operator_index=1)
+    (received,) = decode_chunks(encode_chunks(records, ranges))
     batch, indexes = received.batch, np.array([5, 1500, 5, -1])
     shared, copied = batch.with_columns(double=2 * batch.keys), batch.take(indexes)
     indexes[:] = 0

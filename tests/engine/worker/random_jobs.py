@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from streamscale import Job, KeyContext
+from streamscale.engine.branch_ranks import compute_branch_ranks
 from streamscale.engine.event_time import find_timer_delays_ms
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.watermark import Watermark
@@ -27,8 +28,7 @@ class Step(NamedTuple):
 
 class Record(NamedTuple):
     position: tuple
-    input_indexes: tuple  # at each merge, the last merge first
-    ranks: tuple  # for each operator in order, which of its emissions the record derives from
+    ranks: tuple  # for each source and step in order: which of its emissions the record derives from, then which branch
     key: int | str
     time_ms: int
     value: int
@@ -120,6 +120,7 @@ class SequentialRun:
         self.output = defaultdict(lambda: defaultdict(list))
         self.late_values = defaultdict(list)
         self._job, self._ordered_steps = job, find_timer_delays_ms(job.build_job())
+        self._branch_ranks = compute_branch_ranks(job.build_job().build_topology())
         self._offsets = defaultdict(int)
         self._watermarks = {}
         self._states = defaultdict(dict)
@@ -129,7 +130,11 @@ class SequentialRun:
         for index, step in enumerate(self._job.steps):
             records = [
                 record._replace(
-                    input_indexes=replace_element(record.input_indexes, -1 - index, input_index),
+                    ranks=replace_element(
+                        record.ranks,
+                        2 * list(streams).index(upstream) + 1,
+                        self._branch_ranks.get((step.name, input_index), 0),
+                    ),
                     key=record.value % step.key_modulus if step.key_modulus else record.key,
                 )
                 for input_index, upstream in enumerate(step.inputs)
@@ -142,8 +147,8 @@ class SequentialRun:
         self._watermarks = cut.watermarks
 
     def _create_record(self, position, key, time_ms, value):
-        step_count = len(self._job.steps)
-        return Record(position, (0,) * step_count, (((), 0),) * step_count, key, time_ms, value)
+        operator_count = len(SOURCES) + len(self._job.steps)
+        return Record(position, (((), 0), 0) * operator_count, key, time_ms, value)
 
     def _read_source(self, source, end_offsets):
         for index, end_offset in end_offsets.items():
@@ -204,8 +209,9 @@ def replace_element(elements, index, element):
 
 def derive_records(record, step_index, values, firing_order=()):
     for rank, value in enumerate(values):
-        yield record._replace(ranks=replace_element(record.ranks, step_index, (firing_order, rank)), value=value)
+        ranks = replace_element(record.ranks, 2 * (len(SOURCES) + step_index), (firing_order, rank))
+        yield record._replace(ranks=ranks, value=value)
 
 
 def sort_records(records):
-    return sorted(records, key=lambda record: record[:3])
+    return sorted(records, key=lambda record: record[:2])

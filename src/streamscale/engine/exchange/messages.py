@@ -29,7 +29,6 @@ _MSGPACK_ARRAY_32, _MSGPACK_BIN_32 = 0xDD, 0xC6
 class _Layout(msgspec.Struct, array_like=True):
     """Describes a chunk's buffers: the positions, one per path level, and then the batch's columns."""
 
-    input_index: int
     path_levels: list[int]
     names: list[str]
     types: list[ColumnType]
@@ -118,16 +117,16 @@ def encode_message_parts(message: OutgoingMessage) -> list[Buffer]:
     return parts
 
 
-def encode_chunks(records: OrderedBatch, input_index: int, ranges: Sequence[tuple[int, int]]) -> list[Chunk]:
+def encode_chunks(records: OrderedBatch, ranges: Sequence[tuple[int, int]]) -> list[Chunk]:
     """Return one chunk for each (start, end) range of records. Chunks share memory with the records."""
     columns = [records.positions, *records.paths.values(), *list_columns(records.batch)]
     types = [get_column_type(column) for column in columns]
-    layout = encode_message(_Layout(input_index, list(records.paths), list(records.batch.columns), types))
+    layout = encode_message(_Layout(list(records.paths), list(records.batch.columns), types))
     column_buffers = [encode_column_ranges(column, ranges) for column in columns]
     return [Chunk(layout, buffers) for buffers in zip(*column_buffers, strict=True)]
 
 
-def decode_chunks(chunks: Sequence[Chunk], operator_index: int) -> list[OrderedBatch]:
+def decode_chunks(chunks: Sequence[Chunk]) -> list[OrderedBatch]:
     """Return one batch per layout. Buffers are joined first, so NumPy calls do not grow with the senders."""
     buffers_by_layout: dict[bytes, list[tuple[memoryview, ...]]] = {}
     for chunk in chunks:
@@ -142,7 +141,7 @@ def decode_chunks(chunks: Sequence[Chunk], operator_index: int) -> list[OrderedB
         records = OrderedBatch(
             Batch(keys, times_ms, columns), positions, dict(zip(layout.path_levels, paths, strict=True))
         )
-        batches.append(records.mark_input(operator_index, layout.input_index))
+        batches.append(records)
     return batches
 
 

@@ -89,7 +89,7 @@ class Shuffle:
         if records:
             records, counts = self._group_by_receiver(records, epoch)
             ends = list(accumulate(filter(None, counts)))
-            encoded = encode_chunks(records, self._input_index, list(zip([0, *ends], ends, strict=False)))
+            encoded = encode_chunks(records, list(zip([0, *ends], ends, strict=False)))
             for receiver, chunk in zip(compress(range(len(counts)), counts), encoded, strict=True):
                 if self._relays and chunk.is_large():
                     chunks[receiver].append(None)

@@ -205,7 +205,7 @@ class Executor:
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
         epoch, index, graph = task.epoch, task.operator_index, self._environment.graph
         plan, inbox = epoch.plan.operators[index], self._tasks.inboxes.pop((epoch.command.epoch, index))
-        records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks, index)])
+        records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks)])
         if records and plan.is_routed_by_key:
             epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
         elif records and plan.is_routed_evenly:
@@ -292,12 +292,13 @@ class Executor:
             epoch.dead_letters += [complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
             epoch.done.output_load += estimate_bytes(step.dead_letters) / self._environment.memory_budget.epoch_bytes
         messages: list[tuple[str, PeerMessage]] = []
-        for edge, records in zip(plan.outputs, outputs, strict=True):
+        for edge, keyed in zip(plan.outputs, outputs, strict=True):
+            records = keyed.mark_branch(step.operator_index, edge.branch_rank) if keyed else None
             if edge.shuffle is None:
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1
                 if records:
-                    inbox.local_batches.append(records.mark_input(edge.operator_index, edge.input_index))
+                    inbox.local_batches.append(records)
                 continue
             messages += edge.shuffle.build_messages(epoch.command.attempt, epoch.command.epoch, records)
         self._send_messages(messages, epoch)

@@ -32,7 +32,7 @@ def list_blocked_operators(environment: WorkerEnvironment, tasks: TaskQueue) -> 
 def _request_values(environment: WorkerEnvironment, index: int, epoch: int, inbox: Inbox) -> list[Future[Any]]:
     operator = environment.job.vertices[index].implementation
     assert isinstance(operator, StatefulOperator)
-    inputs = [*inbox.local_batches, *decode_chunks(inbox.chunks, index)]
+    inputs = [*inbox.local_batches, *decode_chunks(inbox.chunks)]
     batches = [Batch(records.batch.keys, records.batch.times_ms, {}) for records in inputs]
     if not batches:
         return []

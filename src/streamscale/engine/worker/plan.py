@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
+from streamscale.engine.branch_ranks import compute_branch_ranks
 from streamscale.engine.event_time import find_related_sources, find_timer_delays_ms
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
@@ -19,6 +20,7 @@ class OutputEdge:
     input_index: int
     get_keys: KeyFunction | RecordKeyFunction | None
     shuffle: Shuffle | None  # None passes the batch itself to an operator in this worker
+    branch_rank: int
 
 
 @dataclass
@@ -61,6 +63,7 @@ class WorkerPlan:
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
         }
         related_sources, timer_delays_ms = find_related_sources(job), find_timer_delays_ms(job)
+        branch_ranks = compute_branch_ranks(graph)
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
             name = vertex.spec.name
@@ -77,7 +80,9 @@ class WorkerPlan:
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
-                    plans[input_.upstream].outputs.append(OutputEdge(index, input_index, input_.get_keys, shuffle))
+                    rank = branch_ranks.get((name, input_index), 0)
+                    edge = OutputEdge(index, input_index, input_.get_keys, shuffle, rank)
+                    plans[input_.upstream].outputs.append(edge)
         for index, name in enumerate(graph.operators_by_name):
             for input_index, sender in enumerate(related_sources.get(name, ())):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):

@@ -1,0 +1,82 @@
+"""A key's records have one order on every path, and a timer fires after all earlier records and results."""
+
+import pytest
+
+from streamscale import Job
+from streamscale.graph.watermark import Watermark
+from tests.engine.worker.random_jobs import get_firing_order
+from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.workers import ListSource
+
+pytestmark = pytest.mark.usefixtures("immediate_confirmation")
+
+
+class MergedSource(ListSource):
+    merges_by_event_time = True
+
+
+@pytest.fixture
+def run_job(start_workers):
+    def run(rows, add_operators, final_key="other", max_delay_s=5, seed=0):
+        """Return the output of key "a" for (key, time_ms, value) rows. A record with the value -1 follows at 100 s."""
+
+        def build_job():
+            job, source = Job("job", key_groups=16), MergedSource({"p": [*rows, (final_key, 100_000, -1)]})
+            source.max_delay_s = max_delay_s
+            add_operators(events := job.source("events", source)).sink("output")
+            events.sort_by_time("watermark").sink("sorted")  # Only a job with timers or windows has a watermark.
+            return job
+
+        harness = start_workers(build_job, range(1, 4), seed)
+        TrackedRun(harness, record_limits=[1000]).run_until_watermark(Watermark(90_000))
+        return harness.output["output"]["a"]
+
+    return run
+
+
+def split_and_merge(stream):
+    return stream.filter("even", lambda value: value % 2 == 0).union(stream.filter("odd", lambda value: value % 2))
+
+
+def emit_call_count(context):
+    context.state = (context.state or 0) + 1
+    yield context.state
+
+
+def set_timer(_value, context):
+    context.timer_ms = context.time_ms + 1000
+    yield from emit_call_count(context)
+
+
+def add_window(stream, result=lambda _, count: count):
+    return stream.window("count", size_s=1, state=int, add=lambda count, _: count + 1, result=result)
+
+
+@pytest.mark.parametrize(
+    ("add_operator", "expected"),
+    [
+        (lambda stream: stream.sort_by_time("sort"), list(range(8))),
+        (lambda stream: stream.process("timer", set_timer, state=int, on_timer=emit_call_count), list(range(1, 11))),
+        (lambda stream: stream.flat_map("repeat", lambda value: range(3 * value, 3 * value + 3)), list(range(24))),
+    ],
+    ids=["sort_by_time", "timer", "flat_map"],
+)
+def test_union_of_branches_keeps_the_order_of_emission(run_job, add_operator, expected):
+    rows = [("a", 1000 + index // 4 * 10_000 + index * 100, index) for index in range(8)]
+    assert run_job(rows, lambda stream: split_and_merge(add_operator(stream))) == expected
+
+
+def test_union_of_branches_keeps_the_firing_order_of_a_window(run_job):
+    def add_operators(stream):
+        return split_and_merge(add_window(stream, lambda window, _: window.key)).key_by(lambda _: "a")
+
+    assert run_job([(key, 1000, 0) for key in range(20)], add_operators) == sorted(range(20), key=get_firing_order)
+
+
+def test_copies_of_one_record_follow_the_order_of_the_union(run_job):
+    def add_operators(stream):
+        third, second, first = (stream.flat_map(name, lambda _, name=name: [name] * 2) for name in "zyx")
+        second.union(third).sink("other")
+        return first.union(second, third)
+
+    assert run_job([("a", 1000, 0), ("a", 1000, 0)], add_operators) == list("xxyyzz" * 2)
