@@ -23,7 +23,7 @@ def build_report(*values):
                 3 in values,
                 min(values),
                 str(min(values)),
-                False,
+                3 in values,
                 min(values),
                 min(values),
                 max(values),

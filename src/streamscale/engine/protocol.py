@@ -212,7 +212,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     # Of the partition with the lowest watermark that is not idle.
     active_ms: int | None = None
     partition: str = ""
-    has_steady_lag: bool = False
+    has_steady_lag: bool = False  # of any series that is not idle
     outage_ms: int | None = None  # like active_ms, but without the partitions that IdleRule.trailing_ms excludes
     # The lowest SeriesActivity.active_epoch of the series that are not idle, and the highest of all; 0 without any.
     oldest_active_epoch: int = 0

@@ -198,3 +198,21 @@ def test_flush_in_time_order_fires_timers_beside_a_series_that_has_no_record_due
         live_job.append_record("east", time_s)
     live_job.run_epochs(1)
     assert live_job.reached_times_s == times_s
+
+
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["slow epoch", "stop"])
+def test_lag_that_started_between_two_distant_polls_is_steady_as_early_as_otherwise(live_job, is_stopped):
+    live_job.run_epochs(10, east=0, west=0)
+    live_job.advance_time(20, east=0)
+    live_job.advance_time(40, east=0, west=15)
+    if is_stopped:
+        live_job.roll_back()
+    assert live_job.run_epochs(5, east=0, west=15) == live_job.run_epochs(100) == 60
+
+
+def test_source_with_a_series_that_always_lags_holds_the_watermark_beside_one_that_has_stopped(create_job):
+    job = create_job({"events": SeriesSource(["east"]), "catalog": SeriesSource(["west", "north"])})
+    job.advance_time(20)
+    job.run_epochs(60, east=0, west=10, north=0)
+    job.run_epochs(20, east=0, west=10)
+    assert job.run_epochs(100) == 90

@@ -10,6 +10,8 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     # Since which Unix time its records have arrived after later ones of other series; 0 if the last did not.
     lagging_since_ms: int = 0
     has_steady_lag: bool = False  # they did so for longer than the idle timeout
+    # For how long it was not polled before its last records that were in order. A lag may have started in that time.
+    unpolled_ms: int = 0
 
     @property
     def clock_lead_ms(self) -> int:

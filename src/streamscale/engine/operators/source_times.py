@@ -197,7 +197,7 @@ class EventTimeTracker:
                 report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
             if report.active_ms is None or watermark_ms < report.active_ms:
                 report.active_ms, report.partition = watermark_ms, each.name
-                report.has_steady_lag = activity.has_steady_lag
+            report.has_steady_lag |= activity.has_steady_lag
         report.has_input = report.last_active_epoch == self._epoch
         report.partition = report.partition and self._source.describe_partition(report.partition)
         return report
@@ -244,11 +244,15 @@ class EventTimeTracker:
         deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
         if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
             self.ends_outage |= partition.covered_at_s * 1000 - previous_delay_ms > deadline_ms + _MIN_OUTAGE_MS
+        # A restored partition knows only when its last record arrived.
+        arrived_at_ms = now_ms if previous_delay_ms is None else series.latest_time_ms + previous_delay_ms
+        unpolled_ms = max(0, now_ms - (round(partition.covered_at_s * 1000) or arrived_at_ms))
         if deadline_ms < self._merged_until_ms:
-            activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or now_ms, now_ms
+            since_ms = max(1, now_ms - unpolled_ms - activity.unpolled_ms)
+            activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or since_ms, now_ms
             activity.has_steady_lag = now_ms - activity.lagging_since_ms > self._source.idle_timeout_s * 1000
         else:
-            activity.lagging_since_ms, activity.has_steady_lag = 0, False
+            activity.lagging_since_ms, activity.has_steady_lag, activity.unpolled_ms = 0, False, unpolled_ms
 
     def _probe_successor(self, partition: Partition, head: Partition) -> None:
         """Give a partition that waits for head, an earlier one of its series, the watermark of its next record."""
