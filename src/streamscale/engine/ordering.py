@@ -199,6 +199,27 @@ def concatenate_ordered(parts: Sequence[OrderedBatch | None]) -> OrderedBatch | 
     return OrderedBatch(concatenate_batches([part.batch for part in present]), positions, paths)
 
 
+def append_fired_records(emitted: OrderedBatch | None, fired: OrderedBatch, operator_index: int) -> OrderedBatch | None:
+    """Join an operator's output for its input records and that of the timers which its watermark fired afterwards.
+
+    A fired record that would sort before an emitted one of its key continues the emission ranks of the key's last.
+    """
+    if not emitted or emitted.positions.max() < fired.positions.min():
+        return concatenate_ordered([emitted, fired])
+    emitted, fired = emitted.sort_records(), fired.sort_records()
+    joined = concatenate_ordered([emitted, fired])
+    assert joined is not None
+    last_indexes = {key: index for index, key in enumerate(emitted.batch.keys.tolist())}
+    previous_indexes = np.array([last_indexes.get(key, -1) for key in fired.batch.keys.tolist()])
+    is_early = (previous_indexes >= 0) & (emitted.positions[previous_indexes] >= fired.positions)
+    indexes = np.arange(len(joined))
+    indexes[len(emitted) :][is_early] = previous_indexes[is_early]
+    output, level = joined._attach_order(joined.batch, indexes), operator_index * _LEVELS_PER_OPERATOR + _RANK_OFFSET
+    output.paths[level] = output.paths.get(level, 0) + _rank_emissions(indexes)
+    output.set_reached_times(joined.get_reached_times_ms())
+    return output
+
+
 def _rank_emissions(input_indexes: Array) -> Array:
     """Return, for each output record, the number of earlier ones that derive from the same input record."""
     identities = input_indexes.astype(np.uint64) << np.uint64(32)  # group_identities sorts by the high bits

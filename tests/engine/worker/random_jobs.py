@@ -162,7 +162,7 @@ class SequentialRun:
             yield from derive_records(record, index, copy_value(record.value))
 
     def _run_keyed(self, step, index, records, watermark):
-        contexts = self._states[step.name]
+        contexts, last_outputs = self._states[step.name], {}
         for record in records:
             context = contexts.setdefault(record.key, KeyContext(record.key, None))
             outputs = self._fire_key_timers(step, context, record.time_ms)
@@ -172,12 +172,20 @@ class SequentialRun:
                 step, context, record.time_ms
             )
             for derived in derive_records(record, index, outputs):
+                last_outputs[record.key] = derived
                 yield derived._replace(time_ms=derived.value[0], value=derived.value[1])
         for key, context in contexts.items():
             while context.timer_ms is not None and (context.timer_ms, get_firing_order(key)[0]) < watermark:
                 context.time_ms, context.timer_ms = context.timer_ms, None
                 timer = self._create_record((1, context.time_ms), key, context.time_ms, 0)
-                yield from derive_records(timer, index, expire_state(context), get_firing_order(key))
+                for result in derive_records(timer, index, expire_state(context), get_firing_order(key)):
+                    if (last := last_outputs.get(key)) and last.position >= result.position:
+                        rank_index = 2 * (len(SOURCES) + index)
+                        ranks = replace_element(last.ranks, rank_index, ((), last.ranks[rank_index][1] + 1))
+                        last_outputs[key] = result._replace(position=last.position, ranks=ranks)
+                        yield last_outputs[key]
+                    else:
+                        yield result
 
     def _fire_key_timers(self, step, context, limit_ms):
         """Return (time_ms, value) pairs. The sources do not merge, so only the results of windows fire timers."""

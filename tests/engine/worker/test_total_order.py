@@ -80,3 +80,18 @@ def test_copies_of_one_record_follow_the_order_of_the_union(run_job):
         return first.union(second, third)
 
     assert run_job([("a", 1000, 0), ("a", 1000, 0)], add_operators) == list("xxyyzz" * 2)
+
+
+@pytest.mark.parametrize("offset_ms", [-9, 0])
+def test_timer_output_follows_the_earlier_output_of_its_key(run_job, offset_ms):
+    def set_earlier_timer(_value, context):
+        context.timer_ms = context.time_ms + offset_ms
+        yield from emit_call_count(context)
+
+    def add_operators(stream):
+        mixed = stream.union(add_window(stream))
+        return split_and_merge(mixed.process("timer", set_earlier_timer, state=int, on_timer=emit_call_count))
+
+    output = run_job([("a", 1000 * index, 0) for index in range(1, 9)], add_operators)
+    assert len(output) > 16
+    assert output == list(range(1, len(output) + 1))

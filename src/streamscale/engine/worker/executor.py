@@ -20,6 +20,7 @@ from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.ordering import (
     OrderedBatch,
+    append_fired_records,
     concatenate_ordered,
     count_fired_records,
     count_source_records,
@@ -147,7 +148,7 @@ class Executor:
         budget = self._environment.memory_budget
         if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
             epoch.record_memory_load(estimate_batch_bytes(fired.batch) / budget.epoch_bytes, {plan.name: 1.0})
-            output = concatenate_ordered([output, fired])
+            output = append_fired_records(output, fired, index)
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             start_s = time.monotonic()
