@@ -1,5 +1,7 @@
 """A key's records have one order on every path, and a timer fires after all earlier records and results."""
 
+from functools import partial
+
 import pytest
 
 from streamscale import Job
@@ -95,3 +97,28 @@ def test_timer_output_follows_the_earlier_output_of_its_key(run_job, offset_ms):
     output = run_job([("a", 1000 * index, 0) for index in range(1, 9)], add_operators)
     assert len(output) > 16
     assert output == list(range(1, len(output) + 1))
+
+
+def collect_value(duration_ms, _value, context):
+    context.state = [*(context.state or []), context.time_ms]
+    context.timer_ms = context.timer_ms or context.time_ms + duration_ms
+
+
+def emit_collection(context):
+    yield context.state
+    context.state = None
+
+
+def add_collector(stream, duration_ms):
+    return stream.process("collect", partial(collect_value, duration_ms), state=list[int], on_timer=emit_collection)
+
+
+@pytest.mark.parametrize("final_key", ["other", "a"])
+def test_third_timer_operator_fires_after_all_earlier_results(run_job, final_key):
+    def add_operators(stream):
+        timeouts = stream.sort_by_time("sort").process("timer", set_timer, state=int, on_timer=emit_call_count)
+        return add_collector(timeouts, 4000)
+
+    rows = [("a", start_ms + offset_ms, 0) for start_ms in range(1000, 50_000, 10_000) for offset_ms in (0, 2000)]
+    expected = [list(range(start_ms, start_ms + 4000, 1000)) for start_ms in range(1000, 50_000, 10_000)]
+    assert run_job(rows, add_operators, final_key) == expected

@@ -189,5 +189,6 @@ def _set_timer_times(output: OrderedBatch, call_indexes: Array, timer_times_ms: 
     if len(indexes):
         times_ms = np.array([timer_times_ms[call_index] for call_index in call_indexes[indexes].tolist()])
         reached_times_ms = output.get_reached_times_ms()
-        output.batch.times_ms[indexes], reached_times_ms[indexes] = times_ms, times_ms + delay_ms
+        output.batch.times_ms[indexes] = times_ms
+        reached_times_ms[indexes] += times_ms - output.get_watermarks_ms(delay_ms)[indexes]
         output.set_reached_times(reached_times_ms)
