@@ -122,9 +122,9 @@ class OrderedBatch:
         return (times_ms - self.paths[_LAG_LEVEL] if _LAG_LEVEL in self.paths else times_ms).view(np.int64)
 
     def get_watermarks_ms(self, max_delay_ms: int) -> Array:
-        """Return the watermark at each record. A window's or timer's result is not delayed."""
+        """Return the watermark at each record. At a window's or timer's result, others of its time may follow."""
         is_read = self.positions >> np.uint64(_SOURCE_SHIFT) != MAX_SOURCE_COUNT
-        return np.asarray(self.get_reached_times_ms() - is_read * max_delay_ms)
+        return np.asarray(self.get_reached_times_ms() - np.where(is_read, max_delay_ms, 1))
 
     def set_reached_times(self, times_ms: Array) -> None:
         """Set the results of get_reached_times_ms, without changing the order."""

@@ -60,6 +60,12 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     holds_records: bool = False
 
     @property
+    def window_size_ms(self) -> int:
+        """The size that state_signature names, or 0 if the operator is no window."""
+        match = re.match(r"window of (\d+) ms", self.state_signature)
+        return int(match[1]) if match else 0
+
+    @property
     def is_stateful(self) -> bool:
         return self.kind in ("keyed", "window")
 

@@ -190,7 +190,7 @@ class SequentialRun:
     def _fire_key_timers(self, step, context, limit_ms):
         """Return (time_ms, value) pairs. The sources do not merge, so only the results of windows fire timers."""
         outputs = []
-        while step.name in self._ordered_steps and context.timer_ms is not None and context.timer_ms <= limit_ms:
+        while step.name in self._ordered_steps and context.timer_ms is not None and context.timer_ms < limit_ms:
             context.time_ms, context.timer_ms = context.timer_ms, None
             outputs += [(context.time_ms, value) for value in expire_state(context)]
         return outputs

@@ -119,7 +119,7 @@ def build_job(traffic, max_delay_ms):
 def fire_timers(context, watermark_ms, on_timer):
     while (time_ms := context.timer_ms) is not None and time_ms <= watermark_ms:
         context.time_ms, context.timer_ms = time_ms, None
-        yield from (Record(time_ms, context.key, time_ms, value) for value in on_timer(context) or ())
+        yield from (Record(time_ms - 1, context.key, time_ms, value) for value in on_timer(context) or ())
 
 
 def run_function(records, function, on_timer=None):
@@ -130,7 +130,8 @@ def run_function(records, function, on_timer=None):
         yield from fire_timers(context, record.watermark_ms, on_timer)
         context.time_ms = record.time_ms
         yield from (record._replace(value=value) for value in function(record.value, context))
-        yield from fire_timers(context, record.watermark_ms, on_timer)
+        for result in fire_timers(context, record.watermark_ms, on_timer):
+            yield result._replace(watermark_ms=record.watermark_ms)
     for context in contexts.values():
         yield from fire_timers(context, FINAL_TIME_MS, on_timer)
 
@@ -140,7 +141,9 @@ def run_window(records):
     for record in records:
         window = (record.time_ms // WINDOW_MS + 1) * WINDOW_MS - 1, get_firing_order(record.key), record.key
         states[window] = fold_value(states.get(window), record.value)
-    return [Record(last, key, last, state) for (last, _, key), state in sorted(states.items()) if last < FINAL_TIME_MS]
+    return [
+        Record(last - 1, key, last, state) for (last, _, key), state in sorted(states.items()) if last < FINAL_TIME_MS
+    ]
 
 
 def replace_keys(records):

@@ -84,18 +84,22 @@ def test_copies_of_one_record_follow_the_order_of_the_union(run_job):
     assert run_job([("a", 1000, 0), ("a", 1000, 0)], add_operators) == list("xxyyzz" * 2)
 
 
-@pytest.mark.parametrize("offset_ms", [-9, 0])
+@pytest.mark.parametrize("offset_ms", [990, 999])
 def test_timer_output_follows_the_earlier_output_of_its_key(run_job, offset_ms):
-    def set_earlier_timer(_value, context):
-        context.timer_ms = context.time_ms + offset_ms
+    def start_timer(_value, context):
+        context.timer_ms = context.timer_ms or context.time_ms + offset_ms
+        yield from emit_call_count(context)
+
+    def repeat_timer(context):
+        context.timer_ms = context.time_ms + 1000
         yield from emit_call_count(context)
 
     def add_operators(stream):
         mixed = stream.union(add_window(stream))
-        return split_and_merge(mixed.process("timer", set_earlier_timer, state=int, on_timer=emit_call_count))
+        return split_and_merge(mixed.process("timer", start_timer, state=int, on_timer=repeat_timer))
 
-    output = run_job([("a", 1000 * index, 0) for index in range(1, 9)], add_operators)
-    assert len(output) > 16
+    output = run_job([("a", 1000 * index, 0) for index in range(1, 80)], add_operators)
+    assert len(output) > 240
     assert output == list(range(1, len(output) + 1))
 
 
@@ -122,3 +126,16 @@ def test_third_timer_operator_fires_after_all_earlier_results(run_job, final_key
     rows = [("a", start_ms + offset_ms, 0) for start_ms in range(1000, 50_000, 10_000) for offset_ms in (0, 2000)]
     expected = [list(range(start_ms, start_ms + 4000, 1000)) for start_ms in range(1000, 50_000, 10_000)]
     assert run_job(rows, add_operators, final_key) == expected
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_timer_fires_after_all_window_results_of_its_time(run_job, seed):
+    rows = [(key, 1000, 0) for key in range(20)]
+    output = run_job(rows, lambda stream: add_collector(add_window(stream).key_by(lambda _: "a"), 0), seed=seed)
+    assert output == [[1999] * 20]
+
+
+@pytest.mark.parametrize("final_key", ["other", "a"])
+def test_timer_fires_after_all_timer_results_of_its_time(run_job, final_key):
+    output = run_job([("a", 1000, 0)] * 3, lambda stream: add_collector(stream.sort_by_time("sort"), 0), final_key)
+    assert output == [[1000] * 3]

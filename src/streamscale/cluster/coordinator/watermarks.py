@@ -210,8 +210,12 @@ class WatermarkTracker:
         return max(self._activities[source].report.max_delay_ms for source in self._upstream_sources[operator])
 
     def _get_output_ms(self, origin: str) -> int:
-        schedule = self._schedules.get(origin)
-        return schedule.watermark.complete_time_ms if schedule else self._latest[origin].time_ms
+        if origin not in self._schedules:
+            return self._latest[origin].time_ms
+        time_ms = self._schedules[origin].watermark.complete_time_ms
+        # The results of a window have the time before its end, so that time is complete only once it has closed.
+        size_ms = self._graph.operators_by_name[origin].window_size_ms
+        return time_ms - (size_ms > 0 and (time_ms + 1) % size_ms == 0)
 
     def _is_idle(self, origin: str, operator: str) -> bool:
         return self._upstream_sources[origin].issubset(self._idle_sources.get(operator, ()))

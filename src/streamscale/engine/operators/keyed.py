@@ -67,11 +67,12 @@ class RecordKeyedOperator(StatefulOperator):
         # For each call: its emitted records, and the index of its record.
         outputs: list[list[Any]] = []
         indexes: list[int] = []
-        timer_times_ms: dict[int, int] = {}  # by index in outputs
+        timer_times_ms: dict[int, tuple[int, int]] = {}  # by index in outputs: a timer's time, and its watermark
 
-        def fire_timers(key_index: int, index: int) -> None:
+        def fire_timers(key_index: int, index: int, follows_record: bool) -> None:
             for _ in _iterate_due_timers([contexts[key_index]], [pending_from_ms[index] - 1]):
-                timer_times_ms[len(outputs)] = contexts[key_index].time_ms
+                due_ms = contexts[key_index].time_ms
+                timer_times_ms[len(outputs)] = due_ms, (pending_from_ms[index] if follows_record else due_ms) - 1
                 outputs.append(self._call_timer(calls, key_index))
                 indexes.append(index)
                 if time.monotonic() >= step.progress_due_s:
@@ -84,12 +85,12 @@ class RecordKeyedOperator(StatefulOperator):
             for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
                 if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
-                    fire_timers(key_index, index)
+                    fire_timers(key_index, index, follows_record=False)
                 context.time_ms = time_ms
                 outputs.append(calls.call_function(function, key_index, index, record))
                 indexes.append(index)
                 if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
-                    fire_timers(key_index, index)
+                    fire_timers(key_index, index, follows_record=True)
             calls.write_state(lambda: self._write_contexts(state, contexts))
         call_indexes, emitted = _flatten_outputs(outputs)
         output = order_emitted(records, np.array(indexes).take(call_indexes).tolist(), emitted, step)
@@ -183,12 +184,14 @@ def _flatten_outputs(outputs: list[list[Any]]) -> tuple[Array, list[Any]]:
     return np.arange(len(outputs)).repeat(counts), list(chain.from_iterable(outputs))
 
 
-def _set_timer_times(output: OrderedBatch, call_indexes: Array, timer_times_ms: dict[int, int], delay_ms: int) -> None:
+def _set_timer_times(
+    output: OrderedBatch, call_indexes: Array, timer_times_ms: dict[int, tuple[int, int]], delay_ms: int
+) -> None:
     """Date the records that timers emitted before an input record, whose position they keep."""
     (indexes,) = np.isin(call_indexes, list(timer_times_ms)).nonzero()
     if len(indexes):
-        times_ms = np.array([timer_times_ms[call_index] for call_index in call_indexes[indexes].tolist()])
+        times_ms, watermarks_ms = np.array([timer_times_ms[each] for each in call_indexes[indexes].tolist()]).T
         reached_times_ms = output.get_reached_times_ms()
         output.batch.times_ms[indexes] = times_ms
-        reached_times_ms[indexes] += times_ms - output.get_watermarks_ms(delay_ms)[indexes]
+        reached_times_ms[indexes] += watermarks_ms - output.get_watermarks_ms(delay_ms)[indexes]
         output.set_reached_times(reached_times_ms)
