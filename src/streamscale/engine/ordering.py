@@ -29,12 +29,14 @@ MAX_PARTITION_COUNT = 2 ** (_SOURCE_SHIFT - _OFFSET_BITS)
 _FIRED_POSITION_BASE = np.uint64((MAX_SOURCE_COUNT << _SOURCE_SHIFT) + 2 ** (_SOURCE_SHIFT - 1))
 _LEVELS_PER_OPERATOR = 4
 _RANK_OFFSET, _BRANCH_OFFSET = 2, 3  # among an operator's levels, after the two of order_fired_records
-# A merge key has this many bits for the rank among the records of one series that have equal merge times.
+# A position has this many bits for the rank among the records of one series that have equal merge times.
 MERGE_RANK_BITS = 17
 _SOURCE_BITS = 64 - _SOURCE_SHIFT
 # The most significant levels. They have the partition index and the offset of a merged record.
 _LOCATION_LEVEL = -(2**15)
 _HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
+# Above them, the rank and the source index of a record whose rank does not fit its position.
+_HIGH_RANK_LEVEL = _HIGH_INDEX_LEVEL - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
 # The least significant level, which never decides the order: by how much a record's reached time trails its position.
 _LAG_LEVEL = 2**15
@@ -111,6 +113,8 @@ class OrderedBatch:
         if _LOCATION_LEVEL in self.paths and (location := int(self.paths[_LOCATION_LEVEL][index])):
             low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
             high_bits = int(self.paths[_HIGH_INDEX_LEVEL][index]) if _HIGH_INDEX_LEVEL in self.paths else 0
+            if _HIGH_RANK_LEVEL in self.paths:
+                position = int(self.paths[_HIGH_RANK_LEVEL][index]) or position
             return position % 2**_SOURCE_BITS, high_bits << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
         return source_index, (position >> _OFFSET_BITS) % MAX_PARTITION_COUNT, position & MAX_OFFSET
 
@@ -152,13 +156,17 @@ def order_merged_records(
     partition_indexes: list[int],
     record_counts: ArrayLike,
     offsets: ArrayLike,
-    merge_keys: Array,
+    merge_times_ms: Array,
+    ranks: Array,
 ) -> OrderedBatch:
     """Like order_source_records, but by (merge key, source, partition, offset), for any number of partitions."""
     indexes = np.array(partition_indexes, np.uint64).repeat(np.asarray(record_counts, np.intp))
-    positions = merge_keys.view(np.uint64) << _SOURCE_BITS | source_index
+    low_bits, time_shift = ranks.view(np.uint64) << _SOURCE_BITS | source_index, _SOURCE_BITS + MERGE_RANK_BITS
+    positions = merge_times_ms.view(np.uint64) << time_shift | np.minimum(low_bits, 2**time_shift - 1)
     # The top bit tells it from the 0 of a record without this level.
     paths = {_LOCATION_LEVEL: indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | 1 << 63}
+    if low_bits.max() >> time_shift:
+        paths[_HIGH_RANK_LEVEL] = low_bits * (low_bits >> time_shift > 0)
     if max(partition_indexes) >> _LOCATION_INDEX_BITS:
         paths[_HIGH_INDEX_LEVEL] = indexes >> _LOCATION_INDEX_BITS
     return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, paths)
@@ -176,7 +184,8 @@ def count_source_records(records: OrderedBatch, source_index: int) -> int:
     """Return how many of records derive from the source."""
     source_indexes = records.positions >> np.uint64(_SOURCE_SHIFT)
     if _LOCATION_LEVEL in records.paths:
-        merged_indexes = records.positions & np.uint64(2**_SOURCE_BITS - 1)
+        high_ranks = records.paths.get(_HIGH_RANK_LEVEL, np.uint64(0))
+        merged_indexes = np.where(high_ranks, high_ranks, records.positions) & np.uint64(2**_SOURCE_BITS - 1)
         source_indexes = np.where(records.paths[_LOCATION_LEVEL], merged_indexes, source_indexes)
     return int(np.count_nonzero(source_indexes == source_index))
 

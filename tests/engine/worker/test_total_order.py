@@ -2,9 +2,12 @@
 
 from functools import partial
 
+import numpy as np
 import pytest
 
 from streamscale import Job
+from streamscale.engine.ordering import MERGE_RANK_BITS
+from streamscale.engine.protocol import EpochDone
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import get_firing_order
 from tests.engine.worker.tracked_run import TrackedRun
@@ -139,3 +142,24 @@ def test_timer_fires_after_all_window_results_of_its_time(run_job, seed):
 def test_timer_fires_after_all_timer_results_of_its_time(run_job, final_key):
     output = run_job([("a", 1000, 0)] * 3, lambda stream: add_collector(stream.sort_by_time("sort"), 0), final_key)
     assert output == [[1000] * 3]
+
+
+def test_many_records_of_one_time_alternate_and_precede_later_records(start_workers):
+    record_count = 2**MERGE_RANK_BITS + 1000
+    first, second = ([(0, 1000, 2 * index + offset) for index in range(record_count)] for offset in range(2))
+
+    def build_job():
+        job = Job("job", key_groups=16)
+        left = job.source("left", MergedSource({"later": [(0, 1001, 2 * record_count)], "first": first}))
+        merged = left.union(job.source("right", MergedSource({"second": second})))
+        merged.filter("last", lambda value: value >= 250_000).sink("output")
+        return job
+
+    harness = start_workers(build_job, 1)
+    for record_limit in (record_count - 500, 200, 200, 1000):
+        harness.start_epoch(record_limit=record_limit, is_checkpoint=True)
+        harness.run_until(lambda: harness.get_events(EpochDone, epoch=harness.epoch))
+        harness.commit_epochs(harness.epoch)
+        harness.kill_worker(*harness.workers)
+        harness.deploy(harness.assignment)
+    assert np.array_equal(harness.output["output"][0], np.arange(250_000, 2 * record_count + 1))

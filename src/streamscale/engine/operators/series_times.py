@@ -7,6 +7,7 @@ import numpy as np
 
 from streamscale.engine.batch import Array
 from streamscale.engine.operators.series_activity import SeriesActivity
+from streamscale.engine.operators.source_cut import MergeKey
 from streamscale.engine.ordering import MERGE_RANK_BITS
 
 # A record is compared with the medians of the 3, 9, 27, 81 and 243 records that start with it.
@@ -25,7 +26,7 @@ _HISTORY_SAMPLE_COUNT = 4
 class SeriesState(msgspec.Struct, array_like=True):
     """What a checkpoint stores of a series: its last confirmed record, and the times of those that followed it."""
 
-    merge_key: int = 0
+    merge_key: int = 0  # (merge_time_ms << MERGE_RANK_BITS) + the record's rank
     merge_time_ms: int = 0
     unconfirmed_times_ms: list[int] = []
     lagged_at_ms: int = 0
@@ -41,8 +42,8 @@ class SeriesState(msgspec.Struct, array_like=True):
 class SeriesTimes:
     """The times of the records that were read ahead, after those of the last records that were taken.
 
-    A record's merge time is the running maximum of the times that are not ahead of their successors. Its merge key
-    appends its rank among the records of that merge time, so keys increase strictly. Both are provisional until
+    A record's merge time is the running maximum of the times that are not ahead of their successors. Its merge key is
+    that time and its rank among the records of that merge time, so keys increase strictly. Both are provisional until
     LOOKAHEAD_COUNT records follow, but never change for times that are in order.
     """
 
@@ -57,7 +58,7 @@ class SeriesTimes:
         self._times_ms = state.merge_time_ms - _interpolate_samples(offsets_ms, count)
         # Element i + 1 belongs to record i, and element 0 to the record before the first.
         self._merge_times_ms = np.append(state.merge_time_ms - max(offsets_ms, default=0), self._times_ms)
-        self._merge_keys = np.full(count + 1, state.merge_key)
+        self._ranks = np.full(count + 1, state.merge_key - (state.merge_time_ms << MERGE_RANK_BITS))
         self._read_at_s = np.full(count, time.monotonic(), float)
         self._history_count = self._confirmed_count = count  # The restored history is approximate, and has no keys.
         if state.unconfirmed_times_ms:
@@ -68,27 +69,38 @@ class SeriesTimes:
             self._read_at_s -= all_ages_ms / 1000 + max(0.0, time.time() - state.saved_at_ms / 1000)
 
     @property
-    def pending_keys(self) -> Array:
-        """The merge keys of the records that are not taken yet."""
-        return self._merge_keys[self._taken_count + 1 :]
+    def pending_keys(self) -> tuple[Array, Array]:
+        """The merge times and ranks of the records that are not taken yet."""
+        return self._merge_times_ms[self._taken_count + 1 :], self._ranks[self._taken_count + 1 :]
+
+    @property
+    def pending_count(self) -> int:
+        return len(self._times_ms) - self._taken_count
 
     @property
     def latest_time_ms(self) -> int:
         return int(self._merge_times_ms[-1])
 
-    def get_last_key(self, successor_count: int) -> int:
+    def get_last_key(self, successor_count: int) -> MergeKey:
         """Return the key of the last pending record with successor_count successors, or else of the last taken one."""
-        return int(self._merge_keys[max(self._taken_count, len(self._times_ms) - successor_count)])
+        index = max(self._taken_count, len(self._times_ms) - successor_count)
+        return int(self._merge_times_ms[index]), int(self._ranks[index])
+
+    def count_pending_until(self, end_key: MergeKey) -> int:
+        """Return the number of pending records whose keys are at most end_key."""
+        times_ms, ranks = self.pending_keys
+        start, end = times_ms.searchsorted(end_key[0]), times_ms.searchsorted(end_key[0], "right")
+        return int(start + ranks[start:end].searchsorted(end_key[1], "right"))
 
     def find_usual_step_ms(self) -> int | None:
         """Return the median distance between the merge times of recent records, or None before the second record."""
         merge_times_ms = self._merge_times_ms[1:][-LOOKAHEAD_COUNT:]
         return _find_low_median(np.diff(merge_times_ms)) if len(merge_times_ms) > 1 else None
 
-    def has_provisional_jump(self, end_key: int) -> bool:
+    def has_provisional_jump(self, end_key: MergeKey) -> bool:
         """Return whether a pending record up to end_key, or the next, jumps ahead and may still be an outlier."""
         start = max(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)
-        end = self._taken_count + int(self.pending_keys.searchsorted(end_key, "right")) + 1
+        end = self._taken_count + self.count_pending_until(end_key) + 1
         return start < end and bool(
             np.count_nonzero(np.diff(self._merge_times_ms[start : end + 1]) > self._min_jump_ms)
         )
@@ -104,15 +116,16 @@ class SeriesTimes:
             self._has_outliers |= bool(is_outlier.any())
             inliers_ms = np.maximum.accumulate(inliers_ms * ~is_outlier)
         merge_times_ms = np.maximum(inliers_ms, self._merge_times_ms[start])
-        ranks = np.arange(1, len(merge_times_ms) + 1)
-        keys = np.maximum.accumulate(np.maximum((merge_times_ms << MERGE_RANK_BITS) - ranks, self._merge_keys[start]))
         self._merge_times_ms = np.concatenate([self._merge_times_ms[: start + 1], merge_times_ms])
-        self._merge_keys = np.concatenate([self._merge_keys[: start + 1], keys + ranks])
+        counts = self._ranks[start] + np.arange(1, len(merge_times_ms) + 1)
+        is_new_time = merge_times_ms > self._merge_times_ms[start:-1]
+        self._ranks = np.concatenate([self._ranks[: start + 1], counts - np.maximum.accumulate(counts * is_new_time)])
 
-    def take_records(self, count: int) -> tuple[Array, Array]:
-        """Return the merge keys of the next count records, and the event time that the series has reached at each."""
+    def take_records(self, count: int) -> tuple[Array, Array, Array]:
+        """Return the next count records' merge times and ranks, and the time that the series has reached at each."""
         rows = slice(self._taken_count + 1, self._taken_count + 1 + count)
-        keys, reached_ms = self._merge_keys[rows], self._merge_times_ms[rows]
+        reached_ms = merge_times_ms = self._merge_times_ms[rows]
+        ranks = self._ranks[rows]
         times_ms = self._times_ms[self._taken_count : self._taken_count + count]
         if np.count_nonzero(is_behind := reached_ms - times_ms > self._max_step_s * 1000):
             # They may follow an outlier that lacks successors, and so do not pass what the watermark accepts.
@@ -123,7 +136,7 @@ class SeriesTimes:
         self._taken_count += count
         if (start := min(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)) > 0:
             self._retain_records(start, len(self._times_ms))
-        return keys, reached_ms
+        return merge_times_ms, ranks, reached_ms
 
     def discard_pending(self) -> None:
         self._retain_records(0, self._taken_count)
@@ -139,7 +152,7 @@ class SeriesTimes:
         samples = index - count + _list_sample_indexes(count)
         read_at_s = np.append(self._read_at_s[samples], self._read_at_s[index : self._taken_count])
         return SeriesState(
-            int(self._merge_keys[index]),
+            int((self._merge_times_ms[index] << MERGE_RANK_BITS) + self._ranks[index]),
             int(self._merge_times_ms[index]),
             self._times_ms[index : self._taken_count].tolist(),
             self.lagged_at_ms,
@@ -153,9 +166,9 @@ class SeriesTimes:
 
     def _retain_records(self, start: int, end: int) -> None:
         self._times_ms, self._read_at_s = self._times_ms[start:end], self._read_at_s[start:end]
-        self._merge_times_ms, self._merge_keys = (
+        self._merge_times_ms, self._ranks = (
             self._merge_times_ms[start : end + 1],
-            self._merge_keys[start : end + 1],
+            self._ranks[start : end + 1],
         )
         self._taken_count, self._history_count = self._taken_count - start, max(0, self._history_count - start)
         self._confirmed_count = max(0, min(self._confirmed_count, end) - start)

@@ -5,16 +5,18 @@ from typing import NamedTuple
 
 import msgspec
 
+MergeKey = tuple[int, int]  # a merge time in ms and a rank: see SeriesTimes
+
 
 class MergePosition(NamedTuple):
     """The records of related sources sort by it."""
 
-    merge_key: int  # see SeriesTimes
+    merge_key: MergeKey
     source_index: int
     partition_index: int
 
 
-START_POSITION = MergePosition(0, 0, 0)  # it precedes every record
+START_POSITION = MergePosition((0, 0), 0, 0)  # it precedes every record
 
 
 class CutProposal(msgspec.Struct, array_like=True, gc=False):

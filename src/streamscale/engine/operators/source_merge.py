@@ -61,14 +61,15 @@ class _Series:
 
     def count_records_until(self, end: MergePosition, source_index: int) -> Iterator[tuple[_Chunk, int]]:
         """Yield the chunks up to the first that has a record after end, each with its number of records up to end."""
-        keys = self.times.pending_keys
+        (time_ms, rank), previous_count = end.merge_key, 0
         for chunk in self.chunks:
             is_after_end = (source_index, chunk.partition.index) > end[1:]
-            count = min(len(chunk.batch), int(keys.searchsorted(end.merge_key, "left" if is_after_end else "right")))
+            total_count = self.times.count_pending_until((time_ms, rank - is_after_end))
+            count = min(len(chunk.batch), max(0, total_count - previous_count))
             yield chunk, count
             if count < len(chunk.batch):
                 return
-            keys = keys[count:]
+            previous_count += count
 
 
 class EventTimeMerger:
@@ -127,10 +128,12 @@ class EventTimeMerger:
         unfinished = {index for index, each in self._series.items() if each.unread or each.stalled_at_s}
         selected = self._list_unread_series([each for each in unread if each.series not in unfinished])
         chunk_count = math.ceil(record_limit / max(1, len(selected)))
-        keys = range(self._previous_end.merge_key + 1, end.merge_key + 1)
+        previous_key = self._previous_end.merge_key
         while selected:
             self._read_chunks(selected, chunk_count)
-            selected = [each for each in selected if each.unread and each.times.get_last_key(0) in keys]
+            selected = [
+                each for each in selected if each.unread and previous_key < each.times.get_last_key(0) <= end.merge_key
+            ]
             chunk_count *= 2
 
     def get_latest_position(self) -> MergePosition:
@@ -172,7 +175,7 @@ class EventTimeMerger:
             # Dead letters count too, or else a run of them would be read whole.
             selected = [each for each in selected if each.count_dead_letters() < LOOKAHEAD_COUNT]
             free_bytes = _MAX_JUMP_LOOKAHEAD_BYTES - sum([each.estimate_bytes() for each in self._series.values()])
-            step_bytes = sum([each.estimate_bytes() / len(each.times.pending_keys) for each in selected])
+            step_bytes = sum([each.estimate_bytes() / each.times.pending_count for each in selected])
             if not 0 < step_bytes <= free_bytes:
                 break
             self._read_chunks(selected, min(LOOKAHEAD_COUNT, int(free_bytes / step_bytes)))
@@ -212,16 +215,17 @@ class EventTimeMerger:
 
     def _find_limit_position(self, record_limit: int) -> MergePosition | None:
         """Return the position of the last record that fits record_limit, or None if all that were read do."""
-        parts = [series.times.pending_keys for series in self._series.values()]
-        if sum(map(len, parts)) <= record_limit:
+        if sum([series.times.pending_count for series in self._series.values()]) <= record_limit:
             return None
         if not record_limit:
             return START_POSITION
-        chunks, keys = [chunk for series in self._series.values() for chunk in series.chunks], np.concatenate(parts)
-        key = np.partition(keys, record_limit - 1)[record_limit - 1]
+        chunks = [chunk for series in self._series.values() for chunk in series.chunks]
+        times_ms, ranks = np.concatenate([series.times.pending_keys for series in self._series.values()], axis=1)
+        time_ms = np.partition(times_ms, record_limit - 1)[record_limit - 1]
         indexes = np.repeat([chunk.partition.index for chunk in chunks], [len(chunk.batch) for chunk in chunks])
-        partition_index = np.sort(indexes[keys == key])[record_limit - 1 - np.count_nonzero(keys < key)]
-        return MergePosition(int(key), self._source_index, int(partition_index))
+        (rows,) = (times_ms == time_ms).nonzero()
+        row = rows[np.lexsort([indexes[rows], ranks[rows]])[record_limit - 1 - np.count_nonzero(times_ms < time_ms)]]
+        return MergePosition((int(time_ms), int(ranks[row])), self._source_index, int(indexes[row]))
 
     def _advance_horizon(self, record_count: int, chunk_count: int) -> None:
         """Read about record_count records. The chunks of a series that stays behind double in size."""

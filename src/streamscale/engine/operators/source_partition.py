@@ -110,6 +110,7 @@ def restore_series_state(partitions: Sequence[Partition]) -> SeriesState:
         states,
         key=lambda each: (
             each.activity.active_epoch if each.activity else 0,
+            each.merge_time_ms,
             each.merge_key,
             len(each.unconfirmed_times_ms),
         ),

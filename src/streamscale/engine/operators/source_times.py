@@ -11,7 +11,7 @@ from streamscale.engine.connectors.event_clock import TOLERANCE_S, EventClock
 from streamscale.engine.operators.series_times import IMPLAUSIBLE_TIME_MS, LOOKAHEAD_COUNT, SeriesTimes
 from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.operators.source_partition import Partition, restore_series_state
-from streamscale.engine.ordering import MERGE_RANK_BITS, OrderedBatch, order_merged_records, order_source_records
+from streamscale.engine.ordering import OrderedBatch, order_merged_records, order_source_records
 from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 
 _TOLERANCE_MS = round(TOLERANCE_S * 1000)
@@ -101,7 +101,7 @@ class EventTimeTracker:
                 series.append_times(times_ms[end - count : end])
             elif count and not self.has_append_times:
                 series.append_times(times_ms[end - min(count, 2 * LOOKAHEAD_COUNT) : end])
-                series.take_records(len(series.pending_keys))
+                series.take_records(series.pending_count)
             if latest_ms != NO_WATERMARK_MS:
                 partition.max_time_ms, series.activity.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
                 self._raise_watermark(partition, latest_ms)
@@ -119,12 +119,12 @@ class EventTimeTracker:
         if not self._source.merges_by_event_time:
             if self._epoch < self._first_unpacked_epoch:
                 return order_source_records(*location)
-            return order_merged_records(*location, np.zeros(len(result.batch), np.int64))
+            return order_merged_records(*location, *np.zeros((2, len(result.batch)), np.int64))
         parts = [
             self.series_times[each.series].take_records(count) for each, count in zip(partitions, counts, strict=True)
         ]
-        keys, reached_ms = map(np.concatenate, zip(*parts, strict=True))
-        records = order_merged_records(*location, keys)
+        merge_times_ms, ranks, reached_ms = map(np.concatenate, zip(*parts, strict=True))
+        records = order_merged_records(*location, merge_times_ms, ranks)
         records.set_reached_times(reached_ms if lagging_time_ms is None else np.minimum(reached_ms, lagging_time_ms))
         return records
 
@@ -156,7 +156,7 @@ class EventTimeTracker:
             if series.activity.active_epoch < self._epoch and self._is_overdue(series):
                 series.activity.lagging_since_ms = series.activity.lagging_since_ms or self._clock.get_time_ms()
                 self._unsaved[each.index] = each
-        self._merged_until_ms = cut.end.merge_key >> MERGE_RANK_BITS
+        self._merged_until_ms = cut.end.merge_key[0]
 
     def take_unsaved_partitions(self) -> dict[int, Partition]:
         """Return by index those whose SeriesActivity has changed without a record since the previous call."""
@@ -238,7 +238,7 @@ class EventTimeTracker:
         """Note whether the records with times_ms arrived later than usual, or after later ones of other series."""
         series = self.series_times[partition.series]
         activity, previous_delay_ms = series.activity, series.activity.arrival_delay_ms
-        if self._merged_until_ms is None or not series.latest_time_ms or len(series.pending_keys):
+        if self._merged_until_ms is None or not series.latest_time_ms or series.pending_count:
             return
         # Beyond this time, a watermark would have made one of the records late.
         deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
