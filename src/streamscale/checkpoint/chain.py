@@ -17,6 +17,7 @@ from streamscale.checkpoint.versioning import StoredFormatError, UnknownVersionE
 from streamscale.storage.base import ObjectNotFoundError
 
 _MISSING = StoredFormatError("the object is missing")
+_POSSIBLE_VERSIONS = range(1, 256)  # of any release, past or future
 
 
 class LogDamagedError(StoredFormatError):
@@ -131,11 +132,25 @@ class ChainReader:
         try:
             manifest = decode_versioned(data, Manifest, FORMAT_VERSION)
         except UnknownVersionError as error:
-            raise UnknownVersionError(f"log entry {self._objects.get_entry_path(key)}: {error}") from error
+            if not self._has_damaged_version(key, data):
+                raise UnknownVersionError(f"log entry {self._objects.get_entry_path(key)}: {error}") from error
+            self._errors[key] = error
         except StoredFormatError as error:
             self._errors[key] = error
         else:
             self._entries[key] = StoredEntry(manifest, decode_header(data).checksum)
+
+    def _has_damaged_version(self, key: EntryKey, data: bytes) -> bool:
+        """Return False if a later release can have written data. All entries of a term have one format version."""
+        if (version := decode_header(data).version) not in _POSSIBLE_VERSIONS:
+            return True
+        try:
+            decode_versioned(data, Manifest, version)
+        except StoredFormatError:
+            return False
+        paths = (self._objects.get_entry_path(key._replace(sequence=key.sequence + step)) for step in (-1, 1))
+        neighbours = filter(None, map(self._objects.read_if_exists, paths))
+        return any(decode_header(neighbour).version <= FORMAT_VERSION for neighbour in neighbours)
 
     def _get_entry(self, key: EntryKey) -> StoredEntry | None:
         """A listing is not atomic, so it can miss an entry and yet include a later one."""
