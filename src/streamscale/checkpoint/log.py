@@ -17,6 +17,7 @@ from streamscale.checkpoint.history import History, encode_history, fold_entries
 from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, EntryKey, ShardObjects
 from streamscale.checkpoint.legacy_entries import SEAL
 from streamscale.checkpoint.lineage import generate_id
+from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import (
     FORMAT_VERSION,
     LEGACY_TERM,
@@ -79,10 +80,12 @@ class ManifestLog:
         replica = replica or LogReplica(objects)
         while True:
             # The first read keeps a log that cannot be continued from being claimed, and shortens the second.
-            first_tail = replica.read_tail()
+            head, first_tail = read_head(objects), replica.read_tail()
             reader, base = replica.reader, replica.snapshot_position
-            if first_tail.damage and not discards_damage:
-                raise first_tail.damage
+            last = first_tail.entries[-1].manifest if first_tail.entries else None
+            end = LogPosition(last.sequence, last.term.number) if last else base
+            if not discards_damage and (damage := first_tail.damage or find_lost_entries(objects, head, end)):
+                raise damage
             term_numbers = [entry.term.number for entry in reader.list_intact_entries()]
             last_term_number = max([base.term_number, *term_numbers])
             if last_term_number == LEGACY_TERM.number and not _seal_legacy_log(objects, replica, first_tail):

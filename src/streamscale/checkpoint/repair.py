@@ -5,6 +5,7 @@ from typing import NamedTuple
 from streamscale.checkpoint.chain import ChainReader, LogDamagedError
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import ManifestLog
+from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import JobCommit
 from streamscale.errors import InvalidInputError
 
@@ -20,9 +21,9 @@ class Repair(NamedTuple):
 
 def repair_log(objects: ShardObjects) -> Repair | None:
     """Discard the first damaged entry and all later ones. Return None if the log is intact."""
-    reader = ChainReader(objects)
+    head, reader = read_head(objects), ChainReader(objects)
     state, damage = reader.read_latest_state()
-    if damage is None:
+    if (damage := damage or find_lost_entries(objects, head, state.position)) is None:
         return None
     later_history = objects.list_history(state.sequence, 2)
     if len({item.last_sequence for item in later_history}) > 1:

@@ -68,7 +68,7 @@ class ObjectStore(ABC):
         return False
 
     def put(self, path: str, data: Buffer | Sequence[Buffer]) -> None:
-        """Write the concatenation of data. Every write to one path must have the same content."""
+        """Write the concatenation of data. Writes to one path can apply in any order, also after they return."""
         with self._guard_request(path):
             self._put(path, _to_buffers(data))
 

@@ -12,6 +12,7 @@ import structlog
 from streamscale.checkpoint.chain import LogDamagedError
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import FencedError, ManifestLog
+from streamscale.checkpoint.log_head import write_head
 from streamscale.checkpoint.manifest import Manifest
 from streamscale.checkpoint.repair import REPAIR_HINT
 from streamscale.checkpoint.versioning import StoredFormatError
@@ -30,6 +31,7 @@ MAX_GATHER_TIME_S = 0.1
 MAX_FOLD_DELAY_S = 600.0
 _PADDING_INTERVAL_S = 0.02
 MAX_CONCURRENT_ENTRY_COUNT = 8
+_HEAD_INTERVAL_S = 0.5
 _RETRY_DELAY_S = 0.2
 _SLOW_RETRY_DELAY_S = 2.0
 
@@ -61,11 +63,12 @@ class ShardRunner:
         self._core = environment.core
         self._shard = shard
         self._objects = ShardObjects(environment.store, shard)
-        # One thread is for folds, so that neither they nor the commits wait for the other or for another shard.
-        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_ENTRY_COUNT + 1, f"shard-{shard}")
+        # Folds and heads each have a thread, so that no write waits for one of another kind or of another shard.
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_ENTRY_COUNT + 2, f"shard-{shard}")
         self._writes: asyncio.Queue[_Write] = asyncio.Queue()
         self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_ENTRY_COUNT)
         self._has_folds = asyncio.Event()
+        self._has_new_head = asyncio.Event()
         self._has_outdated_records = asyncio.Event()
         self._padded_sequence = 0  # entries up to this one are written even if they are empty
 
@@ -77,6 +80,7 @@ class ShardRunner:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._acknowledge_entries(log, builder))
                 tasks.create_task(self._write_folds(log))
+                tasks.create_task(self._write_heads(log))
                 tasks.create_task(self._correct_records(builder))
                 await self._start_entries(log, builder, tasks)
         except* FencedError as errors:
@@ -175,6 +179,7 @@ class ShardRunner:
             entry, write = await self._writes.get()
             await write
             log.apply_entry(entry)
+            self._has_new_head.set()
             builder.handle_entry(entry)
             self._core.handle_entry(entry)
             self._environment.on_event()
@@ -196,6 +201,19 @@ class ShardRunner:
                 await asyncio.sleep(_SLOW_RETRY_DELAY_S)
             else:
                 await self._has_folds.wait()
+
+    async def _write_heads(self, log: ManifestLog) -> None:
+        """No commit waits for these writes."""
+        while await self._has_new_head.wait():
+            self._has_new_head.clear()
+            try:
+                await asyncio.get_running_loop().run_in_executor(
+                    self._executor, write_head, self._objects, log.state.position
+                )
+            except StoreError:
+                self._has_new_head.set()
+                await asyncio.sleep(_SLOW_RETRY_DELAY_S)
+            await asyncio.sleep(_HEAD_INTERVAL_S)
 
     async def _correct_records(self, builder: EntryBuilder) -> None:
         while await self._has_outdated_records.wait():
