@@ -74,6 +74,7 @@ def write_bundle(
     header = msgspec.msgpack.encode(list(owners))
     preamble = _PREAMBLE.pack(_MAGIC, _VERSION, len(header), xxhash.xxh3_64_intdigest(header))
     path = path or generate_bundle_path(kind)
+    store.reserve_space()
     store.put(path, [preamble, header, *(part.data for part in parts)])
     locations = []
     offset = len(preamble) + len(header)

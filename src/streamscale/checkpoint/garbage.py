@@ -77,6 +77,7 @@ class GarbageCollector:
         self._progress = self._progress_store.progress
         self._shards: dict[str, _Shard] = {}
         self._listed_at_s: float | None = None
+        self._freed_attempts: dict[str, int] = {}  # by deleted job; see _free_deleted_jobs
         self._committed_output_paths: set[str] = set()  # until the listing has passed them
         self._owners: dict[str, list[BundleOwner]] = {}  # of the tracked bundles that are not roots
         # By path, for the bundles that only a prefetch can still read: each owner's highest generation at the time.
@@ -90,7 +91,7 @@ class GarbageCollector:
         if self._listed_at_s is None or abs(now_s - self._listed_at_s) >= _LISTING_INTERVAL_S:
             self._list_new_bundles(now_s)
         # Deleting comes before every write, so that a pass frees space in a full store.
-        deleted_count = self._delete_garbage()
+        deleted_count = self._free_deleted_jobs() + self._delete_garbage()
         while progress.expired_history:
             deleted_count += self._revise_history()
         # What expires now is deleted by the next pass. A reader that has just started can still read it.
@@ -163,6 +164,25 @@ class GarbageCollector:
                 self._shards[name].retention.store_revision(revision)
             progress.expired_history.remove((name, sequence))
         return deleted_count
+
+    def _free_deleted_jobs(self) -> int:
+        """In a full store, delete the bundles of deleted jobs at once, since the folds that release them need space."""
+        if not self._store.is_full():
+            return 0
+        attempts = {
+            name: attempt for name, job in self._get_jobs().items() if (attempt := job.committed.deleted_attempt)
+        }
+        if attempts == self._freed_attempts:
+            return 0
+
+        def is_deleted(path: str) -> bool:
+            owners = self._read_owners(path)
+            return bool(owners) and all(owner.attempt <= attempts.get(owner.job, -1) for owner in owners)
+
+        garbage = [item.path for kind in _KINDS for item in self._store.list_objects(kind) if is_deleted(item.path)]
+        self._store.delete(garbage)
+        self._freed_attempts = attempts
+        return len(garbage)
 
     def _delete_garbage(self) -> int:
         candidates = self._progress.tracked_paths.difference(

@@ -67,6 +67,18 @@ class ObjectStore(ABC):
         """Return whether the store asks this process to write less often."""
         return False
 
+    def is_full(self) -> bool:
+        """Return whether the store is known to have almost no free space."""
+        return False
+
+    def reserve_space(self) -> None:
+        """Set aside space for release_space, or raise StoreUnavailableError. Call it before writing a job's data."""
+        return None
+
+    def release_space(self) -> None:
+        """If the store is full, free enough space to log a job's deletion."""
+        return None
+
     def put(self, path: str, data: Buffer | Sequence[Buffer]) -> None:
         """Write the concatenation of data. Writes to one path can apply in any order, also after they return."""
         with self._guard_request(path):

@@ -1,6 +1,8 @@
 """An object store in a directory of a local file system."""
 
+import errno
 import os
+import shutil
 import stat
 import time
 import uuid
@@ -15,6 +17,8 @@ from streamscale.storage.base import ObjectInfo, ObjectStore
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
 
 _STAGING_DIRECTORY = ".staging"
+_RESERVE_FILE = ".reserve"
+_RESERVE_BYTES = 1 << 20
 # A staged file this old belongs to a killed process. If its writer is only paused, that write fails and is retried.
 _STAGING_MAX_AGE_S = 600.0
 _STAGING_SCAN_INTERVAL_S = 60.0
@@ -38,6 +42,21 @@ class DirectoryStore(ObjectStore):
         except OSError as error:
             raise InvalidInputError(f"cannot create checkpoint store {self.url}: {error}") from error
         return self
+
+    def is_full(self) -> bool:
+        with self._guard_request(_RESERVE_FILE):
+            return shutil.disk_usage(self._resolve_path("")).free < 2 * _RESERVE_BYTES
+
+    def reserve_space(self) -> None:
+        with self._guard_request(_RESERVE_FILE):
+            if not os.path.exists(f"{self._root}/{_RESERVE_FILE}"):
+                if self.is_full():
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+                self._put(_RESERVE_FILE, [os.urandom(_RESERVE_BYTES)])  # A file system can compress zeros.
+
+    def release_space(self) -> None:
+        if self.is_full():
+            self.delete(_RESERVE_FILE)
 
     def _translate_errors(self) -> AbstractContextManager[None]:
         return nullcontext()
@@ -101,7 +120,11 @@ class DirectoryStore(ObjectStore):
     def _walk_objects(self, directory: Path, prefix: str, start_after: str) -> Iterator[ObjectInfo]:
         names = []
         with suppress(FileNotFoundError), os.scandir(directory) as entries:
-            names = [entry.name + "/" * entry.is_dir() for entry in entries if entry.name != _STAGING_DIRECTORY]
+            names = [
+                entry.name + "/" * entry.is_dir()
+                for entry in entries
+                if entry.name not in (_STAGING_DIRECTORY, _RESERVE_FILE)
+            ]
         for name in sorted(names):
             path = prefix + name
             if name.endswith("/"):

@@ -1,8 +1,10 @@
 """The API's endpoints. Their annotations and docstrings also generate the OpenAPI description."""
 
+import asyncio
 import re
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -26,6 +28,7 @@ from streamscale.cluster.records import JobRecord
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
+from streamscale.storage.base import StoreError
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[object]])
 
@@ -264,6 +267,8 @@ async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None
         await _update_job(
             leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None), token
         )
+    with suppress(StoreError):
+        await asyncio.to_thread(leader.store.release_space)
     return await get_job(leader, name)
 
 

@@ -1,0 +1,55 @@
+"""A deletion frees space in a directory store whose disk is full."""
+
+import errno
+from types import SimpleNamespace
+
+import pytest
+
+from streamscale.cluster.controller import endpoints
+from streamscale.cluster.controller.leader import start_leader
+from streamscale.storage import directory
+from streamscale.storage.base import StoreUnavailableError
+from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
+from tests.cluster.controller.test_job_lifecycle import CONFIG, submit_job
+from tests.cluster.controller.test_nodes import acquire_term
+
+
+def fill_disk(root, monkeypatch):
+    """Limit the files under root to their current total size."""
+
+    def measure_bytes():
+        return sum(path.stat().st_size for path in root.rglob("*") if path.is_file())
+
+    def write_if_space(path, buffers):
+        if measure_bytes() + sum(map(len, buffers)) > capacity_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_new_file(path, buffers)
+
+    capacity_bytes, write_new_file = measure_bytes(), directory.write_new_file
+    monkeypatch.setattr(directory, "write_new_file", write_if_space)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=capacity_bytes - measure_bytes()))
+
+
+async def test_deletion_gets_space_for_its_log_entries_that_no_bundle_takes(tmp_path, object_store, monkeypatch):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        await submit_job(leader)
+        job = JobLog(object_store)
+        job.commit_checkpoint(1, upload_bundle(object_store, 1))
+        fill_disk(tmp_path / "store", monkeypatch)
+        await endpoints.delete_job(leader, "job")
+    with pytest.raises(StoreUnavailableError, match="No space"):
+        upload_bundle(object_store, 2)
+    job.define_job(is_deleted=True)
+
+
+def test_deleted_jobs_bundles_are_freed_without_a_fold(tmp_path, object_store, monkeypatch):
+    job, other = JobLog(object_store), JobLog(object_store, "other")
+    shared = upload_bundle(object_store, 1, jobs=["job", "other"], kind="output")
+    other.commit_checkpoint(1, output=shared)
+    job.commit_checkpoint(2, upload_bundle(object_store, 2), upload_bundle(object_store, 2, kind="output"))
+    job.define_job(is_deleted=True)
+    of_successor = upload_bundle(object_store, 1, attempt=2)
+    fill_disk(tmp_path / "store", monkeypatch)
+    with pytest.raises(StoreUnavailableError):  # Its progress is larger than these bundles.
+        create_collector(object_store).collect_garbage()
+    assert list_paths(object_store, "output") | list_paths(object_store, "state") == {shared.path, of_successor.path}
