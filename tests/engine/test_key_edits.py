@@ -3,7 +3,7 @@
 import pytest
 
 from streamscale.cluster.controller.compatibility import find_data_losses
-from streamscale.engine.program import load_job
+from streamscale.engine.program import create_import_directory, load_job
 from streamscale.engine.protocol import JobProgram
 
 HEADER = """
@@ -26,6 +26,29 @@ BY_ATTRIBUTE = "\nstream = source.map('parse', f).key_by(lambda event: event.id)
 BY_METHOD = BY_ATTRIBUTE.replace(".id", ".get_key()")
 
 CHANGES = [
+    ("f = lambda r: (x := r['a'] % EDIT) and x" + KEY, "2", "3"),
+    ("f = lambda r: int(r['a'].startswith(('x', EDIT)))" + KEY, "'y'", "'z'"),
+    ("def f(r):\n h = zlib.compressobj()\n h.update(r[EDIT])\n return h.flush()" + KEY, "'a'", "'b'"),
+    ("def f(r):\n EDIT = r['a'].split()\n return a" + KEY, "a, b", "b, a"),
+    ("def f(r):\n for EDIT in r['a']: return a" + KEY, "a, b", "b, a"),
+    ("def g(a, b): return a - b\nf = lambda r: g(EDIT)" + KEY, "a=r['a'], b=r['b']", "b=r['a'], a=r['b']"),
+    ("def g(a, b): return a - b\nf = lambda r: g(EDIT)" + KEY, "r['a'], 1", "1, r['a']"),
+    ("def g(a, b): return a - b\nf = lambda r: g(EDIT)" + KEY, "r['a'], r['b']", "r['b'], r['a']"),
+    ("RULES = dict.fromkeys(EDIT)\nf = lambda r: next(x for x in RULES if x in r['a'])" + KEY, "'ab'", "'ba'"),
+    ("from EDIT import log\nf = lambda r: str(log(r['a']))" + KEY, "math", "cmath"),
+    ("f = lambda r: int(np.EDIT(r['a']))" + KEY, "floor", "ceil"),
+    ("f = lambda r: int(np.EDIT(r['a']))" + KEY, "argmax", "argmin"),
+    ("f = lambda r: getattr(r['a'], 'b', r.get('c', EDIT))" + KEY, "0", "1"),
+    (
+        "class A:\n def g(self, r): return r[EDIT]\nclass B(A):\n def g(self, r): return super().g(r)\nf = B().g" + KEY,
+        "0",
+        "1",
+    ),
+    ("def f(r):\n out = {}\n out[EDIT] = r['a']\n return r | out" + MAP, "'id'", "'n'"),
+    ("def f(r):\n for x in r['a']:\n  if x > EDIT: break\n yield {'id': x}" + FLAT_MAP, "1", "2"),
+    ("def f(r):\n yield {'id': 1}\n if r['n'] > EDIT: yield {'id': 2}" + FLAT_MAP, "1", "2"),
+    ("f = lambda b: b.with_columns(id=np.arange(9).take(b[EDIT]))" + BATCHES, "'a'", "'b'"),
+    ("def f(b):\n b['id'][b['n'] > EDIT] = 0\n return b" + BATCHES, "1", "2"),
     ("f = lambda r: r['code'][EDIT]" + KEY, ":2", "2:"),
     ("f = lambda r: EDIT" + KEY, "r['user']", "f\"{r['user']}\""),
     ("f = lambda r: EDIT" + KEY, "r['user']", "'user'"),
@@ -144,3 +167,14 @@ def test_edit_changes_the_key_and_loading_the_same_code_again_does_not(code, old
 @pytest.mark.parametrize(("code", "old", "new"), HARMLESS_EDITS)
 def test_edit_keeps_the_key(code, old, new):
     assert list_changed_operators(code, old, new) == []
+
+
+@pytest.mark.parametrize("statement", ["import helpers as module; g = module.g", "from helpers import g"])
+def test_helper_that_the_function_imports_is_compared(statement):
+    def build_graph(field):
+        code = f"{HEADER}def f(r):\n {statement}\n return g(r){KEY}\nstream.process('sum', print, state=int)"
+        files = {"helpers.py": f"def g(r): return r[{field!r}]".encode()}
+        with create_import_directory() as directory:
+            return load_job(JobProgram("job.py", code, files=files), directory).build_graph()
+
+    assert build_graph("a") == build_graph("a") != build_graph("b")

@@ -39,6 +39,7 @@ from streamscale.engine.function_source import (
     find_function_node,
     get_member,
     get_namespace,
+    import_names,
     is_job_code,
 )
 from streamscale.engine.value_digests import ValueDescriber, compute_digest
@@ -164,6 +165,8 @@ class _FunctionSlicer(ExpressionSlicer):
             name: (namespace | known).get(name) for name in self._binding_counts if name in known or name in outer_names
         }
         super().__init__(namespace | known, {*self._binding_counts, *(bindings.keys() - known)}, analysis.values)
+        loops = (each for each in self._nodes if isinstance(each, ast.For | ast.comprehension))
+        self._iterated_nodes = {_get_iterated_node(loop.iter) for loop in loops}
         self._analysis = analysis
         self._bindings = bindings
         self._assignments = [assignment for each in self._nodes for assignment in _iterate_assignments(each)]
@@ -185,7 +188,7 @@ class _FunctionSlicer(ExpressionSlicer):
                 for target, prefix, value in self._assignments
                 if isinstance(target, ast.Name) and self._binding_counts[target.id] == 1
                 if target.id not in (*self._bindings, *self._initial_values)
-                and (not prefix or (is_generator and has_records))
+                and (not prefix or (is_generator and has_records and self._is_used_only_in_its_loop(target)))
             }
             if (
                 not self._describe_body()
@@ -200,6 +203,19 @@ class _FunctionSlicer(ExpressionSlicer):
                     return description
         self._results, self._definitions = None, {}
         return compute_digest(parts) if (parts := self._describe_body()) else None
+
+    def describe_expression(self, node: ast.AST, paths: FieldPaths = WHOLE) -> Description:
+        """The order of a mapping matters only to a loop over it. Elsewhere it may be that of a set, which varies."""
+        description = super().describe_expression(node, paths)
+        if description and node in self._iterated_nodes and isinstance(value := self.resolve_value(node), Mapping):
+            return compute_digest(description, self._values.describe_value(list(value)))
+        return description
+
+    def _is_used_only_in_its_loop(self, target: ast.Name) -> bool:
+        loop = next(node for node in self._nodes if isinstance(node, ast.For) and node.target is target)
+        return not any(
+            isinstance(node, ast.Name) and node.id == target.id for node in set(self._nodes).difference(ast.walk(loop))
+        )
 
     def _describe_body(self) -> list[object]:
         self.read_paths = {name: each.observed_paths for name, each in self._bindings.items()}
@@ -259,6 +275,11 @@ class _FunctionSlicer(ExpressionSlicer):
             nested = [self._describe_block(block, in_loop=True) for block in blocks]
         if isinstance(node, ast.Match):  # A case without any effect still keeps later ones from matching.
             header += [part for case in node.cases for part in (case.pattern, case.guard) if part]
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            imported = import_names(node, self._namespace).items()
+            parts += [
+                self._describe_members(value, paths) for name, value in imported if (paths := self.read_paths.get(name))
+            ]
         if isinstance(node, ast.Try) and node.handlers:  # Any statement can raise, and so skip the later ones.
             header += node.body
         return [type(node).__name__, self._describe_syntax(header), parts, nested]
@@ -388,6 +409,13 @@ def _iterate_assignments(node: ast.AST) -> Iterator[tuple[ast.expr, FieldPath, a
             yield target, (), value
         case ast.For(target, value):
             yield target, (EACH,), value
+
+
+def _get_iterated_node(node: ast.expr) -> ast.expr:
+    match node:
+        case ast.Call(ast.Attribute(mapping, "items" | "keys" | "values")):
+            return mapping
+    return node
 
 
 def _get_bound_name(node: ast.AST) -> str | None:

@@ -7,7 +7,9 @@ import linecache
 import site
 import sys
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import lru_cache
+from importlib.machinery import PathFinder
 from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
@@ -26,7 +28,22 @@ def find_function_node(code: CodeType) -> FunctionNode | None:
 def get_namespace(function: FunctionType) -> dict[str, object]:
     cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
     closure = {name: cell.cell_contents for name, cell in cells if cell != CellType()}
+    if "__class__" in closure:  # super() can call any method of the class's bases.
+        closure["super"] = closure["__class__"].__mro__
     return vars(builtins) | function.__globals__ | closure
+
+
+def import_names(node: ast.Import | ast.ImportFrom, namespace: Mapping[str, object]) -> dict[str, object]:
+    """Return what an import statement within a function binds, if it names a shipped module that loads here."""
+    names: dict[str, object] = {}
+    modules = [node.module or ""] if isinstance(node, ast.ImportFrom) else [alias.name for alias in node.names]
+    with suppress(Exception):
+        # load_job puts the directory of the shipped files first.
+        if getattr(node, "level", 0) or any(
+            PathFinder.find_spec(each.partition(".")[0], sys.path[:1]) for each in modules
+        ):
+            exec(compile(ast.Module([node], []), "<import>", "exec"), dict(namespace), names)
+    return names
 
 
 def get_member(value: object, name: object) -> object:

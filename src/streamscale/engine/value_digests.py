@@ -95,4 +95,4 @@ class ValueDescriber:
             return describe((type(value), {name: get_member(value, name) for name in names}))
         if module in _VALUE_MODULES and " at 0x" not in (text := repr(value)):
             return describe(text)
-        return type(value).__name__
+        return type(value).__name__, getattr(value, "__name__", None) if callable(value) else None
