@@ -12,11 +12,12 @@ import zipfile
 from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from streamscale.connectors import JsonLinesSource
-from streamscale.engine.connectors import followed_file
+from streamscale.engine.connectors import followed_file, input_directory
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError
 from streamscale.engine.context import get_context
 from streamscale.engine.operators import source
@@ -324,7 +325,24 @@ def is_open(path):
     return False
 
 
-@pytest.mark.parametrize("interrupt", [Log.restart, Log.rescale])
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_deleted_file_is_read_to_its_end_across_rescales(log, is_rotated):
+    with log.path.open("a", buffering=1) as file:
+        log.append_ids(1)
+        (log.path.rename(f"{log.path}.1") if is_rotated else log.path).unlink()
+        log.rescale()
+        assert (log.read_ids(), log.read_ids(), log.offsets[0]) == ([1], [], DELETED_OFFSET)
+        log.rescale()
+        file.write('{"id": 2}\n')
+    assert log.read_ids() == [2]
+
+
+def rescale_without_former_owner(log):
+    with mock.patch.object(input_directory, "close_after_handover", lambda close_file: close_file()):
+        log.rescale()
+
+
+@pytest.mark.parametrize("interrupt", [Log.restart, rescale_without_former_owner])
 def test_unfinished_file_that_a_new_reader_cannot_find_is_an_error(log, interrupt):
     log.append_ids(1)
     log.path.unlink()

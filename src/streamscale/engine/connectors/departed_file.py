@@ -3,8 +3,13 @@
 import fcntl
 import os
 import signal
+import threading
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
+
+# A rescale's switch ends within 120 s.
+_HANDOVER_TIMEOUT_S = 150.0
 
 
 class DepartedEntry(NamedTuple):
@@ -17,6 +22,17 @@ class DepartedEntry(NamedTuple):
 
 def get_descriptor_path(descriptor: int) -> bytes:
     return b"/proc/self/fd/%d" % descriptor
+
+
+def get_process_path(descriptor: int) -> bytes:
+    """Return the path at which another process of this host can open the file, even if it is deleted."""
+    return b"/proc/%d/fd/%d" % (os.getpid(), descriptor)
+
+
+def close_after_handover(close_file: Callable[[], None]) -> None:
+    timer = threading.Timer(_HANDOVER_TIMEOUT_S, close_file)
+    timer.daemon = True
+    timer.start()
 
 
 def find_entry(path: bytes, inode: int) -> DepartedEntry | None:

@@ -12,7 +12,13 @@ import msgspec
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
 from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, open_entry
 from streamscale.engine.connectors.content_checksum import ContentChecksum, ContentVerifier
-from streamscale.engine.connectors.departed_file import DepartedEntry, find_entry, get_descriptor_path, has_writer
+from streamscale.engine.connectors.departed_file import (
+    DepartedEntry,
+    find_entry,
+    get_descriptor_path,
+    get_process_path,
+    has_writer,
+)
 from streamscale.engine.connectors.file_names import PartitionName
 from streamscale.engine.connectors.line_files import (
     FileStatus,
@@ -60,6 +66,7 @@ class FileProof(msgspec.Struct, array_like=True):
     archive: Archive | None = None
     # Until the first read: the size at the first opening, with its checksum. prefix may cover only a header.
     first_end: tuple[int, int | None] | None = None
+    process_path: bytes = b""  # of the descriptor that keeps the file readable, if it was deleted
 
     def get_last_name(self) -> str:
         return self.archive.name if self.archive else self.name
@@ -167,6 +174,19 @@ class FollowedFile:
         self._is_traceable = bool(self.proof.moved_path) or attributes.st_nlink == 0
         if self.proof.moved_path and is_directory_unchanged and self.is_selected:
             self.proof.departed_modified_ns = attributes.st_mtime_ns
+
+    def update_process_path(self) -> bool:
+        """Return whether proof.process_path changed."""
+        file, previous = self._file or self._retained_file, self.proof.process_path
+        is_deleted = file and not self.is_selected and not os.fstat(file.fileno()).st_nlink
+        self.proof.process_path = get_process_path(file.fileno()) if file and is_deleted else b""
+        return self.proof.process_path != previous
+
+    def open_process_path(self) -> None:
+        """Continue in the deleted file if its previous owner still has it open."""
+        path = b"" if self._file or self._retained_file else self.proof.process_path
+        if path and (entry := find_entry(path, self.proof.inode)) and self._open_file(entry):
+            self.is_finished, self._is_traceable = False, True
 
     def detach_file(self) -> None:
         """Record that the file is not in the directory. It stays readable while it is open."""

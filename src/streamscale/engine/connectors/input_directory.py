@@ -4,8 +4,8 @@ import math
 import os
 import time
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable
-from contextlib import suppress
+from collections.abc import Hashable, Iterable, Sequence
+from contextlib import ExitStack, suppress
 
 from streamscale.engine.connectors.archive_directories import list_moved_successors
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, Position
@@ -16,6 +16,7 @@ from streamscale.engine.connectors.compressed_files import (
     open_entry,
     read_original_time_s,
 )
+from streamscale.engine.connectors.departed_file import close_after_handover
 from streamscale.engine.connectors.directory_listing import list_directory
 from streamscale.engine.connectors.file_copies import (
     contains_entry,
@@ -140,11 +141,24 @@ class InputDirectory:
             if file:
                 self.changed_partitions.add(partition)
 
-    def release_partition(self, partition: str) -> None:
+    def release_partitions(self, partitions: Sequence[str]) -> None:
+        """Deleted files stay open until their next owner, in a rescale or the next attempt, can have opened them."""
+        deleted = ExitStack()
+        files = [self.files[partition] for partition in partitions if partition in self.files]
+        for file in files:
+            if file.proof.process_path:
+                deleted.callback(file.close)
+            else:
+                file.close()
+        if any(file.proof.process_path for file in files):
+            close_after_handover(deleted.close)
+        for partition in partitions:
+            self._release_partition(partition)
+
+    def _release_partition(self, partition: str) -> None:
         self._owned.discard(partition)
         self.changed_partitions.discard(partition)
         if file := self.files.pop(partition, None):
-            file.close()
             self.decompressed_entries = {
                 key: entry
                 for key, entry in self.decompressed_entries.items()
@@ -176,6 +190,8 @@ class InputDirectory:
             self._pending_files += pending_files + changed
             if not any(map(self.is_being_rotated, self._list_missing_files())):
                 break
+        for file in self.files.values():
+            file.open_process_path()
         return unattached
 
     def is_being_rotated(self, missing: FollowedFile) -> bool:

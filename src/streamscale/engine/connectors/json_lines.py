@@ -67,8 +67,7 @@ class JsonLinesSource(JsonSource):
                 self._unpolled.add(partition)
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
-        for partition in partitions:
-            self._directory.release_partition(partition)
+        self._directory.release_partitions(partitions)
 
     def get_start_offset(self, partition: str) -> int:
         return file.proof.offset if (file := self._directory.files.get(partition)) else 0
@@ -85,6 +84,9 @@ class JsonLinesSource(JsonSource):
             directory.locate_files()
         end_offsets = list(map(self._report_end_offset, partitions))
         self._unpolled.difference_update(partitions)
+        for partition in partitions:
+            if (file := directory.files.get(partition)) and file.update_process_path():
+                directory.changed_partitions.add(partition)
         return end_offsets
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
