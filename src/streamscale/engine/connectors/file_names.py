@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections import defaultdict
 from fnmatch import fnmatch
 from functools import lru_cache
 from typing import NamedTuple
@@ -16,8 +17,13 @@ _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 _ROTATION_SUFFIX = re.compile(r"[._-]\d[\d._:T-]*Z?$")
 _DATE = re.compile(
     r"[._-]?(?<!\d)((?:19|20)\d\d([._-]?)(?:0[1-9]|1[0-2])\2(?:0[1-9]|[12]\d|3[01])"
-    r"(?:[T._-]?(?:[01]\d|2[0-3])(?:[:._-]?[0-5]\d){0,2})?)(?!\d)"
+    r"(?:[T._-]?(?:[01]\d|2[0-3])(?:[:._-]?[0-5]\d"
+    r"(?:[:._-]?[0-5]\d(?:[.,](?:\d{3}){1,3}|-\d{3}(?=Z))?)?(?:Z|\+\d\d:?\d\d|-\d\d:\d\d)?)?)?)(?!\d)"
 )
+_MONTH = re.compile(r"[._-]?(?<!\d)(20[1-9]\d[._-]?(?:0[1-9]|1[0-2]))(?!\d)")
+
+# The series, the date in the name, whether the name has no rotation suffix, the modification time, and minus the counter.
+ReadOrder = tuple[str, str, bool, int, int]
 
 
 class PartitionName(NamedTuple):
@@ -71,7 +77,12 @@ def get_name_format(file_name: str) -> str:
 def get_series(file_name: str) -> str:
     """Return the name without its date and rotation suffix. The files of a series succeed each other."""
     stem = _ROTATION_SUFFIX.sub("", file_name)
-    return _DATE.sub("", stem if "." in stem else file_name, count=1)
+    name = stem if "." in stem else file_name
+    return name[: date.start()] + name[date.end() :] if (date := _find_date(name)) else name
+
+
+def _find_date(file_name: str) -> re.Match[str] | None:
+    return _DATE.search(file_name) or _MONTH.search(file_name)
 
 
 def is_numbered_name(name: str, input_name: str) -> bool:
@@ -85,13 +96,33 @@ def is_generation(name: str, input_name: str) -> bool:
     return get_series(name) == get_series(input_name) or is_numbered_name(name, input_name)
 
 
-def get_read_order(file_name: str, input_name: str, modified_ns: int) -> tuple[str, str, bool, int, int]:
+def get_read_order(file_name: str, input_name: str, modified_ns: int) -> ReadOrder:
     """Return a sort key that puts the files of the series of input_name in the order in which they were written."""
     if is_numbered_name(file_name, input_name):
-        date = _DATE.search(file_name)
+        date = _find_date(file_name)
         return get_series(input_name), date[1] if date else "~", False, modified_ns, 0
-    date, suffix = _DATE.search(file_name), _ROTATION_SUFFIX.search(file_name)
+    date, suffix = _find_date(file_name), _ROTATION_SUFFIX.search(file_name)
     return get_series(file_name), date[1] if date else "~", suffix is None, modified_ns, -(get_counter(file_name) or 0)
+
+
+def resolve_read_orders(orders: list[ReadOrder], is_first_use: list[bool]) -> list[ReadOrder]:
+    """Correct results of get_read_order by what only the other files show. is_first_use is true of new input names."""
+    dates, groups = {order[:2] for order in orders}, defaultdict[tuple[str, str], list[ReadOrder]](list)
+    resolved = []
+    for order in orders:
+        # In 2024-01-31.23 the number is a counter, and no hour, if another name has only that day, as 2024-01-31.24 does.
+        series, date = order[:2]
+        date = next(date[:length] for length in range(1, len(date) + 1) if (series, date[:length]) in dates)
+        resolved.append((series, date, *order[2:]))
+        groups[series, date].append(resolved[-1])
+    for index, (series, date, has_no_suffix, modified_ns, _) in enumerate(resolved):
+        if has_no_suffix and is_first_use[index]:
+            # Some writers rename nothing, and continue NAME in NAME.1 and then in NAME.2.
+            rotated = sorted(each for each in groups[series, date] if not each[2])
+            is_rising = [-each[4] for each in rotated] == list(range(1, len(rotated) + 1))
+            if is_rising and len(rotated) > (date == "~") and modified_ns < rotated[0][3]:
+                resolved[index] = series, date, False, modified_ns, 0
+    return resolved
 
 
 def get_counter(file_name: str) -> int | None:

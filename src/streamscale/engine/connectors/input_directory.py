@@ -34,6 +34,7 @@ from streamscale.engine.connectors.file_copies import (
 from streamscale.engine.connectors.file_names import (
     DECOMPRESSED_INODE,
     PartitionName,
+    ReadOrder,
     find_input_name,
     get_counter,
     get_name_format,
@@ -43,6 +44,7 @@ from streamscale.engine.connectors.file_names import (
     is_numbered_name,
     list_original_names,
     parse_partition_name,
+    resolve_read_orders,
 )
 from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, Archive, FollowedFile
 from streamscale.engine.connectors.ignored_files import IgnoredFiles, compute_file_checksum
@@ -560,7 +562,9 @@ class InputDirectory:
 
     def _propose_partitions(self, found: list[tuple[Entry, PartitionName]]) -> None:
         originals = {entry.name: entry for entry, name in found if entry.name == name.file_name}
-        for entry, name in sorted(found, key=lambda item: self._get_read_order(*item)):
+        is_first_use = [name.file_name not in self._input_names for _, name in found]
+        orders = resolve_read_orders([self._get_read_order(*item) for item in found], is_first_use)
+        for _, (entry, name) in sorted(zip(orders, found, strict=True), key=lambda item: item[0]):
             original = originals.get(name.file_name, entry)
             if original is not entry and _is_recent(entry) and may_be_copy(entry, original):
                 self._defer_entry(entry)  # A rotation is about to truncate or remove original.
@@ -595,7 +599,7 @@ class InputDirectory:
                 )
                 self._warnings.add_warning(file.proof.name, problem)
 
-    def _get_read_order(self, entry: Entry, name: PartitionName) -> tuple[str, str, bool, int, int]:
+    def _get_read_order(self, entry: Entry, name: PartitionName) -> ReadOrder:
         """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
         rank, counter = entry.stat().st_mtime_ns, get_counter(entry.name)
         previous = self.files.get(self._latest_partitions.get(get_series(name.file_name), ""))
