@@ -62,6 +62,16 @@ def test_new_file_with_the_content_of_a_deleted_one_is_read_whole_and_reported(l
     assert "'events.jsonl' is new, and is read whole" in get_warnings(log)
 
 
+@pytest.mark.parametrize("remove_file", [Log.rotate_file, lambda log: log.path.unlink()])
+def test_split_line_waits_until_its_writer_closes_the_file(log, remove_file):
+    with log.path.open("ab", buffering=0) as file:
+        file.write(b'{"id"')
+        remove_file(log)
+        assert read_all_ids(log) == []
+        file.write(b': 1}\n{"i')
+    assert (read_all_ids(log), [letter.record for letter in log.dead_letters]) == ([1], ['{"i'])
+
+
 def test_equal_file_that_follows_a_moved_one_at_once_is_new(log):
     log.path.rename(log.directory / "../archived.jsonl")
     log.append_ids(HEADER_ID, 0)

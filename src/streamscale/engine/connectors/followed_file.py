@@ -250,6 +250,9 @@ class FollowedFile:
         self.is_final = not self.is_selected and (
             time.monotonic() - self._changed_at_s >= ROTATION_TIMEOUT_S or os.fstat(self.descriptor).st_nlink == 0
         )
+        if self.is_final and self.status.end_offset < self.status.size_bytes:
+            # The writer may also have completed the line just before it closed the file.
+            self.is_final = not has_writer(self.descriptor) and self._is_unchanged(os.fstat(self.descriptor))
         # Bytes that follow a last line without a newline can make it incomplete again.
         offset = self.get_read_offset()
         end_offset = max(offset, self.status.size_bytes if self.is_final else self.status.end_offset)
