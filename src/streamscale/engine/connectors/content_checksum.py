@@ -30,11 +30,12 @@ class ContentVerifier:
         self._modified_ns = 0
         self._expected = self._actual = ContentChecksum(0, 0)
 
+    def is_current(self, modified_ns: int) -> bool:
+        return self._actual.end == self._expected.end and modified_ns == self._modified_ns
+
     def verify_bytes(self, descriptor: int, current: ContentChecksum, modified_ns: int, max_bytes: int) -> int | None:
         """Return the number of bytes that were verified, or None if they complete a pass that found an edit."""
         if self._actual.end == self._expected.end:
-            if modified_ns == self._modified_ns:
-                return 0
             self._expected, self._actual = current, ContentChecksum(current.start, current.start)
             self._modified_ns = modified_ns
         start = self._actual.end

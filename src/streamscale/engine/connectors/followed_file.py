@@ -30,6 +30,7 @@ from streamscale.engine.connectors.line_files import (
     read_fingerprint,
     read_prefix,
 )
+from streamscale.engine.connectors.pooled_file import PooledFile
 from streamscale.engine.connectors.unseen_files import Listing
 
 # A writer appends to a rotated file until it reopens its log, so the file stays open for this long after a change.
@@ -87,12 +88,13 @@ class FollowedFile:
         self.is_selected = False  # it is in the directory under a name that matches the pattern
         self.is_truncated = False
         self.is_awaited = False  # it was missing during a rotation, and the reader got a provisional end offset
+        self.has_left_unobserved = False  # it had been read to its end, and left while PooledFile had closed it
         self.is_final = False  # it will not grow, so a half-written last line is read
         self.entry: Entry | None = None  # as of the latest listing, if the file was in it
         self.status = FileStatus()
         self.verifier = ContentVerifier()
-        self._file: FileIO | None = None
-        self._retained_file: FileIO | None = None  # the finished file, while a writer has it open
+        self._file: PooledFile | None = None
+        self._retained_file: PooledFile | None = None  # the finished file, while a writer has it open
         self._is_traceable = False  # False if it may be on a volume that is not mounted
         self._check_at_s = 0.0  # for moved_path
         self._changed_at_s = time.monotonic()
@@ -138,7 +140,7 @@ class FollowedFile:
         if self._retained_file and not has_writer(self._retained_file.fileno()):
             self.close()
         is_verified = attributes.st_ino == proof.inode and (
-            os.fstat(self.descriptor).st_dev == attributes.st_dev if self.is_open else self._is_unchanged(attributes)
+            self._file.stat().st_dev == attributes.st_dev if self._file else self._is_unchanged(attributes)
         )
         needs_open = not self.is_finished or is_selected or attributes.st_size > proof.offset
         if not is_verified or (needs_open and not self.is_open):
@@ -153,6 +155,8 @@ class FollowedFile:
         proof.moved_path, proof.departed_modified_ns, self._is_traceable = b"", None, True
         if not isinstance(entry, DecompressedEntry):
             proof.archive = None
+            if self._file:
+                self._file.set_path(entry.path)
         return True
 
     def rewind_proof(self, entry: Entry, read_offset: int) -> None:
@@ -193,6 +197,8 @@ class FollowedFile:
         if self.is_selected:
             self.is_selected, self._changed_at_s = False, time.monotonic()
         proof, self.entry = self.proof, None
+        if self._file:
+            self._file.set_path(None)
         if self._retained_file:
             self._check_retained_file(self._retained_file)
         elif proof.moved_path and not self.is_open and time.monotonic() >= self._check_at_s:
@@ -202,7 +208,7 @@ class FollowedFile:
         if self.is_finished and self._is_traceable and not (proof.moved_path or self._retained_file):
             proof.inode = 0  # It was deleted, and a new file can get its inode.
 
-    def _check_retained_file(self, file: FileIO) -> None:
+    def _check_retained_file(self, file: PooledFile) -> None:
         is_written = has_writer(file.fileno())
         if os.fstat(file.fileno()).st_size > self.proof.offset:
             self._file, self._retained_file = file, None
@@ -230,8 +236,10 @@ class FollowedFile:
 
     def refresh_status(self) -> bool:
         """Return whether the open file still has the bytes that were read. Close it otherwise."""
+        assert self._file is not None
         try:
-            if not self._is_unchanged(attributes := os.fstat(self.descriptor)):
+            if not self._is_unchanged(attributes := self._file.stat()):
+                self.has_left_unobserved = self._file.is_lost and self.proof.offset == self.status.size_bytes
                 self.is_truncated = not self._extend_prefix(self.descriptor)
                 self.status = inspect_file(self.descriptor, attributes, self.status)
                 self._changed_at_s = time.monotonic()
@@ -310,7 +318,7 @@ class FollowedFile:
             file.close()
             return False
         self.close()
-        self._file, self._changed_at_s, self.is_awaited = file, time.monotonic(), False
+        self._file, self._changed_at_s, self.is_awaited = PooledFile(file), time.monotonic(), False
         self.status = inspect_file(file.fileno(), attributes, FileStatus())
         proof.inode, proof.modified_ns = attributes.st_ino, attributes.st_mtime_ns
         if proof.checksum is None:

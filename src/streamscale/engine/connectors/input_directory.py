@@ -617,7 +617,9 @@ class InputDirectory:
         remaining_bytes = _VERIFIED_BYTES_PER_CALL
         open_files = [(partition, file) for partition, file in self.files.items() if file.is_open]
         for partition, file in sorted(open_files, key=lambda item: item[1].verifier.finished_at_s):
-            if not (remaining_bytes and (content := file.proof.content)):
+            if not (remaining_bytes and (content := file.proof.content)) or file.verifier.is_current(
+                file.status.modified_ns
+            ):
                 continue
             byte_count = file.verifier.verify_bytes(file.descriptor, content, file.status.modified_ns, remaining_bytes)
             remaining_bytes -= byte_count or 0

@@ -117,7 +117,10 @@ class JsonLinesSource(JsonSource):
         if not file.is_finished and self._directory.is_being_rotated(file):
             file.is_awaited = True
             return file.get_read_offset()
-        if (file.is_truncated or file.is_awaited) and not self.skips_deleted_input:
+        if file.has_left_unobserved and not file.is_finished:
+            problem = "was removed while the limit of open files kept it closed; a last append may not have been read"
+            self._warnings.add_warning(file.proof.name, problem)
+        elif (file.is_truncated or file.is_awaited) and not self.skips_deleted_input:
             raise self._build_truncation_error(file)
         file.is_finished, file.is_truncated, file.is_awaited = True, False, False
         return DELETED_OFFSET
