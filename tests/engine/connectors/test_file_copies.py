@@ -212,6 +212,19 @@ def test_longer_copy_that_leaves_a_backup_is_continued(tmp_path, monkeypatch, ba
     log.assert_remaining_ids([])
 
 
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("is_discovered", [False, True])
+def test_stale_file_of_a_mirror_is_not_read_beside_its_rotated_version(tmp_path, is_discovered, suffix):
+    log = start_log(tmp_path, [-2])
+    log.path.rename(log.get_path(2))
+    log.replace_file(log.path.name, 0, 1)
+    received = read_all_ids(log) if is_discovered else []
+    log.replace_file("events.jsonl.1", 0, 1, 2)
+    if suffix:
+        compress_file(log.get_path(1))
+    log.assert_remaining_ids([0, 1, 2][len(received) :])
+
+
 def test_deleted_file_does_not_continue_in_a_shorter_backup(tmp_path):
     log = start_log(tmp_path, range(1000))
     shutil.copy2(log.path, f"{log.path}.20240131")

@@ -38,9 +38,11 @@ def test_generation_that_expires_between_two_listings_is_reported(log, capsys, n
 
 @pytest.mark.parametrize("is_longer_copy", [False, True])
 def test_file_that_a_rename_overwrites_is_reported_unless_a_longer_copy_does(log, is_longer_copy):
-    for value in (1, 2):
+    received = []
+    for value in range(1, 6):
         log.replace_file(log.path.name, *(range(value + 1) if is_longer_copy else [value]))
-    assert read_all_ids(log) == ([1, 2] if is_longer_copy else [2])
+        received += [record["id"] for record in log.run_epoch()] if value == 2 else []
+    assert received + read_all_ids(log) == ([1, 2, 3, 4, 5] if is_longer_copy else [2, 5])
     assert ("'events.jsonl' was replaced before" in get_warnings(log)) != is_longer_copy
 
 

@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain
 
 from streamscale.engine.connectors.compressed_files import get_decompressed_name
 from streamscale.engine.connectors.directory_listing import escape_name
@@ -20,6 +21,7 @@ from streamscale.engine.connectors.file_names import (
 
 _MOVED_FROM, _MOVED_TO, _CREATED, _DELETED, _IS_DIRECTORY = 0x40, 0x80, 0x100, 0x200, 0x40000000
 _QUEUE_OVERFLOW = 0x4000
+_MAX_REPLACED_COUNT = 32  # per input name
 _EVENT = struct.Struct("=4xIII")  # mask, cookie, name length
 
 
@@ -34,6 +36,7 @@ class UnopenedFile:
     inode: int = 0  # 0 until a poll finds it
     poll_count: int = 0  # of the polls that found it with content
     first_poll_s: float = 0.0
+    remaining_poll_count: int = 4  # after its removal, until the worker that opened it must have registered it
     is_empty: bool = False
     is_replaced: bool = False  # by a rename
     has_backup_name: bool = False  # it got a suffix that is no rotation's, and may be about to be replaced
@@ -55,7 +58,7 @@ class DirectoryWatcher:
         self._files: dict[str, UnopenedFile] = {}  # by name
         self._removed: list[UnopenedFile] = []
         # By input name. A replacement that becomes no partition is a longer copy, and has all their records.
-        self._replaced: dict[str, UnopenedFile] = {}
+        self._replaced: dict[str, list[UnopenedFile]] = {}
         self._new_archives: dict[str, int] = {}  # event indexes by name, until their originals are deleted
         self._mirrored_names: set[str] = set()  # input names whose rotated files arrive from elsewhere
         self._initial_inodes: set[int] = set()
@@ -63,8 +66,7 @@ class DirectoryWatcher:
             self._initial_inodes = {entry.inode() for entry in os.scandir(path)}
 
     def take_removed_files(self, partitions: list[PartitionName]) -> list[UnopenedFile]:
-        """Return the files that had left by the previous call and are still no partitions, given the new partitions."""
-        previous = set(self._removed)
+        """Return the files that left some calls ago and are still no partitions, given the new partitions."""
         self._apply_events()
         # The path may name another directory by now.
         mask = _MOVED_FROM | _MOVED_TO | _CREATED | _DELETED
@@ -72,9 +74,16 @@ class DirectoryWatcher:
         self._poll_files()
         for partition in partitions:
             self._record_partition(partition)
-        removed = [file for file in self._removed if file in previous]
-        self._removed = [file for file in self._removed if file not in previous]
-        return [file for file in removed if not self._is_internal_link(file.name)]
+        for file in self._removed:
+            file.remaining_poll_count -= 1
+        removed = [file for file in self._removed if not file.remaining_poll_count]
+        self._removed = [file for file in self._removed if file.remaining_poll_count]
+        return list(
+            {(file.name, file.is_empty): file for file in removed if not self._is_internal_link(file.name)}.values()
+        )
+
+    def has_removed_files(self) -> bool:
+        return bool(self._removed)
 
     def _apply_events(self) -> None:
         moves: dict[int, tuple[str, UnopenedFile | None]] = {}  # by cookie, with the previous name
@@ -152,7 +161,8 @@ class DirectoryWatcher:
         if not is_replaced:
             self._removed.append(file)
         elif file.poll_count < 2 and not file.is_empty:  # Every worker lists the directory between two polls.
-            file.is_replaced, self._replaced[file.input_name] = True, file
+            file.is_replaced = True
+            self._replaced[file.input_name] = [*self._replaced.get(file.input_name, ()), file][-_MAX_REPLACED_COUNT:]
 
     def _poll_files(self) -> None:
         now_s = time.monotonic()
@@ -165,12 +175,13 @@ class DirectoryWatcher:
             file.poll_count += not file.is_empty
             if file.is_copy or now_s - file.first_poll_s >= self._max_lifetime_s or self._is_internal_link(name):
                 del self._files[name]
+                self._replaced.pop(name, None)
         if not self._files:
             self._new_archives.clear()
 
     def _record_partition(self, partition: PartitionName) -> None:
         """Forget the one file that became partition. If no file has its inode, it is the latest of its series."""
-        files = [*self._files.values(), *self._removed, *self._replaced.values()]
+        files = [*self._files.values(), *self._removed, *chain.from_iterable(self._replaced.values())]
         matches = [file for file in files if file.inode == partition.inode]
         if not matches and partition.inode in self._initial_inodes:
             self._initial_inodes.remove(partition.inode)
@@ -189,10 +200,11 @@ class DirectoryWatcher:
         self._removed = [each for each in self._removed if each is not file]
         if self._files.get(file.name) is file:
             del self._files[file.name]
-        if (replaced := self._replaced.get(file.input_name)) and replaced.event_index <= file.event_index:
-            del self._replaced[file.input_name]
-            if replaced is not file and file.input_name not in self._mirrored_names:
-                self._removed.append(replaced)
+        replaced = self._replaced.pop(file.input_name, [])
+        if later := [each for each in replaced if each.event_index > file.event_index]:
+            self._replaced[file.input_name] = later
+        if file.input_name not in self._mirrored_names:
+            self._removed += [each for each in replaced if each.event_index < file.event_index]
 
     def _get_path(self, name: str) -> str:
         return os.path.join(self._path, name)

@@ -40,14 +40,23 @@ def is_proof_ambiguous(file: FollowedFile, match: Entry, others: Iterable[Entry]
     return False
 
 
-def may_be_copy(entry: Entry, original: Entry) -> bool:
-    """Return whether original starts with the several lines of entry, or either changed after the listing."""
+def may_be_copy(entry: Entry, original: Entry, default: bool = True) -> bool:
+    """Return whether original starts with the several lines of entry, or default if either was replaced."""
     size_bytes = entry.stat().st_size
     with suppress(FileNotFoundError), open_entry(entry) as descriptor, open_entry(original) as original_descriptor:
         return has_equal_start(descriptor, original_descriptor, size_bytes) and has_several_lines(
             descriptor, size_bytes
         )
-    return True
+    return default
+
+
+def is_stale_version(entry: Entry, rotated: Entry) -> bool:
+    """Return whether entry is an earlier version of rotated, which a mirror keeps until a successor replaces it."""
+    attributes, rotated_attributes = entry.stat(), rotated.stat()
+    is_older = attributes.st_mtime_ns < rotated_attributes.st_mtime_ns + (
+        attributes.st_size == rotated_attributes.st_size
+    )
+    return is_older and may_be_copy(entry, rotated, default=False)
 
 
 def is_complete_copy(file: FollowedFile, entry: Entry) -> bool:

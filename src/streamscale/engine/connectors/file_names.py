@@ -22,7 +22,7 @@ _DATE = re.compile(
 )
 _MONTH = re.compile(r"[._-]?(?<!\d)(20[1-9]\d[._-]?(?:0[1-9]|1[0-2]))(?!\d)")
 
-# The series, the date in the name, whether the name has no rotation suffix, the modification time, and minus the counter.
+# The series, the date in the name, whether it has no rotation suffix, the modification time, and minus the counter.
 ReadOrder = tuple[str, str, bool, int, int]
 
 
@@ -110,7 +110,7 @@ def resolve_read_orders(orders: list[ReadOrder], is_first_use: list[bool]) -> li
     dates, groups = {order[:2] for order in orders}, defaultdict[tuple[str, str], list[ReadOrder]](list)
     resolved = []
     for order in orders:
-        # In 2024-01-31.23 the number is a counter, and no hour, if another name has only that day, as 2024-01-31.24 does.
+        # In 2024-01-31.23 the number is a counter if another name has only that day, as 2024-01-31.24 does.
         series, date = order[:2]
         date = next(date[:length] for length in range(1, len(date) + 1) if (series, date[:length]) in dates)
         resolved.append((series, date, *order[2:]))

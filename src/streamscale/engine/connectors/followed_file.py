@@ -182,7 +182,9 @@ class FollowedFile:
     def update_process_path(self) -> bool:
         """Return whether proof.process_path changed."""
         file, previous = self._file or self._retained_file, self.proof.process_path
-        is_deleted = file and not self.is_selected and not os.fstat(file.fileno()).st_nlink
+        if not (file or self.status.modified_ns):
+            return False  # The path is the previous owner's.
+        is_deleted = file and not self.is_selected and not file.stat().st_nlink
         self.proof.process_path = get_process_path(file.fileno()) if file and is_deleted else b""
         return self.proof.process_path != previous
 

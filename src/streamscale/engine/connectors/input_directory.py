@@ -27,6 +27,7 @@ from streamscale.engine.connectors.file_copies import (
     is_later_generation,
     is_proof_ambiguous,
     is_single_line,
+    is_stale_version,
     is_superseded,
     matches_proof,
     may_be_copy,
@@ -358,6 +359,8 @@ class InputDirectory:
     def _check_moved_successors(self) -> None:
         for entry in list_moved_successors(file.proof for file in self.files.values()):
             with suppress(OSError, InputDeletedError):
+                if os.path.samefile(os.path.dirname(entry.path), self.path):
+                    continue  # Its predecessor was only renamed, during a listing.
                 head = DecompressedEntry(entry, CHECKSUM_BYTES) if get_decompressed_name(entry.name) else entry
                 fingerprint, _ = _identify_content(head)
                 related = self._latest_partitions.get((fingerprint,))
@@ -562,6 +565,7 @@ class InputDirectory:
 
     def _propose_partitions(self, found: list[tuple[Entry, PartitionName]]) -> None:
         originals = {entry.name: entry for entry, name in found if entry.name == name.file_name}
+        stale_identities = set()
         is_first_use = [name.file_name not in self._input_names for _, name in found]
         orders = resolve_read_orders([self._get_read_order(*item) for item in found], is_first_use)
         for _, (entry, name) in sorted(zip(orders, found, strict=True), key=lambda item: item[0]):
@@ -570,11 +574,16 @@ class InputDirectory:
                 self._defer_entry(entry)  # A rotation is about to truncate or remove original.
             if _follows_any_file(entry, name.file_name, self._pending_files):
                 continue
+            if _get_identity(entry) in stale_identities:
+                continue
             identity = name.fingerprint, name.inode
             name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
             file = FollowedFile(name, Position(None, b""))
             if file.attach_file(entry, self._is_selected(entry)):
                 self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
+                if original is not entry and is_stale_version(original, entry):
+                    file.record_copy(original.stat().st_ino, original.stat().st_mtime_ns, self._listed_inodes)
+                    stale_identities.add(_get_identity(original))
                 self._check_repetition(file)
                 self._warnings.record_discovery(name)
             else:
@@ -646,7 +655,8 @@ class InputDirectory:
 
     def _list_numbered_inputs(self, unattached: list[PartitionName]) -> list[str]:
         """Return the names, such as app.jsonl, from which a file was renamed to one such as app.1.jsonl."""
-        renames = {(file.partition.file_name, file.proof.get_last_name()) for file in self.files.values()}
+        files = (self.files | self._proposed).values()
+        renames = {(file.partition.file_name, file.proof.get_last_name()) for file in files}
         for name in unattached:
             if partition := self._latest_partitions.get((name.fingerprint, name.inode)):
                 renames.add((parse_partition_name(partition).file_name, name.file_name))

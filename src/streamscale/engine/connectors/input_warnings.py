@@ -41,9 +41,9 @@ class InputWarnings:
         self._partitions.add(partition)
 
     def check_removed_files(self, is_primary: bool) -> None:
-        """Call it at each discovery. Another worker gets until the next call to report that it has opened a file."""
+        """Call it at each discovery."""
         partitions, self._new_partitions = self._new_partitions, []
-        if not is_primary:
+        if not (is_primary or (self._watcher and self._watcher.has_removed_files())):
             self._watcher = None
             return
         self._watcher = self._watcher or DirectoryWatcher(self._directory, self._find_input_name, _MAX_DISCOVERY_S)
