@@ -6,14 +6,15 @@ import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.epochs import EpochTracker
-from streamscale.engine.protocol import EpochDone
+from streamscale.cluster.coordinator.timer_waits import TimerWaits
+from streamscale.engine.protocol import EpochAbandoned, EpochDone
 
 
 class TrackedRun:
     """Connects a WorkerHarness to an EpochTracker. cuts are those that it has committed."""
 
     def __init__(self, harness, record_limits):
-        self._record_limits = record_limits
+        self._record_limits, self._timer_waits, self.time_s = record_limits, TimerWaits(), 0.0
         self.harness, self.random, self.cuts = harness, harness.random, []
         self._start_attempt()
 
@@ -32,6 +33,8 @@ class TrackedRun:
     def start_epoch(self, **fields):
         # Background threads vary the draws of a seed, so random limits alone would not always split a firing.
         firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
+        fields["merge_limits_ms"] = self._tracker.watermarks.apply_timer_waits(self._timer_waits, self.time_s)
+        fields["released_until_ms"] = self._timer_waits.released_until_ms
         watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), 0.0)
         start = self.harness.start_epoch(
             watermarks=watermarks, record_limit=self.random.choice(self._record_limits), **fields
@@ -40,9 +43,16 @@ class TrackedRun:
         self.harness.run_steps(self.random.choice([0, 20, 150]))
         self._collect_reports()
 
-    def commit_checkpoint(self):
-        self.start_epoch(is_checkpoint=True)
-        self.harness.run_until(lambda: self._collect_reports() == self.harness.epoch)
+    def commit_checkpoint(self, **fields):
+        """Roll back instead if a worker reports a TimerBacklog."""
+        self.start_epoch(is_checkpoint=True, **fields)
+        harness = self.harness
+        harness.run_until(lambda: self._collect_reports() == harness.epoch or harness.get_events(EpochAbandoned))
+        if abandoned := harness.get_events(EpochAbandoned):
+            self._timer_waits.add_backlog(abandoned[0].timer_backlog)
+            harness.deploy(harness.assignment)
+            self._start_attempt()
+            return
         self.harness.commit_epochs(self.harness.epoch)
         self.cuts += [cut for draft in self._drafts for cut in draft.cuts]
         self.harness.events.clear()
@@ -65,6 +75,7 @@ class TrackedRun:
             self._start_attempt()
 
     def _start_attempt(self):
+        self._timer_waits.start_attempt()
         watermarks = self.cuts[-1].watermarks if self.cuts else {}
         committed = CommittedJob(epoch=self.harness.committed_epoch, watermarks=watermarks)
         self._tracker, self._drafts = EpochTracker(self.harness.graph, committed, 0.0), []

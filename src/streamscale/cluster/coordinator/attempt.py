@@ -51,6 +51,7 @@ class Attempt:
         self._adopt_assignment(self.assignment)
         self._committed_assignment, self._committed_slots = self.assignment, self.slots
         context.pacer.start_attempt()
+        context.timer_waits.start_attempt()
         context.pacer.catch_up.record_rollback(context.freshness.get_freshness_s(now_s))
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
@@ -247,6 +248,7 @@ class Attempt:
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
+        merge_limits_ms = self.epochs.watermarks.apply_timer_waits(context.timer_waits, now_s)
         watermarks = self.epochs.watermarks.plan_epoch(lambda name: self._get_firing_limit(name, epoch), now_s)
         suspended_limits = dict.fromkeys(self.epochs.watermarks.get_suspended_sources(), 1)
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
@@ -267,6 +269,8 @@ class Attempt:
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
+            merge_limits_ms=merge_limits_ms,
+            released_until_ms=context.timer_waits.released_until_ms,
             new_partitions=self.epochs.admit_partitions() if self.phase.allows_partitions else {},
             allow_new_bases=self.phase.allows_bases,
             handover_since_epoch=handover_since_epoch,

@@ -9,6 +9,7 @@ from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.timer_waits import TimerWaits
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.recent_events import RecentEvents
 from streamscale.cluster.records import JobEvent, JobRecord, RescaleRequest, get_bounds
@@ -45,6 +46,7 @@ class JobContext:
         self.unlogged_receipts: dict[str, SinkReceipt] = {}  # by sink; the next commit includes them
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
+        self.timer_waits = TimerWaits()
         self.measurements = JobMeasurements(self.committed.state_bytes, self.committed.checkpoint_time_s)
         self.freshness = FreshnessTracker(
             self.committed.covered_until_s

@@ -244,6 +244,9 @@ class JobMachine:
                 prefetch.handle_reply(slot, reply, now_s)
             case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):
                 attempt.handle_stall(slot, reason)
+            case protocol.EpochAbandoned(reason=reason, timer_backlog=backlog), WithAttempt() if backlog:
+                self.context.timer_waits.add_backlog(backlog)
+                self._apply_event(AttemptEnded(f"{reason}; firing them over several epochs", is_failure=False), now_s)
             case protocol.EpochAbandoned(reason=reason), WithAttempt():
                 self.context.pacer.shrink_epochs()
                 self._apply_event(AttemptEnded(f"{reason}; retrying with smaller epochs", is_failure=False), now_s)
@@ -266,6 +269,7 @@ class JobMachine:
 
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
         had_attempt = isinstance(self.state, WithAttempt)
+        self.context.timer_waits.record_failure()
         if self._handle_lost_workers({slot}, failure.reason, now_s):
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)
             is_external_kill = not (failure.is_persistent or failure.unreachable_address or failure.is_node_fault)

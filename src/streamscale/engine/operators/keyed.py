@@ -12,7 +12,7 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
 from streamscale.engine.operators.key_calls import KeyCalls, KeyContext, RecordFunction, TimerFunction, create_key_calls
 from streamscale.engine.operators.stateless import order_emitted
-from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, TimerRun
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
@@ -70,13 +70,18 @@ class RecordKeyedOperator(StatefulOperator):
         timer_times_ms: dict[int, tuple[int, int]] = {}  # by index in outputs: a timer's time, and its watermark
 
         def fire_timers(key_index: int, index: int, follows_record: bool) -> None:
+            started_at_s, first_index = time.monotonic(), len(outputs)
             for _ in _iterate_due_timers([contexts[key_index]], [pending_from_ms[index] - 1]):
                 due_ms = contexts[key_index].time_ms
                 timer_times_ms[len(outputs)] = due_ms, (pending_from_ms[index] if follows_record else due_ms) - 1
+                if len(outputs) > first_index and not follows_record:
+                    first_ms, record_ms = timer_times_ms[first_index][0], pending_from_ms[index] - 1
+                    step.timer_run = TimerRun(started_at_s, first_ms, due_ms, record_ms)
                 outputs.append(self._call_timer(calls, key_index))
                 indexes.append(index)
                 if time.monotonic() >= step.progress_due_s:
                     step.report_calls(index)
+            step.timer_run = None
 
         with open_state(self, batch.keys) as state:
             contexts = self._read_contexts(state)

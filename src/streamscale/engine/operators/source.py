@@ -162,10 +162,12 @@ class SourceReader:
         self._times.start_epoch(epoch, idle_rule)
         self._refresh_partitions()
 
-    def propose_cut(self) -> CutProposal:
+    def propose_cut(self, merge_limit_ms: int | None = None) -> CutProposal:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
         horizon = self._merger.read_ahead(self._unread, self._blocked, self._record_limit)
         latest = self._merger.get_latest_position()
+        if merge_limit_ms is not None and latest.merge_key[0] >= merge_limit_ms:
+            horizon = min(horizon or latest, MergePosition((merge_limit_ms, -1), 0, 0))
         ends_outage, self._times.ends_outage = self._times.ends_outage, False
         active = self._times.select_active_partitions(self.partitions)
         return CutProposal(

@@ -27,6 +27,15 @@ class SourceLocation(NamedTuple):
     offset: int
 
 
+class TimerRun(NamedTuple):
+    """The progress of the timers that fire before one record."""
+
+    started_at_s: float  # monotonic
+    first_ms: int
+    last_ms: int  # of the current timer
+    record_ms: int  # the record's watermark
+
+
 class RecordError(Exception):
     """Its message identifies the record on which a function raised __cause__."""
 
@@ -51,6 +60,7 @@ class OperatorStep:
     loop_start_count: int = 0
     # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
     timer_delay_ms: int | None = None
+    timer_run: TimerRun | None = None  # set from its second timer
     window_record_count: int = 0
     late_count: int = 0  # of those
     fired_count: int = 0

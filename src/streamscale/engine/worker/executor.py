@@ -94,7 +94,8 @@ class Executor:
     def propose_cut(self, task: ProposeCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
         start_reading(self._readers, task.epoch, index)
-        content = encode_message(self._readers[index].propose_cut())
+        merge_limit_ms = command.merge_limits_ms.get(task.epoch.plan.operators[index].name)
+        content = encode_message(self._readers[index].propose_cut(merge_limit_ms))
         for edge in task.epoch.plan.operators[index].proposal_edges:
             inbox_index = get_proposal_index(edge.operator_index)
             self._send_messages(edge.build_broadcast(command.attempt, command.epoch, inbox_index, content), task.epoch)
