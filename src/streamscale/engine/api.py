@@ -27,7 +27,7 @@ from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOp
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy
-from streamscale.engine.operators.time_sort import WaitingRecords, hold_record, release_records
+from streamscale.engine.operators.time_sort import TimeSortOperator, WaitingRecords, hold_record, release_records
 from streamscale.engine.operators.value_codec import ValueCodec
 from streamscale.engine.operators.window import (
     AddBatchFunction,
@@ -182,9 +182,14 @@ class Stream:
             name, "keyed", implementation, options, function, on_timer, state_schema=encode_schema(state)
         )
 
-    def sort_by_time(self, name: str, **options: Unpack[OperatorOptions]) -> "Stream":
+    def sort_by_time(
+        self, name: str, *, on_error: ErrorPolicy = "fail", **options: Unpack[OperatorOptions]
+    ) -> "Stream":
         """Emit each key's records in event-time order, when the watermark reaches them."""
-        return self.process(name, hold_record, state=WaitingRecords, on_timer=release_records, **options)
+        _validate_error_policy(name, on_error)
+        operator = TimeSortOperator(hold_record, release_records, ValueCodec(WaitingRecords, name), on_error)
+        schema = encode_schema(WaitingRecords)
+        return self._add_operator(name, "keyed", operator, options, hold_record, release_records, state_schema=schema)
 
     def process_batches(
         self,

@@ -42,6 +42,15 @@ def find_timer_delays_ms(job: Job) -> dict[str, int]:
     return {name: order.max_delay_ms for name in names if (order := orders[name])}
 
 
+def find_marking_operators(job: Job) -> set[str]:
+    """Return the operators above each sort_by_time whose input order depends on timing."""
+    orders, names = _find_input_orders(job), set[str]()
+    for vertex in reversed(job.vertices):
+        if vertex.spec.name in names or (vertex.spec.holds_records and not orders[vertex.spec.name]):
+            names.update(each.upstream for each in vertex.inputs)
+    return names
+
+
 def find_unordered_operators(job: Job) -> list[str]:
     """Return the keyed operators without timers whose input has event times, but another order in a backlog."""
     orders, untimed, names = _find_input_orders(job), set(), []

@@ -38,8 +38,10 @@ _HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
 # Above them, the rank and the source index of a record whose rank does not fit its position.
 _HIGH_RANK_LEVEL = _HIGH_INDEX_LEVEL - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
-# The least significant level, which never decides the order: by how much a record's reached time trails its position.
+# The least significant levels, which never decide the order: by how much a record's reached time trails its position,
 _LAG_LEVEL = 2**15
+# and the operator index and the firing order of the window or timer from which it derives.
+_ORIGIN_LEVEL, _FIRING_LEVEL = _LAG_LEVEL + 1, _LAG_LEVEL + 2
 
 
 @dataclass(slots=True)
@@ -104,6 +106,18 @@ class OrderedBatch:
         level = operator_index * _LEVELS_PER_OPERATOR + _BRANCH_OFFSET
         paths = {**self.paths, level: np.full(len(self), branch_rank, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
+
+    def mark_results(self, selection: Array | slice, operator_index: int) -> None:
+        """Record that the operator's windows or timers have emitted the selected records, under their current keys."""
+        operator_indexes, firing_orders = map(np.copy, self.get_result_origins())
+        operator_indexes[selection] = operator_index
+        firing_orders[selection] = compute_firing_order(hash_keys(self.batch.keys[selection])[0])
+        self.paths = self.paths | {_ORIGIN_LEVEL: operator_indexes, _FIRING_LEVEL: firing_orders}
+
+    def get_result_origins(self) -> tuple[Array, Array]:
+        """Return the operator index and the firing order of each record from mark_results, or 0 for both."""
+        zeros = np.zeros(len(self), np.uint64)
+        return self.paths.get(_ORIGIN_LEVEL, zeros), self.paths.get(_FIRING_LEVEL, zeros)
 
     def locate_record(self, index: int) -> tuple[int, int, int] | None:
         """Return a record's (source index, partition index, offset), or None if it derives from a window or timer."""
@@ -225,6 +239,7 @@ def append_fired_records(emitted: OrderedBatch | None, fired: OrderedBatch, oper
     indexes[len(emitted) :][is_early] = previous_indexes[is_early]
     output, level = joined._attach_order(joined.batch, indexes), operator_index * _LEVELS_PER_OPERATOR + _RANK_OFFSET
     output.paths[level] = output.paths.get(level, 0) + _rank_emissions(indexes)
+    output.paths |= {level: column for level, column in joined.paths.items() if level > _LAG_LEVEL}
     output.set_reached_times(joined.get_reached_times_ms())
     return output
 

@@ -37,7 +37,7 @@ def define_classes(request, load_module):
 
 
 def create_context(record):
-    hold_record(record, context := KeyContext("a", None))
+    hold_record((record, b""), context := KeyContext("a", None))
     return context
 
 

@@ -163,3 +163,20 @@ def test_many_records_of_one_time_alternate_and_precede_later_records(start_work
         harness.kill_worker(*harness.workers)
         harness.deploy(harness.assignment)
     assert np.array_equal(harness.output["output"][0], np.arange(250_000, 2 * record_count + 1))
+
+
+@pytest.mark.parametrize("final_key", range(3))
+def test_sort_by_time_gives_results_of_one_time_the_firing_order(run_job, final_key):
+    """A record fires the timer of final_key, and the watermark fires the others."""
+
+    def start_timer(_value, context):
+        context.timer_ms = context.time_ms + 999
+
+    def add_operators(stream):
+        timers = stream.process("timer", start_timer, state=int, on_timer=lambda context: [context.key])
+        windows = add_window(stream, lambda window, _: f"window {window.key}")
+        return windows.union(timers, stream).key_by(lambda _: "a").sort_by_time("sort")
+
+    keys = sorted(range(3), key=get_firing_order)
+    output = run_job([(key, 1000, "record") for key in range(3)], add_operators, final_key)
+    assert output == ["record"] * 3 + keys + [f"window {key}" for key in keys]

@@ -68,6 +68,7 @@ class RecordKeyedOperator(StatefulOperator):
         outputs: list[list[Any]] = []
         indexes: list[int] = []
         timer_times_ms: dict[int, tuple[int, int]] = {}  # by index in outputs: a timer's time, and its watermark
+        preceding_indexes: list[int] = []  # in outputs, of the timers that fired before a record
 
         def fire_timers(key_index: int, index: int, follows_record: bool) -> None:
             started_at_s, first_index = time.monotonic(), len(outputs)
@@ -82,11 +83,14 @@ class RecordKeyedOperator(StatefulOperator):
                 if time.monotonic() >= step.progress_due_s:
                     step.report_calls(index)
             step.timer_run = None
+            preceding_indexes.extend(() if follows_record else range(first_index, len(outputs)))
 
         with open_state(self, batch.keys) as state:
             contexts = self._read_contexts(state)
             calls = create_key_calls(self.on_error, self._codec, state, contexts, records, step)
-            inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
+            inputs = zip(
+                self._list_inputs(records, step), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True
+            )
             for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
                 if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
@@ -101,7 +105,12 @@ class RecordKeyedOperator(StatefulOperator):
         output = order_emitted(records, np.array(indexes).take(call_indexes).tolist(), emitted, step)
         if timer_times_ms:
             _set_timer_times(output, call_indexes, timer_times_ms, delay_ms or 0)
+        if step.marks_results and (is_result := np.isin(call_indexes, preceding_indexes)).any():
+            output.mark_results(is_result, step.operator_index)
         return output
+
+    def _list_inputs(self, records: OrderedBatch, step: OperatorStep) -> list[Any]:
+        return records.batch.to_records()
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
         raise ValueError(_NO_TIMER_FUNCTION)

@@ -60,6 +60,7 @@ class OperatorStep:
     loop_start_count: int = 0
     # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
     timer_delay_ms: int | None = None
+    marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
     timer_run: TimerRun | None = None  # set from its second timer
     window_record_count: int = 0
     late_count: int = 0  # of those

@@ -1,20 +1,44 @@
-"""The functions of Stream.sort_by_time. A key's state is its waiting records, as (event time in ms, pickle)."""
+"""The functions of Stream.sort_by_time. A key's state is its waiting records, as (event time in ms, pickle).
+
+Records with equal times sort by their origin, which follows the pickle, and then by arrival. pickle.loads ignores it.
+"""
 
 import pickle
+import struct
 from bisect import bisect_right, insort
 from collections.abc import Iterator
 from operator import itemgetter
 from typing import Any
 
+import numpy as np
+
 from streamscale.engine.operators.held_records import encode_held_record
 from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.keyed import TimerOperator
+from streamscale.engine.operators.step import OperatorStep
+from streamscale.engine.ordering import OrderedBatch
 
 WaitingRecords = list[tuple[int, bytes]]
+# An element of OrderedBatch.get_result_origins. It ends with a zero byte, unlike a pickle.
+_ORIGIN = struct.Struct(">HQx")
 
 
-def hold_record(record: Any, context: KeyContext[WaitingRecords]) -> None:
+class TimeSortOperator(TimerOperator):
+    """Gives hold_record each record's origin, if the order in which results arrive depends on timing."""
+
+    def _list_inputs(self, records: OrderedBatch, step: OperatorStep) -> list[Any]:
+        origins = [b""] * len(records)
+        if step.timer_delay_ms is None:
+            operator_indexes, firing_orders = records.get_result_origins()
+            for index in np.flatnonzero(operator_indexes):
+                origins[index] = _ORIGIN.pack(operator_indexes[index], firing_orders[index])
+        return list(zip(records.batch.to_records(), origins, strict=True))
+
+
+def hold_record(record_and_origin: tuple[Any, bytes], context: KeyContext[WaitingRecords]) -> None:
+    record, origin = record_and_origin
     context.state = waiting = context.state or []
-    insort(waiting, (context.time_ms, encode_held_record(record)), key=itemgetter(0))
+    insort(waiting, (context.time_ms, encode_held_record(record) + origin), key=_get_sort_key)
     context.timer_ms = waiting[0][0]
 
 
@@ -24,3 +48,8 @@ def release_records(context: KeyContext[WaitingRecords]) -> Iterator[Any]:
     yield from (pickle.loads(content) for _, content in waiting[:count])
     del waiting[:count]
     context.state, context.timer_ms = waiting or None, waiting[0][0] if waiting else None
+
+
+def _get_sort_key(entry: tuple[int, bytes]) -> tuple[int, bytes]:
+    time_ms, content = entry
+    return time_ms, b"" if content.endswith(pickle.STOP) else content[-_ORIGIN.size :]

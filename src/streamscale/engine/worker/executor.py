@@ -121,7 +121,7 @@ class Executor:
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
         step, records = self._create_step(index, epoch), None if index in self._readers else self._take_input(task)
-        step.timer_delay_ms = plan.timer_delay_ms
+        step.timer_delay_ms, step.marks_results = plan.timer_delay_ms, plan.marks_results
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
         check_fan_out = None

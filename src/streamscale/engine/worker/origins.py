@@ -34,6 +34,8 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
     start_s = time.monotonic()
     output = operator.fire_due(step, max_part_bytes)
     fired_at_s = time.monotonic()
+    if output and step.marks_results:
+        output.mark_results(slice(None), step.operator_index)
     step.firing_s = fired_at_s - start_s - step.search_s
     step.count_calls = None
     count_fired(0)

@@ -6,7 +6,7 @@ import numpy as np
 
 from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
 from streamscale.engine.branch_ranks import compute_branch_ranks
-from streamscale.engine.event_time import find_related_sources, find_timer_delays_ms
+from streamscale.engine.event_time import find_marking_operators, find_related_sources, find_timer_delays_ms
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.timed import TimedOperator
@@ -38,6 +38,7 @@ class OperatorPlan:
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
     timer_delay_ms: int | None = None  # see OperatorStep
+    marks_results: bool = False  # likewise
     is_routed_evenly: bool = False
     runs_ahead: bool = False  # its later epochs go before the earlier ones of the worker's other operators
 
@@ -63,7 +64,7 @@ class WorkerPlan:
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
         }
         related_sources, timer_delays_ms = find_related_sources(job), find_timer_delays_ms(job)
-        branch_ranks = compute_branch_ranks(graph)
+        branch_ranks, marking_names = compute_branch_ranks(graph), find_marking_operators(job)
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
             name = vertex.spec.name
@@ -77,6 +78,7 @@ class WorkerPlan:
                 plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
                 plans[name].is_routed_evenly = "even" in routing[name]
                 plans[name].timer_delay_ms = timer_delays_ms.get(name)
+                plans[name].marks_results = name in marking_names
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
