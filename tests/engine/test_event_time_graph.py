@@ -1,3 +1,5 @@
+from functools import partial
+
 import pytest
 
 from streamscale import Job
@@ -48,3 +50,35 @@ def test_records_fire_no_timers_while_results_of_other_keys_or_streams_may_still
     add_timer(events.union(job.source("untimed", JsonLinesSource("untimed"))), "with-untimed", yield_state)
     expected = {"first": 2000, "same-key": 2000, "after-windows": 0}
     assert find_timer_delays_ms(job) == expected | ({"other-key": 2000} if on_timer is clear_state else {})
+
+
+def return_empty_list(context):
+    if context.state:
+        return ()
+    return []
+
+
+class Cleaner:
+    def __call__(self, context):
+        context.state = None
+
+
+@pytest.mark.parametrize(
+    ("on_timer", "may_emit"),
+    [
+        (lambda context: setattr(context, "state", None), False),
+        (return_empty_list, False),
+        (partial(clear_state), False),
+        (Cleaner(), False),
+        (Cleaner().__call__, False),
+        (lambda context: [setattr(context, "state", None)], True),
+        (lambda context: str(setattr(context, "state", None)).split(), True),
+        (lambda context: context.state or [], True),
+        (lambda context: [1, 2, 3], True),
+        (partial(yield_state), True),
+    ],
+)
+def test_timer_without_results_keeps_the_order_of_its_stream(on_timer, may_emit):
+    job = Job("job")
+    add_timer(add_timer(add_source(job, "a"), "first", on_timer).key_by("other"), "second", yield_state)
+    assert ("second" not in find_timer_delays_ms(job)) == may_emit

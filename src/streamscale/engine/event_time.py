@@ -3,6 +3,7 @@
 import dis
 import inspect
 from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -10,6 +11,8 @@ from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.time_sort import release_records
+
+_EMPTY_VALUE_INSTRUCTIONS = (("LOAD_CONST", None), ("LOAD_CONST", ()), ("BUILD_LIST", 0))
 
 
 class _Order(NamedTuple):
@@ -92,13 +95,22 @@ def _merge_orders(inputs: list[tuple[_Order | None, bool]]) -> _Order | None:
 
 
 def _may_emit(function: Callable[..., object]) -> bool:
-    """Return False only for a function that has no yield, and returns nothing but the constant None."""
-    if not inspect.isfunction(function) or inspect.isgeneratorfunction(function):
+    """Return False only for a function that has no yield, and visibly returns None or an empty sequence."""
+    if isinstance(function, partial):
+        return _may_emit(function.func)
+    candidates = function, getattr(function, "__func__", None), type(function).__call__
+    plain_function = next(filter(inspect.isfunction, candidates), None)
+    if plain_function is None or inspect.isgeneratorfunction(plain_function):
         return True
-    for previous, each in pairwise(dis.get_instructions(function)):
-        loads_none = previous.opname == "LOAD_CONST" and previous.argval is None and not each.is_jump_target
+    setattr_starts = set()  # a call starts at the same line and column as the name of its function
+    for previous, each in pairwise(dis.get_instructions(plain_function)):
+        start = previous.positions and (previous.positions.lineno, previous.positions.col_offset)
+        if previous.opname == "LOAD_GLOBAL" and previous.argval == "setattr" and start and None not in start:
+            setattr_starts.add(start)
+        loads_empty = (previous.opname, previous.argval) in _EMPTY_VALUE_INSTRUCTIONS
+        is_empty = loads_empty or (previous.opname == "CALL" and start in setattr_starts)
         if each.opname.startswith("RETURN_") and not (
-            each.argval is None if each.opname == "RETURN_CONST" else loads_none
+            each.argval in (None, ()) if each.opname == "RETURN_CONST" else is_empty and not each.is_jump_target
         ):
             return True
     return False
