@@ -1,11 +1,13 @@
 import pytest
 from msgspec.structs import replace
 
+from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import DefinitionChange
 from streamscale.cluster.logged_records import build_definition, is_outdated, record_change, recover_record
 from streamscale.cluster.records import JobRecord, ProgramRef
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.storage.factory import open_store
 from tests.checkpoint.logs import commit_entry
 from tests.support.manifest_log import take_over_log
 
@@ -25,6 +27,7 @@ def apply_changes(record, change_count):
 
 
 def test_submission_finds_the_record_in_another_shard_until_the_job_is_deleted(object_store):
+    create_cluster_id(object_store)
     first = record_change(recover_record(object_store, replace(NEW_RECORD, shard="shared-7", retention_s=60.0)))
     log_record(object_store, first)
     assert recover_record(object_store, NEW_RECORD) == first
@@ -51,3 +54,13 @@ def test_restored_record_is_outdated_even_after_changes_of_its_own(change_count)
     logged = apply_changes(restored, 2)
     assert is_outdated(apply_changes(restored, change_count), build_definition(logged))
     assert not is_outdated(apply_changes(logged, change_count), build_definition(logged))
+
+
+def test_job_that_a_restored_store_lacks_gets_its_previous_id(object_store, tmp_path):
+    other_store = open_store(str(tmp_path / "other"))
+    for store in (object_store, other_store):
+        create_cluster_id(store)
+    first, second, other = (
+        recover_record(each, NEW_RECORD).job_id for each in (object_store, object_store, other_store)
+    )
+    assert first == second != other

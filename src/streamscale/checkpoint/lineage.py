@@ -15,7 +15,7 @@ LEGACY_TERM_ID = ""
 
 
 def generate_id() -> str:
-    """Return a new term ID or job ID."""
+    """Return a new term ID."""
     return secrets.token_hex(6)
 
 

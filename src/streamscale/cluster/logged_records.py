@@ -6,8 +6,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from streamscale.checkpoint.chain import ChainReader
+from streamscale.checkpoint.identity import derive_job_id
 from streamscale.checkpoint.layout import ShardObjects, list_candidate_shards
-from streamscale.checkpoint.lineage import generate_id
 from streamscale.checkpoint.manifest import JobDefinition
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.checkpoint.versioning import StoredFormatError
@@ -86,7 +86,7 @@ def recover_record(store: ObjectStore, new_record: JobRecord) -> JobRecord:
     jobs = {shard: load_logged_job(store, replace(new_record, shard=shard)).committed for shard in shards}
     jobs = {shard: job for shard, job in jobs.items() if job.attempt or job.definition}
     if not jobs:
-        return replace(new_record, job_id=generate_id())
+        return replace(new_record, job_id=derive_job_id(store, new_record.name))
     shard, job = max(jobs.items(), key=lambda item: item[1].checkpoint_time_s or 0.0)
     if job.definition is None:
         # Format version 1 logged no records, so only the names of the operators can be checked.
@@ -98,5 +98,6 @@ def recover_record(store: ObjectStore, new_record: JobRecord) -> JobRecord:
         return replace(new_record, shard=shard)
     if job.is_deleted:
         # Agents and bundles tell the two jobs apart by their attempts, which continue only in the same log.
-        return replace(new_record, shard=shard, job_id=generate_id(), change_count=job.definition.change_count)
+        job_id = derive_job_id(store, new_record.name, job.definition.job_id)
+        return replace(new_record, shard=shard, job_id=job_id, change_count=job.definition.change_count)
     return decode_record(job.definition.record, JobRecord)
