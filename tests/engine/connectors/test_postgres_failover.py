@@ -350,3 +350,25 @@ def test_sink_without_new_output_publishes_lost_rows_again(job, monkeypatch):
     wait_until(run_step)
     job.run_epochs(1)
     assert (job.list_epochs(), job.dead_letters) == ([[1, 2, 3, 4]] * WORKER_COUNT, [])
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_damaged_history_stalls_a_repetition_until_it_is_restored_or_skipped(job, monkeypatch, is_restored):
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(19)
+    job.promote_replica()
+    path = ShardObjects(job.store, SHARD).list_history(4, 1)[0].path
+    content, publisher = job.store.get(path), job.publishers[0]
+    job.store.delete([path])
+    job.commit_epoch()
+    wait_until(lambda: job.publish_next(publisher) or "--dead-letter 21`" in publisher.stall_reason, interval_s=0)
+    if is_restored:
+        job.store.put(path, content)
+    else:
+        monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "21"})
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    assert ([len(each) for each in job.list_epochs()], len(job.dead_letters)) == (
+        ([21] * 2, 0) if is_restored else ([17] * 2, 1)
+    )

@@ -107,7 +107,7 @@ class Publisher:
         self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
         self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
         self._monitors: dict[str, DestinationMonitor] = {}  # by sink, since its latest part
-        self._expired_epoch = 0  # as of the latest search
+        self._unavailable_epoch = 0  # the latest search has reported that output up to it may be gone
         # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
         self._rejected_indexes: list[int] = []
         self._dead_letters: list[DeadLetter] = []
@@ -139,7 +139,7 @@ class Publisher:
             placeholder = OutputRef(OutputInfo(name, receipt.epoch, _PLACEHOLDER_INDEX, 0, 0), b"")
             verify = partial(self._verify_destination, placeholder, receipt)
             error = self._monitors.setdefault(name, DestinationMonitor()).poll_loss(verify)
-            if error and self._expired_epoch < receipt.epoch <= self.publish_epoch:
+            if error and self._unavailable_epoch < receipt.epoch <= self.publish_epoch:
                 self._add_repetition(name, error, receipt.epoch)
                 self.add_part(placeholder)
 
@@ -328,7 +328,15 @@ class Publisher:
         sink, self._search = self._parts[0].info.sink, None
         if failure := search.exception():
             raise _SearchFailedError(f"sink {sink!r}: {error}, and the log cannot be read: {failure}") from failure
-        parts, expired_epoch, self.lost_since_s = search.result()
+        parts, expired_epoch, self.lost_since_s, gaps = search.result()
+        self._unavailable_epoch = max(expired_epoch, self._parts[0].info.epoch if gaps else 0)
+        if gaps and not _allows_dead_letters(sink, self._parts[0].info.epoch):
+            self._incidents.remove((sink, error.incident_id))  # The retry searches again.
+            raise _RepairRequiredError(
+                f"cannot publish its output from epoch {error.first_epoch} again: {gaps[0]}. Restore that object, or "
+                f"skip its output with {self._format_dead_letter_command(sink)}"
+            )
+        self._dead_letters += [DeadLetter(f"{error}, and {gap}", None, operator=sink) for gap in gaps]
         queued_infos = {part.info for part in self._parts}
         parts = [part for part in parts if part.info not in queued_infos]
         self._repeated_infos.update(part.info for part in parts)
