@@ -47,6 +47,8 @@ _MAX_RETRY_DELAY_S = 4.0
 # Bounds the time of one search for rejected records. A part with more takes several checkpoints.
 _MAX_REJECTION_COUNT = 2000
 _SEARCH_WAIT_S = 2.0
+# A report during a publication separates its busy time from its records in the metrics, so only a long one sends any.
+_PROGRESS_DELAY_S = 15.0
 # Of a queued part without content, at which the repetition for a sink without new output starts and ends.
 _PLACEHOLDER_INDEX = -1
 _LEGACY_TERM_NAME = "initial"
@@ -378,8 +380,12 @@ class Publisher:
             self._cluster_id,
             self._lineage.get_term_id(info.epoch),
             _MAX_REJECTION_COUNT if _allows_dead_letters(info.sink, info.epoch) else 1,
-            report_progress=self._report_progress,
+            report_progress=partial(self._report_late_progress, time.monotonic() + _PROGRESS_DELAY_S),
         )
+
+    def _report_late_progress(self, first_report_s: float) -> None:
+        if time.monotonic() >= first_report_s:
+            self._report_progress()
 
     def _verify_cursors(self, part: OutputPart) -> None:
         """Raise if the sink has output that the job's log does not have, unless the user asked to rewind it."""
