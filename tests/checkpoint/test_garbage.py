@@ -303,3 +303,20 @@ def test_follower_does_not_wait_for_each_download_that_failed_in_a_past_outage(s
     monkeypatch.setattr(store, "read_thread_count", 2)
     stream = iter(OutputStream(CommitReader(store, "job", "job"), "sink", follow=True))
     assert [next(stream) for _ in range(3)] == [EncodedPart(epoch, CONTENT) for epoch in (1, 2, 3)]
+
+
+@pytest.mark.parametrize("damage_object", [flip_bit, lambda store, path: store.delete([path])])
+@pytest.mark.parametrize(("now_s", "first_epoch"), [(50, 1), (999, 22)])
+def test_damaged_history_object_expires_only_with_its_successor(store, objects, damage_object, now_s, first_epoch):
+    log = take_over_log(objects)
+    commit_definition(log, "a", retention_s=100)
+    commit_entry(log)
+    commit_epochs(log, range(1, 26))
+    path = objects.list_history(0, 1)[0].path
+    content = store.get(path)
+    damage_object(store, path)
+    for _ in range(2):
+        GarbageCollector(store, lambda: now_s).collect_garbage()
+    store.put(path, content)
+    parts = [item for item in OutputStream(CommitReader(store, SHARD, "a"), "sink", False) if type(item) is EncodedPart]
+    assert [part.epoch for part in parts] == list(range(first_epoch, 26))

@@ -71,9 +71,15 @@ class OutputRetention:
             if last_sequence > end_sequence:
                 break
             _, history = self._read_latest_revision(last_sequence)
+            successor_time_s = None if history else self._find_later_time_s(last_sequence, state.sequence, now_s)
             for name in [name for name in due if marks[name].sequence < last_sequence]:
                 job, commits = due[name], history.commits.get(name, []) if history else []
                 block_end, expired_sequence = _find_block_end(commits, job), last_sequence
+                if successor_time_s is not None:
+                    # The object may be restored, so it expires only once everything that it could hold has.
+                    block_end = self._block_ends.get(name, block_end)
+                    if block_end.time_s != successor_time_s:
+                        block_end = _BlockEnd(successor_time_s, job.epoch)
                 if not block_end.has_expired(job, now_s):
                     expired_sequence = min(last_sequence, job.deleted_sequence)
                 if any(marks[name].sequence < sequence <= expired_sequence for sequence, _ in commits):
@@ -117,6 +123,14 @@ class OutputRetention:
             self._block_ends.pop(name, None)
             return True
         return self._block_ends.get(name, _BlockEnd(-math.inf, 0)).has_expired(job, now_s)
+
+    def _find_later_time_s(self, last_sequence: int, end_sequence: int, now_s: float) -> float:
+        """Return a time that no commit up to last_sequence exceeds."""
+        while (last_sequence := self._objects.get_fold_sequence(last_sequence + 1)) <= end_sequence:
+            _, history = self._read_latest_revision(last_sequence)
+            if history and (times_s := [commit.time_s for items in history.commits.values() for _, commit in items]):
+                return min(times_s)
+        return now_s
 
     def _read_latest_revision(self, last_sequence: int) -> tuple[list[HistoryObject], History | None]:
         revisions = self._objects.list_history(last_sequence - 1, 1)
