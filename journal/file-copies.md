@@ -10,6 +10,8 @@ Found by an independent check. One cause: a name or the first 4 KiB decided whet
 | files 7 | A copy whose name matched the pattern was read again, or not found | Rotated names are compared whether or not they match |
 | files 8 | `rsync --backup` repeated the file | A file under a backup name continues in the complete copy that replaces it |
 | files 9 | Lines read between logrotate's copy and its truncation failed the job permanently | A shorter copy from within 10 s of the file's last change ends the partition |
+| A lead | With `skip_deleted`, a longer copy written in place was read again | A truncated file is awaited for 5 s while a writer has it open |
+| A review | A file that was copied or compressed during a rescale became two partitions, which failed the job or repeated it | The one that was never opened is empty |
 
 Rejected: continuing in any file that has all bytes of a rotated one. Logs of identical lines would lose whole generations.
 

@@ -251,6 +251,37 @@ def test_lines_that_are_read_between_copy_and_truncation_do_not_stop_the_job(tmp
     log.assert_remaining_ids([-3])
 
 
+def test_longer_copy_that_is_written_in_place_is_continued_with_skip_deleted(tmp_path, monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log = start_log(tmp_path, range(1000))
+    content = log.path.read_bytes() + b'{"id": -2}\n'
+    log.restart(lambda: JsonLinesSource(tmp_path, skip_deleted=True))
+    with log.path.open("wb", buffering=0) as file:
+        for part in (content[:5000], content[5000:]):
+            assert read_all_ids(log) == []
+            file.write(part)
+    log.assert_remaining_ids([-2])
+
+
+def test_new_file_that_repeats_its_rotated_predecessor_is_reported(tmp_path):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file()
+    log.append_ids(*range(1001))
+    read_all_ids(log)
+    assert "'events.jsonl' is new, and is read whole" in get_warnings(log)
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_file_that_two_owners_discover_around_a_rotation_is_read_once(tmp_path, suffix):
+    log = RotatedLog(tmp_path)
+    log.append_ids(0, 1)
+    log.run_epoch()
+    log.rescale()
+    log.rotate_file(copies=True, suffix=suffix)
+    log.run_epoch(admits_partitions=False)
+    log.assert_remaining_ids([0, 1])
+
+
 def test_old_backup_does_not_hide_a_truncation(tmp_path):
     log = start_log(tmp_path, range(1000))
     os.utime(shutil.copy(log.path, log.get_path(1)), (0, time.time() - 60))

@@ -61,6 +61,15 @@ def test_generations_that_expire_while_the_job_is_stopped_are_reported(log, suff
     assert "'events.jsonl.1' is the oldest generation left" in get_warnings(log)
 
 
+def test_repeated_transfers_of_a_rotated_log_give_no_warning(log):
+    log.rotate_file()
+    log.restart()
+    read_all_ids(log)
+    for count in (1, 2):
+        log.replace_file(log.path.name, *range(1, count + 1))
+    assert (read_all_ids(log), get_warnings(log)) == ([1, 2], "")
+
+
 def test_retargeted_link_gives_no_warning(log):
     for day in (1, 2, 3):
         log.append_ids(day, name=f"app-2024-01-0{day}.jsonl")

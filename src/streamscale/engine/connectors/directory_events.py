@@ -60,10 +60,12 @@ class DirectoryWatcher:
         # By input name. A replacement that becomes no partition is a longer copy, and has all their records.
         self._replaced: dict[str, list[UnopenedFile]] = {}
         self._new_archives: dict[str, int] = {}  # event indexes by name, until their originals are deleted
-        self._mirrored_names: set[str] = set()  # input names whose rotated files arrive from elsewhere
+        self._mirrored_names: set[str] = set()  # rotated logs, which only longer copies replace
         self._initial_inodes: set[int] = set()
         with suppress(OSError):
-            self._initial_inodes = {entry.inode() for entry in os.scandir(path)}
+            for entry in list(os.scandir(path)):
+                self._initial_inodes.add(entry.inode())
+                self._mirrored_names.update(list_original_names(get_decompressed_name(entry.name) or entry.name))
 
     def take_removed_files(self, partitions: list[PartitionName]) -> list[UnopenedFile]:
         """Return the files that left some calls ago and are still no partitions, given the new partitions."""

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 
 from streamscale.engine.connectors.compressed_files import Entry, has_gzip_trailer, open_entry
+from streamscale.engine.connectors.departed_file import has_writer
 from streamscale.engine.connectors.file_names import get_name_format, is_generation
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import (
@@ -67,6 +68,12 @@ def is_complete_copy(file: FollowedFile, entry: Entry) -> bool:
         return file.is_finished and file.verify_proof(descriptor)
 
 
+def has_same_records(unopened: FollowedFile, other: FollowedFile) -> bool:
+    """Return whether other starts with the prefix of unopened, and that is more than a header line."""
+    length = unopened.proof.prefix.length
+    return other.is_open and unopened.verify_proof(other.descriptor) and has_several_lines(other.descriptor, length)
+
+
 def is_gzip_archive(file: FollowedFile, compressed: Entry) -> bool:
     """Return whether compressed is known, without decompressing it, to equal file, which was read to its end."""
     content = file.proof.content
@@ -87,6 +94,15 @@ def is_incomplete_copy(file: FollowedFile, entry: Entry) -> bool:
         if attributes.st_size < proof.prefix.length:
             return read_fingerprint(descriptor) == file.partition.fingerprint
         return has_prefix(descriptor, proof.prefix)
+
+
+def is_being_rewritten(file: FollowedFile, entry: Entry) -> bool:
+    """Return whether a copy may be overwriting file in place, as `cp` does, and has not reached its offset yet."""
+    size_bytes = entry.stat().st_size
+    with suppress(FileNotFoundError, PermissionError), open_entry(entry) as descriptor:
+        is_partial = size_bytes < file.proof.offset and read_fingerprint(descriptor) in ("", file.partition.fingerprint)
+        return is_partial and file.has_changed_recently() and (has_writer(descriptor) or file.verify_proof(descriptor))
+    return False
 
 
 def contains_entry(file: FollowedFile, entry: Entry, modified_ns: float) -> bool:

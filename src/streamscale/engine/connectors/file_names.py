@@ -87,6 +87,8 @@ def _find_date(file_name: str) -> re.Match[str] | None:
 
 def is_numbered_name(name: str, input_name: str) -> bool:
     """Return whether name is input_name with a counter or a time before its extension, as in app.1.jsonl."""
+    if input_name not in list_original_names(name):
+        return False
     stem, extension = map(re.escape, os.path.splitext(input_name))
     return re.fullmatch(rf"{stem}[._-]\d[\d._:T-]*Z?{extension}", name) is not None
 

@@ -117,6 +117,9 @@ class FollowedFile:
     def size_bytes(self) -> int:
         return self.status.size_bytes if self.is_open else self.proof.offset
 
+    def has_changed_recently(self) -> bool:
+        return time.monotonic() - self._changed_at_s < ROTATION_TIMEOUT_S
+
     def get_read_offset(self) -> int:
         return max(self.proof.offset, self._read_offset)
 
@@ -258,7 +261,7 @@ class FollowedFile:
     def report_end_offset(self, may_finish: bool) -> int:
         """Return the end offset of the open file, or DELETED_OFFSET once it is final and read to its end."""
         self.is_final = not self.is_selected and (
-            time.monotonic() - self._changed_at_s >= ROTATION_TIMEOUT_S or os.fstat(self.descriptor).st_nlink == 0
+            not self.has_changed_recently() or os.fstat(self.descriptor).st_nlink == 0
         )
         if self.is_final and self.status.end_offset < self.status.size_bytes:
             # The writer may also have completed the line just before it closed the file.

@@ -21,6 +21,8 @@ from streamscale.engine.connectors.directory_listing import list_directory
 from streamscale.engine.connectors.file_copies import (
     contains_entry,
     has_backup_name,
+    has_same_records,
+    is_being_rewritten,
     is_complete_copy,
     is_gzip_archive,
     is_incomplete_copy,
@@ -54,13 +56,16 @@ from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
     Prefix,
     has_prefix,
+    has_several_lines,
     read_fingerprint,
     read_prefix,
 )
+from streamscale.engine.connectors.pending_files import PendingFiles
 from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
+_MAX_HEADER_BYTES = 8192  # a new file that repeats a longer predecessor is reported
 _MAX_LISTING_COUNT = 3  # per search for an unfinished file, while the directory changes
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
@@ -176,6 +181,7 @@ class InputDirectory:
             if self._list_missing_files():
                 self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
+            self._remove_duplicate_partitions()
             for file in self._list_missing_files():
                 with suppress(FileNotFoundError):
                     if not file.is_open and self._decompress_generations(file, entries):
@@ -189,6 +195,10 @@ class InputDirectory:
             previous, pending_files = _get_listing_keys(entries), self._pending_files
             entries = self._list_entries()
             changed = [(name, 0) for name, _ in previous ^ _get_listing_keys(entries)]
+            missing = {file.proof.inode: file for file in self._list_missing_files()}
+            for entry in entries:
+                if (truncated := missing.get(entry.stat().st_ino)) and is_being_rewritten(truncated, entry):
+                    self._defer_entry(entry)
             self._changing_names = [get_decompressed_name(name) or name for name, _ in changed + self._pending_files]
             self._pending_files += pending_files + changed
             if not any(map(self.is_being_rotated, self._list_missing_files())):
@@ -202,6 +212,15 @@ class InputDirectory:
         return any(
             is_generation(name, each) for each in self._list_first_names(missing) for name in self._changing_names
         )
+
+    def _remove_duplicate_partitions(self) -> None:
+        """In a rescale the old owner can discover a file, and the new owner the copy that a rotation made of it."""
+        for partition, file in list(self.files.items()):
+            if file.proof.checksum is None and file.partition.inode and not (file.is_finished or file.proof.offset):
+                copies = self._select_files(file.partition.fingerprint)
+                if any(self._is_rotation(each.proof.name, file) and has_same_records(file, each) for each in copies):
+                    del self.files[partition]
+                    self.changed_partitions.discard(partition)
 
     def _list_missing_files(self) -> list[FollowedFile]:
         return [file for file in self.files.values() if not (file.is_open or file.is_finished)]
@@ -299,8 +318,9 @@ class InputDirectory:
                     self._check_unreadable_archive(entry, name, is_primary)
             self._checked_archives.add(key)
 
-    def _defer_entry(self, entry: Entry) -> None:
+    def _defer_entry(self, entry: Entry) -> tuple[str, int]:
         self._pending_files.append((entry.name, entry.stat().st_mtime_ns))
+        return self._pending_files[-1]
 
     def _check_unreadable_archive(self, entry: Entry, name: str, is_primary: bool) -> None:
         """Only its modification time, which compressors keep, can show that its original was read."""
@@ -525,7 +545,14 @@ class InputDirectory:
             self._check_moved_successors()
         rotated_names = self._list_numbered_inputs([name for _, name in identified])
         found: dict[tuple[int, int], tuple[Entry, PartitionName]] = {}
+        files_by_name, copies = defaultdict[str, list[FollowedFile]](list), set[tuple[str, int, int]]()
+        for file in (self.files | self._proposed).values() if identified else ():
+            copies.update((file.partition.fingerprint, *copy) for copy in file.proof.copies)
+            for first_name in self._list_first_names(file):
+                files_by_name[first_name].append(file)
         for entry, name in identified:
+            if (name.fingerprint, entry.stat().st_ino, entry.stat().st_mtime_ns) in copies:
+                continue
             matches_pattern, is_decompressed = name.file_name == entry.name, isinstance(entry, DecompressedEntry)
             if (name.fingerprint, get_series(name.file_name)) not in self._latest_partitions:
                 originals = (each for each in rotated_names if is_numbered_name(entry.name, each))
@@ -537,7 +564,7 @@ class InputDirectory:
                 if not is_candidate:
                     continue
                 if matches_pattern or self._was_missed(entry, name):
-                    if not self._recognize_copy(entry, name):
+                    if not self._recognize_copy(entry, name, files_by_name):
                         found.setdefault(_get_identity(entry), (entry, name))
                 elif entry.stat().st_mtime < get_context().submitted_at_s:
                     self.ignored_files.add_file(entry, name.file_name)
@@ -559,22 +586,21 @@ class InputDirectory:
         if modified := [(entry, name) for entry, name in found if _is_modified(entry)]:
             current, added_names = list_directory(self.path)
             added_names += [name for name, _ in _get_listing_keys(current) - _get_listing_keys(entries)]
+            added = PendingFiles((each, 0) for each in added_names)
             for entry, name in modified:
-                if _follows_any_file(entry, name.file_name, [(each, 0) for each in added_names]):
+                if added.has_predecessor(entry, name.file_name):
                     self._defer_entry(entry)
 
     def _propose_partitions(self, found: list[tuple[Entry, PartitionName]]) -> None:
         originals = {entry.name: entry for entry, name in found if entry.name == name.file_name}
-        stale_identities = set()
+        pending, stale_identities = PendingFiles(self._pending_files), set()
         is_first_use = [name.file_name not in self._input_names for _, name in found]
         orders = resolve_read_orders([self._get_read_order(*item) for item in found], is_first_use)
         for _, (entry, name) in sorted(zip(orders, found, strict=True), key=lambda item: item[0]):
             original = originals.get(name.file_name, entry)
             if original is not entry and _is_recent(entry) and may_be_copy(entry, original):
-                self._defer_entry(entry)  # A rotation is about to truncate or remove original.
-            if _follows_any_file(entry, name.file_name, self._pending_files):
-                continue
-            if _get_identity(entry) in stale_identities:
+                pending.add_file(*self._defer_entry(entry))  # A rotation is about to truncate or remove original.
+            if pending.has_predecessor(entry, name.file_name) or _get_identity(entry) in stale_identities:
                 continue
             identity = name.fingerprint, name.inode
             name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
@@ -587,7 +613,8 @@ class InputDirectory:
                 self._check_repetition(file)
                 self._warnings.record_discovery(name)
             else:
-                self._defer_entry(entry)
+                pending.add_file(*self._defer_entry(entry))
+                self._fingerprints.clear()
 
     def _check_expired_generations(self, added: list[FollowedFile], entries: list[Entry]) -> None:
         """Report a missed generation whose predecessor is gone, since retention may have removed others too."""
@@ -646,8 +673,10 @@ class InputDirectory:
         has_left = (
             previous and previous.proof.departed_modified_ns is not None and previous.proof.name == added.proof.name
         )
-        if previous and has_left and previous.verify_proof(added.descriptor):
-            problem = f"is new, and is read whole, but repeats the {previous.proof.offset} bytes of a removed file"
+        offset = previous.proof.offset if previous else 0
+        exceeds_header = offset > _MAX_HEADER_BYTES and has_several_lines(added.descriptor, offset)
+        if previous and (has_left or exceeds_header) and previous.verify_proof(added.descriptor):
+            problem = f"is new, and is read whole, but repeats the {offset} bytes of a removed or rotated file"
             self._warnings.add_warning(added.proof.name, problem)
 
     def _is_selected(self, entry: Entry) -> bool:
@@ -707,11 +736,12 @@ class InputDirectory:
         ]
         return any(time_ns is not None and time_ns < rotated.stat().st_mtime_ns for time_ns in times_ns)
 
-    def _recognize_copy(self, entry: Entry, name: PartitionName) -> bool:
+    def _recognize_copy(self, entry: Entry, name: PartitionName, files_by_name: dict[str, list[FollowedFile]]) -> bool:
         """Return whether entry is a copy of a followed file, or may be one. That file continues in a longer copy."""
-        attributes, files = entry.stat(), self._select_files(name.fingerprint)
-        if any((attributes.st_ino, attributes.st_mtime_ns) in file.proof.copies for file in files):
-            return True
+        related = (
+            file for each in (entry.name, *list_original_names(entry.name)) for file in files_by_name.get(each, ())
+        )
+        attributes, files = entry.stat(), [file for file in related if file.partition.fingerprint == name.fingerprint]
         is_selected, originals = self._is_selected(entry), []
         is_recent = _is_recent(entry)
         for file in files:
@@ -804,17 +834,6 @@ def _get_listing_keys(entries: Iterable[Entry]) -> set[tuple[str, tuple[int, int
 
 def _get_archive_key(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_ino, entry.stat().st_mtime_ns
-
-
-def _follows_any_file(entry: Entry, input_name: str, files: Iterable[tuple[str, int]]) -> bool:
-    """Return whether entry is read after one of files, each of which is a name and a modification time."""
-    order = get_read_order(entry.name, input_name, entry.stat().st_mtime_ns)
-    for name, modified_ns in files:
-        name = get_decompressed_name(name) or name
-        is_related = is_generation(name, input_name) and (modified_ns or not name == entry.name == input_name)
-        if is_related and get_read_order(name, input_name, modified_ns) <= order:
-            return True
-    return False
 
 
 def _is_modified(entry: Entry) -> bool:
