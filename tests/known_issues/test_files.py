@@ -1,0 +1,88 @@
+"""Open bugs of the JSON Lines source."""
+
+import fcntl
+import time
+from unittest import mock
+
+import pytest
+
+from streamscale.engine.connectors import followed_file, input_directory
+from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.context import get_context
+from tests.engine.connectors.test_file_copies import RotatedLog, start_log
+from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
+
+
+@pytest.fixture(autouse=True)
+def remove_timeouts(monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
+
+
+@pytest.mark.xfail(reason="An input file can come and go unnoticed", strict=True, raises=AssertionError)
+def test_file_that_is_written_and_removed_during_a_stop_is_reported(tmp_path):
+    log = start_log(tmp_path, [0])
+    for value in (1, 2):
+        log.append_ids(value, name=f"batch-{value}.jsonl")
+    (tmp_path / "batch-1.jsonl").unlink()
+    log.restart()
+    read_all_ids(log)
+    assert get_warnings(log)
+
+
+@pytest.mark.xfail(reason="A deleted input file is lost with its worker", strict=True, raises=InputDeletedError)
+def test_deleted_file_is_read_after_a_rescale_by_restart(tmp_path):
+    log = start_log(tmp_path, [0])
+    log.append_ids(1)
+    log.path.unlink()
+    log.restart()
+    assert read_all_ids(log) == [1]
+
+
+@pytest.mark.xfail(reason="Two kinds of copy are read again", strict=True, raises=AssertionError)
+def test_longer_copy_with_a_dated_backup_is_continued(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.path.rename(f"{log.path}.20240131")
+    log.replace_file(log.path.name, 0, 1, 2)
+    assert read_all_ids(log) == [2]
+
+
+@pytest.mark.xfail(reason="Two kinds of copy are read again", strict=True, raises=AssertionError)
+def test_copy_with_the_name_and_header_of_another_series_is_not_read(tmp_path):
+    log = RotatedLog(tmp_path, name_format="events.{}.jsonl")
+    log.append_ids(-1, 0, name="events.1.jsonl")
+    log.append_ids(-1, 1)
+    read_all_ids(log)
+    log.rotate_file(copies=True)
+    assert read_all_ids(log) == []
+
+
+@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
+def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
+    log = start_log(tmp_path, [1, 1])
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    log.append_ids(1, 1)
+    log.rotate_file(suffix="gz")
+    assert read_all_ids(log) == [1, 1]
+
+
+@pytest.mark.xfail(reason="A mirror's generations can be read out of order", strict=True, raises=AssertionError)
+def test_generation_that_a_mirror_receives_late_is_not_overtaken(tmp_path):
+    log = start_log(tmp_path, [0])
+    log.replace_file(log.path.name, 2)
+    received = read_all_ids(log)
+    log.replace_file("events.jsonl.1", 0, 1)
+    assert received + read_all_ids(log) == [1, 2]
+
+
+@pytest.mark.xfail(reason="Another user's split line can become dead letters", strict=True, raises=AssertionError)
+def test_split_line_waits_without_a_lease(tmp_path):
+    log = start_log(tmp_path, [0])
+    with log.path.open("ab", buffering=0) as file, mock.patch.object(fcntl, "fcntl", side_effect=PermissionError):
+        file.write(b'{"id"')
+        log.rotate_file()
+        read_all_ids(log)
+        file.write(b": 1}\n")
+    assert read_all_ids(log) == [1]
