@@ -216,3 +216,11 @@ def test_source_with_a_series_that_always_lags_holds_the_watermark_beside_one_th
     job.run_epochs(60, east=0, west=10, north=0)
     job.run_epochs(20, east=0, west=10)
     assert job.run_epochs(100) == 90
+
+
+def test_old_records_between_two_distant_polls_do_not_end_a_steady_lag(live_job):
+    live_job.advance_time(20)
+    live_job.run_epochs(40, east=0, west=15)
+    live_job.advance_time(40)
+    live_job.advance_time(3, east=0, west=15)
+    assert live_job.run_epochs(100) == 88

@@ -16,6 +16,8 @@ from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 
 _TOLERANCE_MS = round(TOLERANCE_S * 1000)
 _MIN_OUTAGE_MS = 1000
+# After a longer time without a poll, only a record younger than this shows that its series no longer lags.
+_MAX_POLL_INTERVAL_MS = 5000
 
 
 class EventTimeTracker:
@@ -251,7 +253,7 @@ class EventTimeTracker:
             since_ms = max(1, now_ms - unpolled_ms - activity.unpolled_ms)
             activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or since_ms, now_ms
             activity.has_steady_lag = now_ms - activity.lagging_since_ms > self._source.idle_timeout_s * 1000
-        else:
+        elif min(unpolled_ms, now_ms - int(times_ms.max())) <= _MAX_POLL_INTERVAL_MS:
             activity.lagging_since_ms, activity.has_steady_lag, activity.unpolled_ms = 0, False, unpolled_ms
 
     def _probe_successor(self, partition: Partition, head: Partition) -> None:
