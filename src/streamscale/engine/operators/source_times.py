@@ -253,8 +253,10 @@ class EventTimeTracker:
             since_ms = max(1, now_ms - unpolled_ms - activity.unpolled_ms)
             activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or since_ms, now_ms
             activity.has_steady_lag = now_ms - activity.lagging_since_ms > self._source.idle_timeout_s * 1000
-        elif min(unpolled_ms, now_ms - int(times_ms.max())) <= _MAX_POLL_INTERVAL_MS:
-            activity.lagging_since_ms, activity.has_steady_lag, activity.unpolled_ms = 0, False, unpolled_ms
+        else:
+            activity.unpolled_ms = unpolled_ms
+            if min(unpolled_ms, now_ms - int(times_ms.max())) <= _MAX_POLL_INTERVAL_MS:
+                activity.lagging_since_ms, activity.has_steady_lag = 0, False
 
     def _probe_successor(self, partition: Partition, head: Partition) -> None:
         """Give a partition that waits for head, an earlier one of its series, the watermark of its next record."""
