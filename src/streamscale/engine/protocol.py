@@ -96,6 +96,7 @@ class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first_active_epoch: int = 0  # those whose last input was in an earlier epoch
     trailing_ms: int = NO_WATERMARK_MS  # during an outage, also those with a lower watermark and no steady lag
     merged_until_ms: int | None = None  # the last SourceTime.merged_until_ms, for a reader that missed that epoch
+    min_time_ms: int = NO_WATERMARK_MS  # the highest watermark of the source and the operators below it
 
 
 class StartEpoch(Message):

@@ -122,7 +122,13 @@ class WatermarkTracker:
 
     def get_idle_rules(self) -> dict[str, IdleRule]:
         """Return StartEpoch.idle_rules."""
-        return {name: activity.rule for name, activity in self._activities.items() if self._schedules}
+        times_ms = {name: each.time_ms for name, each in self._latest.items() if self._schedules}
+        for name, schedule in self._schedules.items():
+            times_ms |= {source: max(times_ms[source], schedule.input_ms) for source in self._upstream_sources[name]}
+        return {
+            name: msgspec.structs.replace(self._activities[name].rule, min_time_ms=time_ms)
+            for name, time_ms in times_ms.items()
+        }
 
     def describe_delays(self) -> list[str]:
         """Return a sentence for each source that has nothing to read, and holds a watermark behind other input."""

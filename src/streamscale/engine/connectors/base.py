@@ -133,6 +133,10 @@ class Source(ABC):
         """
         return None
 
+    def set_min_time_ms(self, time_ms: int) -> None:
+        """Date no record before time_ms, if records are dated when read. Another node's clock may have been ahead."""
+        return None
+
     def resume_partitions(self, offsets: Mapping[str, int]) -> None:
         """Prepare to read, from offsets, the partitions that an earlier attempt or another worker left unfinished."""
         return None

@@ -22,3 +22,7 @@ class EventClock:
             if step_s >= -_MAX_ADJUSTMENT_S:
                 self._offset_s += step_s
         return round((uptime_s + self._offset_s) * 1000)
+
+    def get_max_time_ms(self) -> int:
+        """Like get_time_ms, but with a forward step at once. That may be a correction, so it bounds valid times."""
+        return max(self.get_time_ms(), round(time.time() * 1000))

@@ -60,6 +60,7 @@ class JsonSource(Source):
         self.skips_deleted_input = skip_deleted
         self.merges_by_event_time = time is not None
         self._clock = EventClock()
+        self._min_time_ms = 0
         self._key = self.key_selector = key
         self._time = time
         self._time_format = time_format or "iso"
@@ -69,6 +70,9 @@ class JsonSource(Source):
     def get_append_watermark_ms(self) -> int | None:
         return None if self.merges_by_event_time else self._clock.get_time_ms() - round(self.max_delay_s * 1000)
 
+    def set_min_time_ms(self, time_ms: int) -> None:
+        self._min_time_ms = time_ms
+
     def _parse_block(self, block: RecordBlock) -> None:
         """Add the records to block, and replace its default keys and times."""
         now_ms = self._clock.get_time_ms()
@@ -76,9 +80,9 @@ class JsonSource(Source):
         if self._key is not None:
             extract_keys(block, self._key)
         if self._time is not None:
-            extract_times(block, self._time, self._time_format, now_ms)
+            extract_times(block, self._time, self._time_format, self._clock.get_max_time_ms())
         elif not block.times_ms:
-            block.times_ms = [now_ms] * len(block.records)
+            block.times_ms = [max(now_ms, self._min_time_ms)] * len(block.records)
 
     def _decode_block(self, block: RecordBlock) -> None:
         decode_json(block)

@@ -48,6 +48,7 @@ class EventTimeTracker:
         if epoch != self._epoch + 1:
             self._merged_until_ms = idle_rule.merged_until_ms
         self._epoch, self._idle_rule = epoch, idle_rule
+        self._source.set_min_time_ms(idle_rule.min_time_ms)
         self._append_watermark_ms = self._source.get_append_watermark_ms()
         self._active_tombstones = [each for each in self._active_tombstones if not self._is_idle(each)]
 
@@ -92,7 +93,7 @@ class EventTimeTracker:
     def add_records(self, partitions: list[Partition], result: SourceBatch) -> None:
         """Advance the event times of partitions, which are those of the ranges of result."""
         counts, now_ms = list(map(int, result.record_counts)), self._clock.get_time_ms()
-        times_ms, latest_times_ms, implausible_counts = _measure_times(result, now_ms)
+        times_ms, latest_times_ms, implausible_counts = _measure_times(result, self._get_max_clock_ms())
         for index, (partition, count, end) in enumerate(zip(partitions, counts, accumulate(counts), strict=True)):
             letter_count, latest_ms = result.dead_letter_counts[index], latest_times_ms[index]
             partition.count_records(count + letter_count, implausible_counts[index] + letter_count)
@@ -226,6 +227,10 @@ class EventTimeTracker:
         series = self.series_times[partition.series]
         return series.latest_time_ms - series.activity.clock_lead_ms - self._delay_ms
 
+    def _get_max_clock_ms(self) -> int:
+        """Return the latest time that this node's clock, or one that set a watermark, has shown."""
+        return max(self._clock.get_max_time_ms(), self._idle_rule.min_time_ms)
+
     def _is_idle(self, partition: Partition) -> bool:
         active_epoch = self.series_times[partition.series].activity.active_epoch
         return 0 < active_epoch < self._idle_rule.first_active_epoch and not self.has_append_times
@@ -264,7 +269,7 @@ class EventTimeTracker:
             self._raise_watermark(partition, head.max_time_ms)
         elif partition.watermark_ms == NO_WATERMARK_MS and partition.offset is not None:
             result = self._source.read([OffsetRange(partition.name, partition.offset, partition.offset + 1)])
-            self._raise_watermark(partition, _measure_times(result, self._clock.get_time_ms())[1][0])
+            self._raise_watermark(partition, _measure_times(result, self._get_max_clock_ms())[1][0])
 
     def _raise_watermark(self, partition: Partition, time_ms: int) -> None:
         partition.watermark_ms = max(partition.watermark_ms, time_ms - self._delay_ms)
