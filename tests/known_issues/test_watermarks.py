@@ -60,3 +60,13 @@ def test_run_from_a_fast_clock_beyond_the_lookahead_size_moves_no_watermark(monk
     for _ in range(60):
         job.run_epoch(1)
         assert job.get_watermark_ms() < 300
+
+
+@pytest.mark.xfail(reason="An outage does not wait for a lag that the job has not seen", strict=True)
+def test_partition_that_began_to_lag_during_a_stop_holds_the_watermark_in_an_outage(monkeypatch):
+    job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})
+    job.run_epochs(10, east=0, west=0)
+    job.advance_time(15, east=0)
+    job.advance_time(40, east=0, west=15)
+    job.roll_back()
+    assert job.run_epochs(100) == 50
