@@ -14,6 +14,19 @@ def set_submission_time(monkeypatch):
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
 
 
+@pytest.mark.parametrize(("copies", "suffix"), [(True, None), (False, "gz")])
+def test_numbered_generations_join_a_series_that_another_worker_reads(tmp_path, copies, suffix):
+    log = RotatedLog(tmp_path, name_format="events.{}.jsonl")
+    log.append_ids(100, name="a.jsonl")
+    log.append_ids(-1)
+    log.read_ids()
+    for start in (0, 10, 20):
+        log.rotate_file(copies, suffix)
+        log.append_ids(*range(start, start + 10))
+    log.restart()
+    assert log.read_ids(record_limit=3) == list(range(30))
+
+
 @pytest.mark.parametrize("first_counter", [7, 21, 29])
 @pytest.mark.parametrize(
     "name_format", ["events.jsonl.2024-01-31.{}", "events-2024-01-31-{}.jsonl", "events-2024-01-{}.jsonl"]

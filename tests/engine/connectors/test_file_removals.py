@@ -70,6 +70,16 @@ def test_repeated_transfers_of_a_rotated_log_give_no_warning(log):
     assert (read_all_ids(log), get_warnings(log)) == ([1, 2], "")
 
 
+def test_empty_file_that_transfers_replace_gives_no_warning_after_a_stop(log):
+    for value in (1, 2):
+        log.rotate_file()
+        read_all_ids(log)
+        log.replace_file(log.path.name, value)
+        if value == 2:
+            log.restart()
+        assert (read_all_ids(log), get_warnings(log)) == ([value], "")
+
+
 def test_retargeted_link_gives_no_warning(log):
     for day in (1, 2, 3):
         log.append_ids(day, name=f"app-2024-01-0{day}.jsonl")

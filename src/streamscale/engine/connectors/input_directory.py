@@ -712,7 +712,9 @@ class InputDirectory:
 
     def _is_responsible(self, entry: Entry, name: PartitionName, is_primary: bool) -> bool:
         keys = _list_relation_keys(name)
-        keys[2:2] = [(name.fingerprint, get_series(each)) for each in list_original_names(name.file_name)]
+        # Only the owner of app.jsonl knows whether app.1.jsonl is one of its generations.
+        series = [get_series(each) for each in list_original_names(name.file_name) if each in self._input_names]
+        keys[2:3] = [*((name.fingerprint, each) for each in series), keys[2], *series]
         same_inode, *related = map(self._latest_partitions.get, keys)
         if same_inode and (prefix := parse_partition_name(same_inode).prefix) != name.prefix:
             with open_entry(entry) as descriptor:

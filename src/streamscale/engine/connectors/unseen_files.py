@@ -35,6 +35,7 @@ class Listing(msgspec.Struct, array_like=True):
     checksum: int  # of the entries' names and inodes
     empty_files: dict[int, EmptyFile]  # by inode: input files without a first line, which are no partitions yet
     has_temporary_files: bool = False  # files appear and disappear between listings even while the job runs
+    replaces_empty_files: bool = False  # as rsync does, instead of appending to them
 
 
 class ListingComparer:
@@ -72,7 +73,15 @@ class ListingComparer:
                 self._warnings.add_message(
                     "a file was created and removed while the job was not running; if it was input, it was not read"
                 )
+            listing.replaces_empty_files = previous.replaces_empty_files
             for inode, file in previous.empty_files.items():
+                is_replaced = inodes.get(os.fsdecode(file.name), inode) != inode and inode not in inodes.values()
+                if is_replaced and inode in self._open_files:
+                    attributes = os.fstat(self._open_files[inode].fileno())
+                    has_content = inodes[os.fsdecode(file.name)] not in listing.empty_files
+                    listing.replaces_empty_files |= has_content and not (attributes.st_size or attributes.st_nlink)
+                elif is_replaced and listing.replaces_empty_files:
+                    continue
                 if inode in listing.empty_files or not (
                     inode in inodes.values() or self._check_removal(inode, file, inodes)
                 ):
