@@ -1,5 +1,6 @@
 """`rollback --state` checks the input that a renamed source read after the savepoint."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -31,3 +32,15 @@ def test_state_rollback_needs_no_file_of_another_directory(project):
     project.submit_job("--drop-state=events", code=JOB.replace('"events"', '"renamed"').replace('"input"', '"other"'))
     project.assert_output("1eur 8eur")
     assert "Would restore" in project.run_command("rollback", "--state", "--dry-run")
+
+
+@pytest.mark.parametrize("command", ["mv 0.jsonl 0.jsonl.{0}", "gzip -c 0.jsonl > 0.jsonl.{0}.gz; : > 0.jsonl"])
+def test_state_rollback_reads_later_rotated_files_again(project, command):
+    project.submit_job(factor=100)
+    project.wait_for_savepoint()
+    for index, amount, expected in ((2, 2, "1eur 201eur"), (1, 3, "1eur 201eur 501eur")):
+        subprocess.run(command.format(index), shell=True, cwd="input", check=True)
+        project.append_amount(amount)
+        project.assert_output(expected)
+    project.run_command("rollback", "--state")
+    project.assert_output("1eur 201eur 501eur 3eur 6eur")
