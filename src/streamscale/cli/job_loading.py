@@ -5,6 +5,7 @@ import os
 import sys
 from collections.abc import Iterator
 from contextlib import chdir, contextmanager, redirect_stdout, suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from streamscale.engine.connectors.base import Source
 from streamscale.engine.operators.source_verification import verify_positions
 from streamscale.engine.packaging import find_literal_job_name, package_job
 from streamscale.engine.program import create_import_directory, get_loaded_jobs, load_job
+from streamscale.engine.program_files import FileCollector
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
@@ -64,12 +66,22 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
     if not previous.graph.list_undescribed_keys():
         return None
     try:
+        _require_shipped_modules(previous)
         with _load_stored_job(previous.require_program()) as job:
             return job.build_graph()
     except InvalidInputError as error:
         message = f"the state types and keys are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)
         return None
+
+
+def _require_shipped_modules(stored: StoredSubmission) -> None:
+    """Release 0.1 shipped no modules. Those on this host may already have the changes that are to be detected."""
+    if not (program := stored.require_program()).files:
+        collector = FileCollector(path := Path(program.working_directory, program.file_name), stored.excluded_names)
+        collector.add_dependencies(program.source_code.encode(), path, path.parent)
+        if names := sorted(name for name in collector.files if name.endswith(".py")):
+            raise InvalidInputError(f"{names[0]} was not stored with it")
 
 
 def verify_input(client: ClusterClient, name: str, version: int) -> None:
