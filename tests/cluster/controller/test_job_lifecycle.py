@@ -112,3 +112,14 @@ async def test_dropped_manual_rescale_gets_one_history_entry(tmp_path, object_st
             await change_job(leader, "job")
         entries = [entry for entry in leader.archive.get_history("job") if "manual rescale" in entry.reason]
         assert [entry.action for entry in entries] == ["refuse"]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_job_whose_record_was_removed_is_forgotten(tmp_path, object_store, is_deleted):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        record = await submit_job(leader)
+        log_record(object_store, record_change(replace(record, desired_state="deleted")) if is_deleted else record)
+        await remove_record(term)
+        await wait_until_async(lambda: not leader.table.jobs, timeout_s=20)
+        await wait_until_async(lambda: ("programs/job" in list_stored_names(object_store)) != is_deleted)
+        assert ((await submit_job(leader)).job_id != record.job_id) == is_deleted

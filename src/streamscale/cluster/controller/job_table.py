@@ -17,6 +17,7 @@ from streamscale.cluster.logged_records import record_change
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.records import JOB_PREFIX, JobRecord, decode_record, encode_record
+from streamscale.storage.base import StoreError
 
 _header_decoder = msgspec.msgpack.Decoder(SummaryHeader)
 
@@ -26,8 +27,9 @@ class JobTable:
         self.jobs: dict[str, TrackedJob] = {}
         self.changed_names: set[str] = set()  # jobs of which the control loop has an outdated view
         self.priority_names: set[str] = set()  # see TrackedJob.has_priority
+        self._absent_names: set[str] = set()  # jobs whose records may have left the metadata store
         self.job_counts = Counter[str]()  # by shard
-        self.mirror = PrefixMirror(term.metadata, JOB_PREFIX, lambda _, entry: self._accept_entry(entry))
+        self.mirror = PrefixMirror(term.metadata, JOB_PREFIX, self._handle_change)
         self._term = term
         self._archive = archive
         self._removed_revisions: dict[str, int] = {}  # the last revision of each deleted job
@@ -54,12 +56,20 @@ class JobTable:
         return entry is not None and entry.value == value
 
     async def read_record(self, name: str) -> JobRecord | None:
-        self._accept_entry(await self._term.read_entry(JOB_PREFIX + name))
+        """Raise StoreError, which a client retries, if the record was removed and remove_job is still due."""
+        job = self.jobs.get(name)
+        self._accept_entry(entry := await self._term.read_entry(JOB_PREFIX + name))
+        if entry is None and job and job.record.desired_state != "deleted":
+            self._absent_names.add(name)
+            raise StoreError(f"the record of job {name!r} has just been removed from the metadata store")
         return self.jobs[name].record if name in self.jobs else None
 
     async def find_deleted_names(self) -> list[str]:
         """Return the jobs whose deletion a coordinator has completed, by removing their records."""
-        names = [job.name for job in self.jobs.values() if job.record.desired_state == "deleted"]
+        absent_names, self._absent_names = self._absent_names, set()
+        names = [
+            name for name, job in self.jobs.items() if job.record.desired_state == "deleted" or name in absent_names
+        ]
         return [name for name in names if await self._term.read_entry(JOB_PREFIX + name) is None]
 
     def remove_job(self, name: str) -> None:
@@ -73,9 +83,9 @@ class JobTable:
         self, name: str, transform: Callable[[JobRecord | None], JobRecord], token: ChangeToken | None = None
     ) -> bool:
         """Apply an idempotent transform to the record, or to None if there is none. Return whether it changed."""
-        await self.read_record(name)
         has_written = False
         while True:
+            await self.read_record(name)
             job = self.jobs.get(name)
             if job and token and token.is_applied(job.record):
                 return has_written
@@ -90,6 +100,11 @@ class JobTable:
                     reason = f"The manual rescale was dropped, because the job was {change} before it started."
                     self._archive.add_entry(name, create_entry(time.time(), "refuse", reason))
                 return True
+
+    def _handle_change(self, key: str, entry: Entry | None) -> None:
+        if entry is None:
+            self._absent_names.add(key.removeprefix(JOB_PREFIX))
+        self._accept_entry(entry)
 
     def _accept_entry(self, entry: Entry | None) -> None:
         """Entries come from the watch and from this leader's own requests, so an older one can arrive later."""

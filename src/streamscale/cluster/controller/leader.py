@@ -75,6 +75,7 @@ class Leader:
         self.external = ExternalJobs(term, self.archive)
         self.saving_basis = SavingBasis()
         self._loop_lock = asyncio.Lock()
+        self._may_have_orphans = True
         self._deleted_records: dict[str, JobRecord | None] = {}  # of the jobs whose code or history is still stored
 
     def list_job_statuses(self) -> list[JobStatus]:
@@ -171,7 +172,10 @@ class Leader:
     async def _remove_deleted_jobs(self) -> None:
         for name in await self.table.find_deleted_names():
             async with self._loop_lock:
-                self._deleted_records[name] = self.table.jobs[name].record
+                if (removed := self.table.jobs[name].record).desired_state == "deleted":
+                    self._deleted_records[name] = removed
+                else:
+                    self._may_have_orphans = True
                 self._retain_allocation(self.table.jobs[name])
                 self.driver.remove_job(name)
                 self.table.remove_job(name)
@@ -184,10 +188,13 @@ class Leader:
 
     async def _find_orphaned_jobs(self) -> None:
         while True:
-            with suppress(StoreError):
-                for name in await asyncio.to_thread(find_orphaned_names, self.store, set(self.table.jobs)):
-                    self._deleted_records.setdefault(name, None)
-                return
+            if self._may_have_orphans:
+                self._may_have_orphans = False
+                try:
+                    for name in await asyncio.to_thread(find_orphaned_names, self.store, set(self.table.jobs)):
+                        self._deleted_records.setdefault(name, None)
+                except StoreError:
+                    self._may_have_orphans = True
             await asyncio.sleep(EXPIRY_INTERVAL_S)
 
     async def _save_archive(self) -> None:
