@@ -25,3 +25,13 @@ def test_restore_without_its_savepoint_leaves_the_logged_record(version, delay_s
     assert builder.admit_record(rollback) == is_applied
     assert len(builder.take_content()[1]) == is_applied
     assert builder.correct_record(rollback) == (rollback if is_applied else replace(record, refused_restore=restore))
+
+
+def test_later_version_stays_if_a_repair_has_returned_the_log_to_before_its_savepoint():
+    state, record = ShardState(), record_change(replace(NEW_RECORD, version=1))
+    builder = EntryBuilder(record.shard, state, CoordinatorCore(0.0), lambda: 0.0)
+    later = record_change(replace(record, version=4, restore=RestoreRequest("request", 1)))
+    for sequence, each in enumerate((record, later), start=1):
+        assert builder.admit_record(each)
+        state.apply_entry(Manifest(sequence, *builder.take_content()))
+    assert builder.correct_record(later) == later

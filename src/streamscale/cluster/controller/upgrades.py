@@ -140,7 +140,13 @@ class Upgrades:
 
             def transform_record(record: JobRecord) -> JobRecord:
                 if request.restores_state:
-                    record = replace(record, restore=RestoreRequest(entry.entry_id, target.version), reset_versions={})
+                    # The earlier resets apply again only if a repair discards their log entries.
+                    resets = {
+                        name: version for name, version in record.reset_versions.items() if version <= target.version
+                    }
+                    record = replace(
+                        record, restore=RestoreRequest(entry.entry_id, target.version), reset_versions=resets
+                    )
                 record = replace(record, settings=restrict_settings(record.settings, target.graph), initial_demand=None)
                 return apply_code(record, reference, target.graph, origin, change.reset_operators)
 

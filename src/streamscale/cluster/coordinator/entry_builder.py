@@ -70,6 +70,8 @@ class EntryBuilder:
         restore = record.restore
         if restore is None or restore.request_id == logged.restore_request_id or record.desired_state == "deleted":
             return False
+        if logged.version <= restore.savepoint_version:
+            return False  # A repair has returned the log to a state from before the savepoint.
         return not any(
             savepoint.version == restore.savepoint_version and savepoint.expires_at_s > self._get_time_s()
             for savepoint in self._state.get_job(record.name).savepoints
