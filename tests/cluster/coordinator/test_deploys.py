@@ -5,6 +5,7 @@ import pytest
 from streamscale.engine.deploy_bases import DeployBases
 from streamscale.graph.assignment import Slot
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
+from tests.cluster.coordinator.simulation.processes import JOB
 
 
 @pytest.fixture
@@ -33,6 +34,8 @@ def test_survivors_get_only_the_address_of_the_replaced_worker(cluster):
 @pytest.mark.parametrize("mode", ["live", "restart"])
 def test_rescaled_assignment_is_the_base(cluster, mode):
     assert cluster.run_rescale(parse_placement("c0", "a1 b0 c1"), mode=mode).outcome == "completed"
+    # A worker that took part in no committed checkpoint is replaced, and a checkpoint without input is not committed.
+    cluster.run_until(lambda: not cluster.list_coordinators()[0].core.jobs[JOB].context.committed.cold_slots)
     assert kill_worker(cluster, Slot("b", 0)) == {Slot("c", 0), Slot("a", 1), Slot("c", 1)}
 
 

@@ -37,6 +37,7 @@ class Attempt:
         # The latest checkpoint that is committed, or that needed no commit because nothing changed.
         self.durable_epoch = committed.epoch
         self.last_checkpoint_epoch = committed.epoch  # the latest that was started
+        self.load_report_epoch = 0  # the latest whose key group loads and sizes have arrived
         self.phase: phases.Phase = phases.Steady()
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context
@@ -97,6 +98,11 @@ class Attempt:
         """Return whether a worker is retrying a request to a store or a sink."""
         return bool(self._stall_reasons)
 
+    def request_load_report(self) -> int:
+        """Have the next epoch start without delay and report the key groups' loads and sizes. Return that epoch."""
+        self._loads_due_s = -math.inf
+        return self.epochs.started_epoch + 1
+
     def stop_after_checkpoint(self) -> None:
         self.phase = phases.Draining()
 
@@ -149,6 +155,8 @@ class Attempt:
             if total.epoch > self.restored_epoch + 1 and any(epoch.start.record_limits.values()):
                 context.pacer.record_epoch(total, epoch.span_s)
             context.measurements.add_loads(total.loads, context.record.graph.key_group_count)
+            if epoch.start.reports_loads:
+                self.load_report_epoch = max(self.load_report_epoch, total.epoch)
         self._submit_checkpoints(now_s)
 
     def handle_stall(self, slot: Slot, reason: str) -> None:
@@ -239,7 +247,8 @@ class Attempt:
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)
         ):
             return math.inf
-        return -math.inf if self._needs_checkpoint() else pacer.get_next_start_s(running_count)
+        is_urgent = self._needs_checkpoint() or self._loads_due_s == -math.inf
+        return -math.inf if is_urgent else pacer.get_next_start_s(running_count)
 
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch

@@ -1,5 +1,6 @@
 """What a job's workers report: operator metrics and the load of each key group."""
 
+import math
 from collections import Counter
 from typing import Any
 
@@ -63,6 +64,12 @@ class JobMeasurements:
             estimate.add_report(report)
             self.state_bytes = {**self.state_bytes, group: int(estimate.state_bytes.sum())}
 
+    def get_key_group_bytes(self, group: str, key_group_count: int) -> NDArray[Any]:
+        """Before the group's first report, its checkpointed size is divided equally."""
+        if estimate := self._key_groups.get(group):
+            return estimate.state_bytes
+        return np.full(key_group_count, math.ceil(self.state_bytes.get(group, 0) / key_group_count))
+
     def get_key_group_stats(self, graph: JobGraph, partitions: PartitionNames) -> dict[str, KeyGroupStats]:
         """A forward group that has not been reported is assumed to be uniform."""
         count = graph.key_group_count
@@ -72,11 +79,9 @@ class JobMeasurements:
             for operator in group.operators:
                 for index in range(len(partitions.get(operator, ()))):
                     loads[get_partition_key_group(index, count)] += _IDLE_PARTITION_LOAD
-            sizes: NDArray[Any] = np.full(count, self.state_bytes.get(name, 0) // count)
             if estimate := self._key_groups.get(name):
                 loads = loads + estimate.get_recent_counts() if loads.any() else estimate.estimate_loads()
-                sizes = estimate.state_bytes
-            result[name] = KeyGroupStats(loads, sizes)
+            result[name] = KeyGroupStats(loads, self.get_key_group_bytes(name, count))
         return result
 
     def merge_metrics(self, attempt: int, generation: int, now_s: float) -> JobMetrics | None:

@@ -60,6 +60,12 @@ class NodeTable:
         hosted = self._nodes[node_id].status.jobs.get(job)
         return sum(each.cpu for each in hosted.reservations.values()) if hosted else 0.0
 
+    def get_disk_limit_bytes(self, node_id: str, job: str) -> int:
+        """Return the part of the node's disk that other jobs leave to job."""
+        status = self._nodes[node_id].status
+        others = (each for name, hosted in status.jobs.items() if name != job for each in hosted.reservations.values())
+        return status.capacity.disk_bytes - sum(each.disk_bytes for each in others)
+
     def get_min_disk_bytes(self) -> int:
         return min((node.status.capacity.disk_bytes for node in self._nodes.values()), default=0)
 

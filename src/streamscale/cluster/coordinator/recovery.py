@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.planning import get_balancing_stats
+from streamscale.cluster.coordinator.state_fit import list_overfull_nodes
 from streamscale.graph.assignment import Assignment, get_node_ids
 from streamscale.graph.balancing import KeyGroupStats, build_recovery_assignment
 from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_footprints
@@ -47,17 +48,19 @@ def plan_recovery(
     for node_id, footprint in get_footprints(weighted, weighted, demand).items():
         if node_id in resources:
             resources[node_id].free_slots += nodes.get_reserved_slots(node_id, context.name) - footprint.reserved_slots
-    target = place_lost_subtasks(weighted, lost_slots, demand, resources)
-    if target is None:
-        return None
-    stats = get_balancing_stats(context, target.placement)
-    assignment = build_recovery_assignment(
-        context.allocate_generation(), target.placement, target.shares, current, stats
-    )
-    used_ids = get_node_ids(target.placement)
-    return replace(
-        assignment, node_speeds={key: speed for key, speed in current.node_speeds.items() if key in used_ids}
-    )
+    while target := place_lost_subtasks(weighted, lost_slots, demand, resources):
+        stats = get_balancing_stats(context, target.placement)
+        assignment = build_recovery_assignment(0, target.placement, target.shares, current, stats)
+        if not (overfull_ids := list_overfull_nodes(context, assignment)):
+            used_ids = get_node_ids(target.placement)
+            speeds = {key: speed for key, speed in current.node_speeds.items() if key in used_ids}
+            return replace(assignment, generation=context.allocate_generation(), node_speeds=speeds)
+        # The search assumes that a subtask's state is in proportion to its share.
+        if not any(resources[node_id].free_disk_bytes for node_id in overfull_ids):
+            break
+        for node_id in overfull_ids:
+            resources[node_id].free_disk_bytes = 0
+    return None
 
 
 def _build_demand(context: JobContext, group: str, parallelism: int, stats: KeyGroupStats) -> GroupDemand:

@@ -4,6 +4,7 @@ import msgspec
 
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.state_fit import list_overfull_nodes
 from streamscale.cluster.records import JobRecord, RescaleRequest, apply_bounds, get_bounds
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Assignment, Placement, get_node_ids
@@ -40,8 +41,8 @@ def find_request_error(request: RescaleRequest, record: JobRecord, generation: i
 
 
 def find_capacity_error(context: JobContext, target: Assignment) -> str | None:
-    """Return why the nodes of target, which must be connected, cannot hold it, if they cannot."""
-    current, placement = context.deployment.assignment, target.placement
+    """Return why the nodes of target, which must be connected, cannot run its workers, if they cannot."""
+    placement = target.placement
     faults = context.nodes.store_faults.faults
     if node_ids := faults.keys() & get_node_ids(placement):
         return faults[min(node_ids)]
@@ -50,12 +51,24 @@ def find_capacity_error(context: JobContext, target: Assignment) -> str | None:
         for slot in slots:
             if not 0 <= slot.index < resources[slot.node_id].slot_count:
                 return f"node {slot.node_id} has no slot {slot.index}"
-    free_bytes = {node_id: node.free_disk_bytes for node_id, node in resources.items()}
-    state_bytes = {group: context.measurements.state_bytes.get(group, 0) for group in placement}
-    full_node_id = find_state_overflow(
-        current.placement, placement, state_bytes, free_bytes, current.shares, target.shares
-    )
-    return None if full_node_id is None else f"the state would not fit on the disk of node {full_node_id}"
+    return None
+
+
+def find_disk_error(context: JobContext, target: Assignment, is_running: bool) -> str | None:
+    """Return why the state does not fit on the nodes of target, if it does not.
+
+    A job that does not run is checked by shares, as the controller placed it. A stricter check would leave it stopped.
+    """
+    if is_running:
+        node_id = min(list_overfull_nodes(context, target), default=None)
+    else:
+        current, placement = context.deployment.assignment, target.placement
+        free_bytes = {key: context.nodes.get_free_resources(key).free_disk_bytes for key in get_node_ids(placement)}
+        state_bytes = {group: context.measurements.state_bytes.get(group, 0) for group in placement}
+        node_id = find_state_overflow(
+            current.placement, placement, state_bytes, free_bytes, current.shares, target.shares
+        )
+    return None if node_id is None else f"the state would not fit on the disk of node {node_id}"
 
 
 def clear_request(record: JobRecord, rescale: RescaleRecord) -> JobRecord | None:

@@ -12,9 +12,10 @@ from streamscale.checkpoint.manifest import (
     RescaleRecord,
     SubtaskLoad,
 )
+from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
-from streamscale.cluster.coordinator.requests import find_capacity_error
+from streamscale.cluster.coordinator.requests import find_capacity_error, find_disk_error
 from streamscale.cluster.coordinator.rescale_outcome import add_output_delay
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.cluster.records import RescaleRequest, apply_bounds
@@ -27,6 +28,8 @@ NODE_CONNECT_TIMEOUT_S = 5.0
 # Prefetch rounds have deadlines of their own, and the restore has those of any new attempt. The commit
 # phase has none: its manifest is submitted, so only the log can decide it.
 PHASE_TIMEOUTS_S: dict[RescalePhase, float] = {"reserve": 30.0, "switch": 120.0, "stop": 120.0}
+# Of a reserve phase that only waits for an epoch to report the state sizes.
+SIZE_REPORT_TIMEOUT_S = 120.0
 
 
 def create_rescale_record(context: JobContext, request: RescaleRequest, now_s: float) -> RescaleRecord:
@@ -72,15 +75,26 @@ def end_orphaned_rescale(context: JobContext, failure: str, now_s: float) -> Non
 
 
 class Rescale:
-    """request must have passed find_request_error, and target must differ from the current assignment."""
+    """request must have passed find_request_error, and target must differ from the current assignment.
+
+    attempt is None if the job does not run.
+    """
 
     def __init__(
-        self, context: JobContext, request: RescaleRequest, mode: RescaleMode, target: Assignment, now_s: float
+        self,
+        context: JobContext,
+        request: RescaleRequest,
+        mode: RescaleMode,
+        target: Assignment,
+        attempt: Attempt | None,
+        now_s: float,
     ) -> None:
         self.record = create_rescale_record(context, request, now_s)
         self.target = target
         self.deployment = _build_requested_deployment(context, request, target)
         self._context = context
+        self._attempt = attempt
+        self._size_report_epoch = attempt.request_load_report() if attempt else 0
         self._old_reservations = context.workers.reservations
         self._has_requested_workers = False
         self._update_record(generation=target.generation, mode=mode)
@@ -95,25 +109,33 @@ class Rescale:
         """Return an empty string unless the current phase has exceeded its timeout."""
         phase, entered_at_s = self.record.phases[-1]
         timeout_s = PHASE_TIMEOUTS_S.get(phase, float("inf"))
+        if phase == "reserve" and self._has_workers():
+            timeout_s = SIZE_REPORT_TIMEOUT_S
         return f"the {phase} phase took over {timeout_s:g} s" if now_s - entered_at_s > timeout_s else ""
 
     def reserve_workers(self, now_s: float) -> str:
         """Request the reservations once that is possible. Return why they are refused, or an empty string."""
         context, placement = self._context, self.target.placement
         if self._has_requested_workers:
-            return context.workers.describe_refusals()
+            return context.workers.describe_refusals() or (self.describe_disk_error() if self.is_reserved() else "")
         if not context.is_confirmed(self._commit_number):
             return ""
         if missing := sorted(node_id for node_id in get_node_ids(placement) if node_id not in context.nodes):
             is_overdue = now_s - self.record.started_at_s > NODE_CONNECT_TIMEOUT_S
             return f"node {missing[0]} is not connected to the coordinator" if is_overdue else ""
-        if error := find_capacity_error(context, self.target):
+        is_running = self._attempt is not None
+        if error := find_capacity_error(context, self.target) or find_disk_error(context, self.target, is_running):
             return error
         self._request_workers()
         return ""
 
     def is_reserved(self) -> bool:
-        return self._has_requested_workers and not self._context.workers.unanswered_nodes
+        """Return whether the workers listen, and a running job has measured its state since the request."""
+        return self._has_workers() and (not self._attempt or self._attempt.load_report_epoch >= self._size_report_epoch)
+
+    def describe_disk_error(self) -> str:
+        """Return an empty string unless a running job's state has outgrown the target since the reservation."""
+        return (find_disk_error(self._context, self.target, is_running=True) or "") if self._attempt else ""
 
     def add_moved_bytes(self, moved_bytes: int) -> None:
         self._update_record(bytes_moved=self.record.bytes_moved + moved_bytes)
@@ -139,6 +161,9 @@ class Rescale:
         if self._has_requested_workers:
             context.workers.retain_workers(context.attempt, self._old_reservations)
         context.submit_commit(now_s, rescale=self.build_outcome(outcome, now_s, reason))
+
+    def _has_workers(self) -> bool:
+        return self._has_requested_workers and not self._context.workers.unanswered_nodes
 
     def _request_workers(self) -> None:
         """Reserve memory and disk for both generations. CPU passes from one to the other at the switch."""

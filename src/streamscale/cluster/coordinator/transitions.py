@@ -47,7 +47,7 @@ def _start_attempt(context: JobContext, state: Launching, _event: PhaseDone, now
 
 
 def _start_placing(context: JobContext, _state: Waiting, event: RescalePlanned, now_s: float) -> Placing:
-    return Placing(Rescale(context, event.request, "restart", event.target, now_s))
+    return Placing(Rescale(context, event.request, "restart", event.target, None, now_s))
 
 
 def _launch_placement(context: JobContext, state: Placing, _event: PhaseDone, now_s: float) -> Launching:
@@ -55,7 +55,9 @@ def _launch_placement(context: JobContext, state: Placing, _event: PhaseDone, no
 
 
 def _start_rescale(context: JobContext, state: Running, event: RescalePlanned, now_s: float) -> Reserving:
-    return Reserving(state.attempt, Rescale(context, event.request, event.request.mode, event.target, now_s))
+    return Reserving(
+        state.attempt, Rescale(context, event.request, event.request.mode, event.target, state.attempt, now_s)
+    )
 
 
 def _prepare_move(context: JobContext, state: Reserving, _event: PhaseDone, now_s: float) -> Prefetching | Stopping:
@@ -181,10 +183,12 @@ def poll_state(context: JobContext, state: State, now_s: float) -> Event | None:
             if refusal := rescale.reserve_workers(now_s):
                 return RescaleFailed(refusal, "refused")
             is_done = rescale.is_reserved()
-        case Prefetching(prefetch=prefetch):
+        case Prefetching(rescale=rescale, prefetch=prefetch):
             is_done = prefetch.advance_rounds(now_s)
             if prefetch.failure:
                 return RescaleFailed(prefetch.failure)
+            if is_done and (refusal := rescale.describe_disk_error()):
+                return RescaleFailed(refusal, "refused")
         case Switching(attempt=attempt):
             is_done = isinstance(attempt.phase, SwitchComplete)
         case Stopping(attempt=attempt):

@@ -50,6 +50,7 @@ class DataPlane:
         self.cursors = defaultdict(int)
         self.nodes_without_sink = set()
         self.announced_commits = set()  # (attempt, epoch)
+        self.key_group_bytes = None  # the sizes that the workers report for count, if any
         self.error = ""  # what the job's code raises
 
 
@@ -212,6 +213,10 @@ class ModelWorker:
         done.origins = {"events": protocol.OriginReport(done.work_s, 100 * any(done.offsets["events"]))}
         names = [str(partition) for partition in range(len(self._data.end_offsets))]
         done.discovered_partitions = {"events": [name for name in names if name not in partitions]}
+        if start.reports_loads and self._data.key_group_bytes is not None:
+            indexes = np.array(key_groups, "<u2")
+            arrays = indexes, np.ones(len(indexes), "<f4"), self._data.key_group_bytes[indexes]
+            done.loads = {"count": protocol.KeyGroupLoad(*(array.tobytes() for array in arrays))}
         if not start.is_checkpoint:
             return done
         since_epoch = 0 if start.allow_new_bases and start.epoch % 4 == 0 else self._checkpoint_epoch

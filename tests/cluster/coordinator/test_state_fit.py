@@ -1,0 +1,58 @@
+"""P5 in virtual time: the coordinator places state by the current sizes of the assigned key groups."""
+
+import numpy as np
+import pytest
+
+from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
+from tests.cluster.coordinator.simulation.processes import CAPACITY
+
+SPREAD_PLACEMENT = parse_placement("a0", "a1 b0 c0 d0")
+# Fractions of a disk. Three nodes hold their sum, but not the four key groups.
+LARGE_KEY_GROUPS = [0.55, 0.55, 0.55, 0.55, 0, 0]
+
+
+@pytest.fixture
+def cluster():
+    yield from run_checked_job(SPREAD_PLACEMENT)
+
+
+def set_state_sizes(cluster, disk_fractions, elapsed_s=8):
+    cluster.data.key_group_bytes = (np.array(disk_fractions) * CAPACITY.disk_bytes).astype("<i8")
+    cluster.scheduler.run_for(elapsed_s)
+
+
+def get_max_disk_fraction(cluster):
+    """Return the fill of the fullest disk under the latest committed assignment."""
+    cluster.scheduler.run_for(15)
+    assignment = [commit.deployment for commit in cluster.commits if commit.deployment][-1].assignment
+    node_indexes = np.array([ord(slot.node_id) for slot in assignment.placement["count"]])
+    node_bytes = np.bincount(node_indexes[assignment.get_owners("count")], cluster.data.key_group_bytes)
+    return node_bytes.max() / CAPACITY.disk_bytes
+
+
+@pytest.mark.parametrize("mode", ["live", "restart"])
+@pytest.mark.parametrize(("disk_fraction", "expected"), [(0.25, "refused"), (0.1, "completed")])
+def test_rescale_counts_state_that_grew_since_the_last_report(cluster, mode, disk_fraction, expected):
+    set_state_sizes(cluster, [disk_fraction] * 6, elapsed_s=0)
+    assert cluster.run_rescale(parse_placement("a0", "b0"), mode=mode).outcome == expected
+
+
+@pytest.mark.parametrize(("disk_fractions", "expected"), [(LARGE_KEY_GROUPS, "refused"), ([0.37] * 6, "completed")])
+def test_rescale_counts_the_sizes_of_the_assigned_key_groups(cluster, disk_fractions, expected):
+    set_state_sizes(cluster, disk_fractions)
+    assert cluster.run_rescale(parse_placement("a0", "a1 b0 c0")).outcome == expected
+
+
+def test_recovery_waits_for_a_disk_that_holds_the_lost_key_group(cluster):
+    set_state_sizes(cluster, LARGE_KEY_GROUPS)
+    cluster.agents["c"].crash()
+    assert get_max_disk_fraction(cluster) < 1
+    assert cluster.summary.lost_nodes == ("c",)
+    cluster.restart_agent("c")
+
+
+def test_recovery_chooses_the_disk_that_holds_the_lost_key_group(cluster):
+    set_state_sizes(cluster, [0.6, 0.6, 0.6, 0, 0, 0])
+    cluster.agents["c"].crash()
+    assert get_max_disk_fraction(cluster) < 1
+    assert cluster.summary.state == "running"
