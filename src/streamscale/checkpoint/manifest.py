@@ -72,7 +72,8 @@ class Checkpoint(msgspec.Struct, frozen=True, omit_defaults=True):
     new_partitions: dict[str, list[str]] = {}
     outputs: list[OutputRef] = []  # ordered by (sink, part_index)
     segments: list[SegmentRef] = []  # dropped when the entry is folded into history
-    state_bytes: dict[str, int] = {}  # by forward group, as last reported
+    # By operator, as last reported. Before format version 5, a forward group's total is under its first operator.
+    state_bytes: dict[str, int] = {}
     # Source name -> partition index -> the source's own state, where it changed. Dropped like segments.
     partition_states: dict[str, dict[int, bytes]] = {}
     # Every source event that arrived before this Unix time was in published output when the checkpoint was submitted.

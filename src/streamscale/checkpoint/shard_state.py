@@ -146,7 +146,8 @@ class CommittedJob(msgspec.Struct):
         self.invalidate_local_state()
 
     def reset_operators(self, names: set[str]) -> None:
-        """Forget their offsets and watermarks. The caller removes their segments."""
+        """Forget their offsets, watermarks and state sizes. The caller removes their segments."""
+        self.state_bytes = {name: 0 if name in names else size for name, size in self.state_bytes.items()}
         for name in names:
             for positions in (self.partitions, self.offsets, self.partition_states):
                 positions.pop(name, None)

@@ -35,3 +35,12 @@ def test_bounds_are_refused_if_the_state_would_not_fit():
     validate_bounds_fit(RECORD, limit_parallelism(2), summary, capacity)
     with pytest.raises(InvalidInputError, match="70 MiB of state need 2 to fit"):
         validate_bounds_fit(RECORD, limit_parallelism(1), summary, capacity)
+
+
+def test_bounds_of_a_cancelled_job_are_refused_unless_its_state_is_dropped():
+    summary = JobSummary("job", 0, "cancelled", 1, 1, {}, state_bytes={"count": 70 << 20})
+    capacity = NodeCapacity(1, 1 << 30, 50 << 20)
+    with pytest.raises(InvalidInputError, match="70 MiB of state need 2 to fit"):
+        validate_bounds_fit(RECORD, limit_parallelism(1), summary, capacity)
+    without_state = apply_code(limit_parallelism(1), RECORD.program, GRAPH, VersionOrigin(), ["count"])
+    validate_bounds_fit(RECORD, without_state, summary, capacity)

@@ -2,9 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import CAPACITY
+from tests.cluster.coordinator.simulation.worker import GRAPH
 
 SPREAD_PLACEMENT = parse_placement("a0", "a1 b0 c0 d0")
 # Fractions of a disk. Three nodes hold their sum, but not the four key groups.
@@ -56,3 +59,26 @@ def test_recovery_chooses_the_disk_that_holds_the_lost_key_group(cluster):
     cluster.agents["c"].crash()
     assert get_max_disk_fraction(cluster) < 1
     assert cluster.summary.state == "running"
+
+
+def test_idle_job_keeps_its_final_state_size_through_a_cancellation_and_a_takeover(cluster):
+    cluster.verify_promises()  # It ends the input.
+    set_state_sizes(cluster, [0.25] * 6)
+    cluster.change_record(desired_state="cancelled")
+    cluster.run_until(lambda: cluster.summary.state == "cancelled")
+    cluster.list_coordinators()[0].is_alive = False
+    cluster.start_coordinator()
+    cluster.scheduler.run_for(10)
+    assert cluster.summary.state_bytes == {"count": 1.5 * CAPACITY.disk_bytes}
+    cluster.change_record(desired_state="running")
+    cluster.run_rescale(SPREAD_PLACEMENT)
+
+
+def test_state_size_follows_its_operator_into_a_renamed_group():
+    cluster = next(run_checked_job(SPREAD_PLACEMENT))
+    set_state_sizes(cluster, [0.25] * 6)
+    events, count, publish = GRAPH.operators
+    operators = events, OperatorSpec("clean", "map", count.inputs), replace(count, inputs=(Edge("clean", "forward"),))
+    cluster.change_record(graph=JobGraph((*operators, publish), GRAPH.key_group_count))
+    cluster.run_until(lambda: cluster.summary.state == "pending")
+    assert cluster.summary.state_bytes == {"clean": 1.5 * CAPACITY.disk_bytes}

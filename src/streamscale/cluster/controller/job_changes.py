@@ -109,14 +109,33 @@ def validate_bounds_fit(
     """Refuse new bounds that would force a forward group's state onto fewer disks than it needs."""
     if (previous.submitted_bounds, previous.settings.bounds) == (record.submitted_bounds, record.settings.bounds):
         return
+    previous_groups = apply_bounds(previous.graph, get_changed_bounds(previous)).groups
     for name, group in apply_bounds(record.graph, get_changed_bounds(record)).groups.items():
-        if summary and group.max_parallelism < len(summary.placement.get(name, ())):
-            state_bytes = summary.state_bytes.get(name, 0)
-            if group.max_parallelism < (min_count := count_subtasks_for_state(state_bytes, capacity.disk_bytes)):
+        origins = _list_state_origins(previous, record, name)
+        is_lowered = any(group.max_parallelism < previous_groups[origin].max_parallelism for origin in origins)
+        if summary and is_lowered:
+            # A job that runs at a parallelism within the bounds does not have to move.
+            counts = [len(summary.placement.get(origin, ())) for origin in origins]
+            state_bytes = sum(summary.state_bytes.get(origin, 0) for origin in origins)
+            min_count = count_subtasks_for_state(state_bytes, capacity.disk_bytes)
+            if group.max_parallelism < min(min_count, max(counts) or min_count):
                 raise InvalidInputError(
                     f"the bounds of {name!r} allow {group.max_parallelism} subtasks, but its {state_bytes >> 20} MiB "
                     f"of state need {min_count} to fit on disks of {capacity.disk_bytes >> 20} MiB"
                 )
+
+
+def _list_state_origins(previous: JobRecord, record: JobRecord, group: str) -> list[str]:
+    """Return the forward groups of previous whose whole state passes to the given group of record."""
+    kept = {
+        name for name in record.graph.groups[group].operators if record.reset_versions.get(name, 0) <= previous.version
+    }
+    stateful = {operator.name for operator in previous.graph.operators if operator.is_stateful}
+    return [
+        name
+        for name, origin in previous.graph.groups.items()
+        if not kept.isdisjoint(origin.operators) and stateful.intersection(origin.operators) <= kept
+    ]
 
 
 def restrict_settings(settings: JobSettings, graph: JobGraph) -> JobSettings:

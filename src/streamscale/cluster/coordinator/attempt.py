@@ -43,6 +43,7 @@ class Attempt:
         self._context = context
         self._publications = PublicationQueue(committed.receipts)
         self._logged_published_epoch = 0
+        self._logged_state_bytes = committed.state_bytes
         self._committed_epoch = committed.epoch
         self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
         self._uncommitted_checkpoint_count = 0
@@ -328,15 +329,17 @@ class Attempt:
     ) -> int | None:
         """Return the commit's number, or None if the checkpoint needs no commit."""
         published_epoch = self._publications.published_epoch
+        state_bytes = self._context.measurements.get_operator_bytes(self._context.record.graph)
         if not (
             draft.has_changes()
+            or state_bytes != self._logged_state_bytes
             or rescale
             or draft.epoch == self._initial_epoch
             or published_epoch > self._logged_published_epoch
         ):
             self.epochs.carry_over(draft)
             return None
-        self._logged_published_epoch = published_epoch
+        self._logged_published_epoch, self._logged_state_bytes = published_epoch, state_bytes
         outputs = sorted(draft.outputs, key=lambda each: (each.info.sink, each.info.part_index))
         checkpoint = Checkpoint(
             epoch=draft.epoch,
@@ -347,7 +350,7 @@ class Attempt:
             partition_states=draft.partition_states,
             outputs=outputs,
             segments=draft.segments,
-            state_bytes=self._context.measurements.state_bytes,
+            state_bytes=state_bytes,
             covered_until_s=self._context.freshness.covered_until_s,
         )
         return self._context.submit_commit(

@@ -47,7 +47,8 @@ class JobContext:
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
         self.timer_waits = TimerWaits()
-        self.measurements = JobMeasurements(self.committed.state_bytes, self.committed.checkpoint_time_s)
+        self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
+        self._restore_state_bytes()
         self.freshness = FreshnessTracker(
             self.committed.covered_until_s
             or self.committed.checkpoint_time_s
@@ -61,7 +62,9 @@ class JobContext:
         self._confirmed_count = 0
 
     def set_record(self, record: JobRecord, revision: int) -> None:
-        self.record, self.revision = record, revision
+        previous, self.record, self.revision = self.record, record, revision
+        if record.graph.group_names != previous.graph.group_names:
+            self._restore_state_bytes()
 
     def update_loads(self, loads: dict[str, SubtaskLoad]) -> None:
         self.loads = self.loads | loads
@@ -101,6 +104,8 @@ class JobContext:
 
     def confirm_commit(self) -> None:
         self._confirmed_count += 1
+        if self._get_committed_version() != self._measured_version:  # it can reset state, or restore a savepoint
+            self._restore_state_bytes()
 
     def is_confirmed(self, commit_number: int) -> bool:
         return commit_number <= self._confirmed_count
@@ -133,6 +138,13 @@ class JobContext:
     def log_message(self, message: str) -> None:
         self.instructions.log_messages.append((self.name, message))
         self.instructions.changed_jobs.add(self.name)
+
+    def _get_committed_version(self) -> int:
+        return self.committed.definition.version if self.committed.definition else 0
+
+    def _restore_state_bytes(self) -> None:
+        self._measured_version = self._get_committed_version()
+        self.measurements.restore_state_bytes(self.record.graph, self.committed.state_bytes)
 
 
 def build_deployment(graph: JobGraph, assignment: Assignment, loads: dict[str, SubtaskLoad]) -> Deployment:

@@ -21,6 +21,7 @@ from streamscale.graph.spec import JobGraph
 _IDLE_PARTITION_LOAD = 1e-3
 LOAD_REPORT_INTERVAL_S = 3.0
 _METRICS_ROUND_S = 0.5
+_STATE_SIZE_TOLERANCE = 0.1  # between the last report and the last checkpoint of the same state
 
 
 class JobMeasurements:
@@ -63,6 +64,30 @@ class JobMeasurements:
             estimate = self._key_groups[group] = self._key_groups.get(group) or KeyGroupLoadEstimate(key_group_count)
             estimate.add_report(report)
             self.state_bytes = {**self.state_bytes, group: int(estimate.state_bytes.sum())}
+
+    def get_operator_bytes(self, graph: JobGraph) -> dict[str, int]:
+        """Return state_bytes as Checkpoint.state_bytes, which stays valid if a new version regroups the operators."""
+        sizes: dict[str, int] = {}
+        for name, group_bytes in self.state_bytes.items():
+            operators = [each for each in graph.groups[name].operators if graph.operators_by_name[each].is_stateful]
+            weights = dict.fromkeys(operators or [name], 1)
+            for _, report in self._reports.values() if len(operators) > 1 else ():
+                for operator in weights.keys() & report.operators.keys():
+                    weights[operator] += report.operators[operator].state_bytes
+            sizes |= {operator: group_bytes * weight // sum(weights.values()) for operator, weight in weights.items()}
+        return sizes
+
+    def restore_state_bytes(self, graph: JobGraph, operator_bytes: dict[str, int]) -> None:
+        """Adopt Checkpoint.state_bytes, and forget the key groups of the forward groups whose state it replaces."""
+        totals = Counter[str]()
+        for operator in operator_bytes.keys() & graph.group_names.keys():
+            totals[graph.group_names[operator]] += operator_bytes[operator]
+        self._key_groups = {
+            name: estimate
+            for name, estimate in self._key_groups.items()
+            if name in totals and math.isclose(totals[name], self.state_bytes[name], rel_tol=_STATE_SIZE_TOLERANCE)
+        }
+        self.state_bytes = dict(sorted(totals.items()))
 
     def get_key_group_bytes(self, group: str, key_group_count: int) -> NDArray[Any]:
         """Before the group's first report, its checkpointed size is divided equally."""
