@@ -13,6 +13,7 @@ from streamscale.engine.batch import Key
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
+from streamscale.engine.connectors.kafka_history import decode_history
 from streamscale.engine.connectors.record_parsing import RecordBlock
 from streamscale.errors import InvalidInputError
 
@@ -130,9 +131,9 @@ class KafkaSource(JsonSource):
                 stored = msgspec.msgpack.decode(proof) if proof else None
                 if isinstance(stored, int):
                     self._start_times_ms[partition] = stored
-                    self._fetcher.seek_partition(number, offset, None, stored)
+                    self._fetcher.seek_partition(number, offset, (), stored)
                 else:
-                    self._fetcher.seek_partition(number, offset, stored and tuple(stored))
+                    self._fetcher.seek_partition(number, offset, decode_history(stored) if stored else ())
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
         for partition in partitions:

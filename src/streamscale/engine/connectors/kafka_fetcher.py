@@ -1,17 +1,24 @@
 """Reads offset ranges of a Kafka topic. Offsets live in checkpoints, so no consumer group is joined."""
 
 import time
-import zlib
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Mapping
 from contextlib import closing
 from dataclasses import dataclass, field
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
 from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.kafka_history import (
+    MessageProof,
+    ReadHistory,
+    compute_proof,
+    extend_history,
+    find_divergence,
+)
 from streamscale.engine.connectors.kafka_monitor import REQUEST_TIMEOUT_S, TopicMonitor
 
 MAX_READ_AHEAD_BYTES = 32 << 20
@@ -26,9 +33,6 @@ _DEFAULT_CONFIG = {
 }
 _POSITION_ERROR_CODES = (KafkaError._AUTO_OFFSET_RESET, KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._LOG_TRUNCATION)
 
-# The offset, leader epoch and checksum of a message. Logs that have the same one are equal up to it.
-MessageProof = tuple[int, int | None, int]
-
 
 class FetchedRange(NamedTuple):
     messages: list[Any]
@@ -42,9 +46,9 @@ class _PartitionBuffer:
 
     read_offset: int
     fetched_offset: int
-    proof: MessageProof | None  # of the last message that the job consumed
+    history: ReadHistory  # of the messages that the job consumed
     start_time_ms: int | None = None  # messages are skipped until one has at least this timestamp
-    returned: list[Any] = field(default_factory=list)  # the messages between that of proof and read_offset
+    returned: list[Any] = field(default_factory=list)  # the messages between history and read_offset
     messages: deque[Any] = field(default_factory=deque)
     size_bytes: int = 0
     is_assigned: bool = False
@@ -65,10 +69,10 @@ class TopicFetcher:
         self._consumer: Any = Consumer(self._config)
 
     def seek_partition(
-        self, number: int, offset: int, proof: MessageProof | None, start_time_ms: int | None = None
+        self, number: int, offset: int, history: ReadHistory = (), start_time_ms: int | None = None
     ) -> None:
         self.release_partitions([number])
-        self._buffers[number] = _PartitionBuffer(offset, offset, proof, start_time_ms)
+        self._buffers[number] = _PartitionBuffer(offset, offset, history, start_time_ms)
 
     def release_partitions(self, numbers: Iterable[int]) -> None:
         """Stop fetching the partitions, and drop their buffers."""
@@ -81,7 +85,7 @@ class TopicFetcher:
         limits = {number: max(end, self._monitor.end_offsets.get(number, end)) for number, (_, end) in bounds.items()}
         for number, (start, end) in bounds.items():
             if number not in self._buffers or self._buffers[number].read_offset != start:
-                self.seek_partition(number, start, None)
+                self.seek_partition(number, start)
             if end < start:
                 self._handle_lost_position(number)
 
@@ -105,13 +109,13 @@ class TopicFetcher:
             self._poll_messages()
         return [_take_messages(self._buffers[number], end, limits[number]) for number, (_, end) in bounds.items()]
 
-    def take_proof(self, number: int, offset: int) -> MessageProof | None:
-        """Return the proof of the last message before offset."""
+    def take_proof(self, number: int, offset: int) -> ReadHistory:
+        """Return the history of the messages before offset."""
         buffer = self._buffers[number]
-        if count := bisect_left(buffer.returned, offset, key=lambda message: message.offset()):
-            buffer.proof = _compute_proof(buffer.returned[count - 1])
-            del buffer.returned[:count]
-        return buffer.proof
+        count = bisect_left(buffer.returned, offset, key=lambda message: message.offset())
+        buffer.history = extend_history(buffer.history, buffer.returned[:count])
+        del buffer.returned[:count]
+        return buffer.history
 
     def _set_assigned(self, states: Mapping[int, bool]) -> None:
         assigned, unassigned = [], []
@@ -119,7 +123,7 @@ class TopicFetcher:
             buffer = self._buffers[number]
             if is_assigned and not buffer.is_assigned:
                 fetched = buffer.messages or buffer.returned
-                buffer.expected = _compute_proof(fetched[-1]) if fetched else buffer.proof
+                buffer.expected = compute_proof(fetched[-1]) if fetched else next(reversed(buffer.history), None)
                 offset = buffer.expected[0] if buffer.expected else buffer.fetched_offset
                 assigned.append(TopicPartition(self._topic, number, offset))
             elif buffer.is_assigned and not is_assigned:
@@ -153,7 +157,7 @@ class TopicFetcher:
                 buffer.messages.append(message)
                 buffer.size_bytes += len(message) + _MESSAGE_OVERHEAD_BYTES
                 buffer.fetched_offset, buffer.expected, buffer.start_time_ms = offset + 1, None, None
-            elif _compute_proof(message) == buffer.expected:
+            elif buffer.expected and buffer.expected.matches_message(message):
                 buffer.expected = None
             else:
                 lost_numbers.add(number)
@@ -162,7 +166,7 @@ class TopicFetcher:
 
     def _has_diverged(self, message: Any, removed: MessageProof) -> bool:
         """Return whether a truncation, and not compaction, has removed the last message that was read."""
-        offset, leader_epoch, _ = removed
+        offset, leader_epoch = removed.offset, removed.leader_epoch
         if leader_epoch is None or message.leader_epoch() == leader_epoch:
             return False
         position = TopicPartition(self._topic, message.partition(), offset + 1, leader_epoch=leader_epoch)
@@ -191,29 +195,26 @@ class TopicFetcher:
             buffer.is_assigned, buffer.expected = True, None
             self._consumer.incremental_assign([TopicPartition(self._topic, number, buffer.fetched_offset)])
         elif self._skips_deleted:
-            offset = self._find_divergence(number, start_offset)
-            self._buffers[number] = _PartitionBuffer(buffer.read_offset, offset, None, rewound_offset=offset)
+            offset, history = self._find_divergence(number, start_offset)
+            self._buffers[number] = _PartitionBuffer(buffer.read_offset, offset, history, rewound_offset=offset)
         else:
             raise InputDeletedError(
                 f"{name} was truncated, as an unclean leader election does: it no longer has the records that the job "
                 f"read before offset {buffer.fetched_offset}; set skip_deleted=True to read those that replaced them"
             )
 
-    def _find_divergence(self, number: int, start_offset: int) -> int:
-        """Return the first offset, up to read_offset, that a later leader wrote than the last message that was read."""
+    def _find_divergence(self, number: int, start_offset: int) -> tuple[int, ReadHistory]:
+        """Return the offset, up to read_offset, after the last remaining message that was read, and its history."""
         buffer = self._buffers[number]
-        end_offset = min(buffer.read_offset, self._monitor.query_offset(number, "latest"))
-        proof = self.take_proof(number, buffer.read_offset)
-        if proof is None or (leader_epoch := proof[1]) is None:
-            return end_offset
-
-        def is_replaced(offset: int) -> bool:
-            consumer.assign([position := TopicPartition(self._topic, number, offset)])
-            message = _poll_reply(consumer, position)
-            return bool(message.error() or (message.leader_epoch() or 0) > leader_epoch)
-
+        offsets = range(start_offset, min(buffer.read_offset, self._monitor.query_offset(number, "latest")))
+        history = self.take_proof(number, buffer.read_offset)
         with self._open_probe_consumer() as consumer:
-            return bisect_left(range(end_offset), True, min(start_offset, end_offset), key=is_replaced)
+            return find_divergence(history, offsets, cache(partial(self._load_message, consumer, number)))
+
+    def _load_message(self, consumer: Any, number: int, offset: int) -> Any:
+        consumer.assign([position := TopicPartition(self._topic, number, offset)])
+        message = _poll_reply(consumer, position)
+        return None if message.error() else message
 
 
 def _poll_reply(consumer: Any, position: TopicPartition, accepted_codes: Iterable[int] = ()) -> Any:
@@ -245,7 +246,3 @@ def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRan
     buffer.size_bytes -= sum(map(len, messages)) + _MESSAGE_OVERHEAD_BYTES * len(messages)
     buffer.returned += messages
     return FetchedRange(messages, buffer.read_offset, gap_count)
-
-
-def _compute_proof(message: Any) -> MessageProof:
-    return message.offset(), message.leader_epoch(), zlib.crc32(message.value() or b"")
