@@ -208,6 +208,18 @@ def test_running_source_notices_a_recreated_topic(broker, monkeypatch):
         wait_until(lambda: not source.get_end_offsets(partitions))
 
 
+@pytest.mark.parametrize(("old_count", "new_count"), [(20, 5), (0, 5), (3, 20)])
+def test_topic_that_is_recreated_between_two_refreshes_is_read_once(broker, monkeypatch, old_count, new_count):
+    monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
+    expected, job = produce_indexes(broker, range(old_count)), start_job(broker, skip_deleted=True)
+    assert job.read_records() == expected
+    broker.recreate_topic()
+    expected = produce_indexes(broker, range(100, 100 + new_count))
+    assert wait_until(job.read_records) == expected
+    job.restart()
+    assert job.read_records() == []
+
+
 def test_stored_partitions_without_a_topic_id_are_not_read_again(broker):
     expected = produce_indexes(broker, range(5))
     job = start_job(broker, [f"events-{number}" for number in range(4)], {0: 3})

@@ -128,12 +128,12 @@ class KafkaSource(JsonSource):
                 self._owned[number] = partition
                 self._monitor.release_partitions([number])
                 self._monitor.end_offsets[number] = offset  # until its leader replies
-                stored = msgspec.msgpack.decode(proof) if proof else None
+                stored, topic_id = msgspec.msgpack.decode(proof) if proof else None, partition.partition("@")[2]
                 if isinstance(stored, int):
                     self._start_times_ms[partition] = stored
-                    self._fetcher.seek_partition(number, offset, (), stored)
+                    self._fetcher.seek_partition(number, offset, (), topic_id, stored)
                 else:
-                    self._fetcher.seek_partition(number, offset, decode_history(stored) if stored else ())
+                    self._fetcher.seek_partition(number, offset, decode_history(stored) if stored else (), topic_id)
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
         for partition in partitions:

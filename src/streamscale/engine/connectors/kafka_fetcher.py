@@ -47,11 +47,13 @@ class _PartitionBuffer:
     read_offset: int
     fetched_offset: int
     history: ReadHistory  # of the messages that the job consumed
+    topic_id: str  # that of the partition's name, if it has one
     start_time_ms: int | None = None  # messages are skipped until one has at least this timestamp
     returned: list[Any] = field(default_factory=list)  # the messages between history and read_offset
     messages: deque[Any] = field(default_factory=deque)
     size_bytes: int = 0
     is_assigned: bool = False
+    is_topic_replaced: bool = False  # nothing more is fetched then
     # An assignment starts one message early, and expects that message to be unchanged.
     expected: MessageProof | None = None
     rewound_offset: int | None = None  # where a truncated log diverged; the next read returns only this offset
@@ -69,10 +71,10 @@ class TopicFetcher:
         self._consumer: Any = Consumer(self._config)
 
     def seek_partition(
-        self, number: int, offset: int, history: ReadHistory = (), start_time_ms: int | None = None
+        self, number: int, offset: int, history: ReadHistory = (), topic_id: str = "", start_time_ms: int | None = None
     ) -> None:
         self.release_partitions([number])
-        self._buffers[number] = _PartitionBuffer(offset, offset, history, start_time_ms)
+        self._buffers[number] = _PartitionBuffer(offset, offset, history, topic_id, start_time_ms)
 
     def release_partitions(self, numbers: Iterable[int]) -> None:
         """Stop fetching the partitions, and drop their buffers."""
@@ -85,13 +87,19 @@ class TopicFetcher:
         limits = {number: max(end, self._monitor.end_offsets.get(number, end)) for number, (_, end) in bounds.items()}
         for number, (start, end) in bounds.items():
             if number not in self._buffers or self._buffers[number].read_offset != start:
-                self.seek_partition(number, start)
+                self.seek_partition(
+                    number, start, (), self._buffers[number].topic_id if number in self._buffers else ""
+                )
             if end < start:
                 self._handle_lost_position(number)
 
         def is_incomplete(number: int) -> bool:
             buffer, (start, end) = self._buffers[number], bounds[number]
-            return start <= buffer.fetched_offset < limits[number] and len(buffer.messages) < end - start
+            return (
+                not buffer.is_topic_replaced
+                and start <= buffer.fetched_offset < limits[number]
+                and len(buffer.messages) < end - start
+            )
 
         deadline_s = time.monotonic() + _FETCH_TIMEOUT_S
         while time.monotonic() < deadline_s:
@@ -102,6 +110,7 @@ class TopicFetcher:
                 {
                     number: number in incomplete or buffer.size_bytes < limit_bytes / (1 if buffer.is_assigned else 2)
                     for number, buffer in self._buffers.items()
+                    if not buffer.is_topic_replaced
                 }
             )
             if not incomplete:
@@ -184,6 +193,9 @@ class TopicFetcher:
         """Continue if retention deleted only what was read, or if the source skips deleted input. Raise otherwise."""
         buffer, name = self._buffers[number], f"{self._topic}-{number}"
         self._set_assigned({number: False})
+        if buffer.topic_id and buffer.topic_id != self._monitor.refresh_topic_id():
+            buffer.is_topic_replaced = True
+            return
         start_offset = self._monitor.query_offset(number, "earliest")
         if start_offset > (buffer.expected[0] if buffer.expected else buffer.fetched_offset):
             if start_offset > buffer.fetched_offset and not self._skips_deleted:
@@ -196,7 +208,9 @@ class TopicFetcher:
             self._consumer.incremental_assign([TopicPartition(self._topic, number, buffer.fetched_offset)])
         elif self._skips_deleted:
             offset, history = self._find_divergence(number, start_offset)
-            self._buffers[number] = _PartitionBuffer(buffer.read_offset, offset, history, rewound_offset=offset)
+            self._buffers[number] = _PartitionBuffer(
+                buffer.read_offset, offset, history, buffer.topic_id, rewound_offset=offset
+            )
         else:
             raise InputDeletedError(
                 f"{name} was truncated, as an unclean leader election does: it no longer has the records that the job "

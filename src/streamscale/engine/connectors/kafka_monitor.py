@@ -1,5 +1,6 @@
 """Follows the partitions, the ID and the end offsets of a Kafka topic, without waiting for an unavailable broker."""
 
+import math
 import time
 from collections.abc import Collection, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -15,6 +16,7 @@ UNAVAILABLE_TIMEOUT_S = 120.0
 REQUEST_TIMEOUT_S = 10.0
 _REPLY_TIMEOUT_S = 1.0
 _RETRY_DELAY_S = 0.1
+_MAX_METADATA_LAG_S = 30.0  # for this long, a broker may still report the ID of a deleted topic
 
 
 class TopicMetadata(NamedTuple):
@@ -39,6 +41,8 @@ class TopicMonitor:
         self._refresh: Future[TopicMetadata] | None = None
         self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S
         self._high_watermarks_due_s = 0.0
+        self._topic_id_due_s = 0.0
+        self._replaced_at_s: dict[str, float] = {}  # monotonic times, by former topic ID
         self._client.poll(0)  # Runs the callback for an OAuth token.
         self._metadata = self._query_metadata()
 
@@ -49,10 +53,15 @@ class TopicMonitor:
             self._refresh = self._executor.submit(self._query_metadata)
         if self._refresh is not None and self._refresh.done():
             if self._refresh.exception() is None:
-                numbers, topic_id = self._refresh.result()
-                self._metadata = TopicMetadata(numbers, topic_id or self._metadata.topic_id)
+                self._adopt_metadata(self._refresh.result())
             self._refresh, self._refresh_at_s = None, time.monotonic() + REFRESH_INTERVAL_S
         return self._metadata
+
+    def refresh_topic_id(self) -> str:
+        """Return the topic's ID as of now, if it has one. Raise if the brokers do not reply."""
+        if self._metadata.topic_id:
+            self._adopt_metadata(self._query_metadata())
+        return self._metadata.topic_id
 
     def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
         """Update end_offsets and unavailable. has_open_transaction is then about max_age_s old at most."""
@@ -60,6 +69,9 @@ class TopicMonitor:
         if time.monotonic() >= self._high_watermarks_due_s:
             self._high_watermarks_due_s = time.monotonic() + min(max_age_s, REFRESH_INTERVAL_S)
             self._high_watermark_requests = self._request_offsets(available, "latest", IsolationLevel.READ_UNCOMMITTED)
+        # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
+        is_id_due = self._metadata.topic_id and time.monotonic() >= self._topic_id_due_s
+        description = self._request_description() if is_id_due else None
         requests = self._request_offsets(available, "latest", self._isolation_level)
         wait([*requests.values(), *self._high_watermark_requests.values()], _REPLY_TIMEOUT_S)
         while self._high_watermark_requests:
@@ -68,6 +80,8 @@ class TopicMonitor:
                 self._high_watermarks[number] = request.result().offset
         for number in numbers:
             self._handle_end_offset(number, requests.get(number) or self._retries[number])
+        if description:
+            self._verify_topic_id(description)
 
     def has_open_transaction(self, number: int) -> bool:
         return self._high_watermarks.get(number, 0) > self.end_offsets.get(number, 0)
@@ -88,6 +102,19 @@ class TopicMonitor:
             time.sleep(_RETRY_DELAY_S)
         offset: int = request.result().offset
         return self.query_offset(number, "latest") if offset < 0 and isinstance(position, int) else offset
+
+    def _verify_topic_id(self, description: Future[Any]) -> None:
+        if not wait([description], _REPLY_TIMEOUT_S).done:
+            self._topic_id_due_s = time.monotonic() + REQUEST_TIMEOUT_S
+        elif description.exception() is None and _get_topic_id(description) not in ("", self._metadata.topic_id):
+            self.refresh_topic_id()
+
+    def _adopt_metadata(self, metadata: TopicMetadata) -> None:
+        previous_id, now_s = self._metadata.topic_id, time.monotonic()
+        if now_s - self._replaced_at_s.get(metadata.topic_id, -math.inf) > _MAX_METADATA_LAG_S:
+            self._metadata = metadata._replace(topic_id=metadata.topic_id or previous_id)
+            if previous_id not in ("", self._metadata.topic_id):
+                self._replaced_at_s[previous_id] = now_s
 
     def _handle_end_offset(self, number: int, request: Future[Any]) -> None:
         error = request.exception() if request.done() else None
@@ -125,7 +152,14 @@ class TopicMonitor:
         # librdkafka sends describe_topics only to the controller, so without one the request times out.
         if cluster.controller_id not in cluster.brokers:
             return TopicMetadata(sorted(topic.partitions), "")
-        requests = self._client.describe_topics(TopicCollection([self._topic]), request_timeout=REQUEST_TIMEOUT_S)
-        topic_id = requests[self._topic].result().topic_id
-        is_set = topic_id.get_most_significant_bits() or topic_id.get_least_significant_bits()
-        return TopicMetadata(sorted(topic.partitions), str(topic_id) if is_set else "")
+        return TopicMetadata(sorted(topic.partitions), _get_topic_id(self._request_description()))
+
+    def _request_description(self) -> Future[Any]:
+        topics = TopicCollection([self._topic])
+        request: Future[Any] = self._client.describe_topics(topics, request_timeout=REQUEST_TIMEOUT_S)[self._topic]
+        return request
+
+
+def _get_topic_id(description: Future[Any]) -> str:
+    topic_id = description.result().topic_id
+    return str(topic_id) if topic_id.get_most_significant_bits() or topic_id.get_least_significant_bits() else ""

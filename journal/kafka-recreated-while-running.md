@@ -1,0 +1,12 @@
+# A topic that was re-created under a running job was partly read twice
+
+- **Found by:** an independent check, connectors 4.
+- **Symptom:** With `skip_deleted=True`, 20 to 58 records of the new topic were repeated.
+- **Cause:** The topic's ID was refreshed every 3 s. Until then the new topic counted as a truncation, and was read
+  under the old partition names.
+- **Fix:** Each poll of the end offsets also queries the ID, and so does a lost position. A lagging broker cannot bring
+  the former ID back.
+- **Test:** `test_topic_that_is_recreated_between_two_refreshes_is_read_once` in
+  `tests/engine/connectors/test_kafka.py`.
+- **Cost:** One Metadata request per poll, beside ListOffsets. A controller that does not reply delays a poll by 1 s
+  every 10 s.
