@@ -220,6 +220,15 @@ def test_topic_that_is_recreated_between_two_refreshes_is_read_once(broker, monk
     assert job.read_records() == []
 
 
+def test_running_job_reads_a_recreated_topic_under_names_without_a_topic_id(broker):
+    expected = produce_indexes(broker, range(3))
+    job = start_job(broker, [f"events-{number}" for number in range(4)], skip_deleted=True)
+    assert job.read_records() == expected
+    broker.recreate_topic()
+    expected = produce_indexes(broker, range(10, 20))
+    assert wait_until(job.read_records) == expected
+
+
 def test_stored_partitions_without_a_topic_id_are_not_read_again(broker):
     expected = produce_indexes(broker, range(5))
     job = start_job(broker, [f"events-{number}" for number in range(4)], {0: 3})

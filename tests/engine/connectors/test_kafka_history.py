@@ -51,3 +51,17 @@ def test_proof_of_format_version_4_is_read(broker, election_offset):
     append_indexes(log, range(100, 110))
     job.restart()
     assert read_indexes(job) == [*range(100, 110)]
+
+
+@pytest.mark.parametrize("new_count", [5, 15, 30])
+@pytest.mark.parametrize(("start", "leader_epoch"), [("earliest", 0), ("latest", 0), ("latest", 3)])
+def test_recreated_topic_without_an_id_is_read_from_its_start(broker, start, leader_epoch, new_count):
+    broker.logs[0] = log = PartitionLog(leader_epoch=leader_epoch)
+    append_indexes(log, range(10), time_ms=1000)
+    (job := start_job(broker, skip_deleted=True, start=start)).read_records()
+    append_indexes(log, range(10, 20), time_ms=2000)
+    assert read_indexes(job) == [*range(10, 20)]
+    broker.logs[0] = PartitionLog()
+    append_indexes(broker.logs[0], range(new_count), time_ms=3000)
+    job.restart()
+    assert [record["index"] for record in job.read_records()] == [*range(new_count)]

@@ -72,6 +72,7 @@ class KafkaSource(JsonSource):
                 warnings.warn(f"KafkaSource ignores {name}={self._config[name]!r}: {reason}", stacklevel=2)
             self._config[name] = value
         self._topic = topic
+        self._topic_id = ""  # as of the last poll
         self._start = start or _START_BY_OFFSET_RESET[offset_reset]
         self.decode_record = decode
         self._metadata_field = metadata_field
@@ -158,11 +159,9 @@ class KafkaSource(JsonSource):
         return offset
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
-        topic_id = self._monitor.poll_metadata().topic_id
-        numbers = {name: self._parse_partition(name) for name in partitions if self._check_topic_id(name, topic_id)}
-        self.release_partitions([name for name in partitions if name not in numbers])
-        if numbers:
+        if numbers := self._select_current_partitions(partitions):
             self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2)
+            numbers = self._select_current_partitions(partitions)  # The poll can find a new topic ID.
         end_offsets = self._monitor.end_offsets
         return [end_offsets.get(numbers[name], 0) if name in numbers else DELETED_OFFSET for name in partitions]
 
@@ -194,6 +193,16 @@ class KafkaSource(JsonSource):
                 self._start_times_ms.pop(name, None)
             proofs[name] = self._start_times_ms.get(name, proof)
         return {name: b"" if proof is None else msgspec.msgpack.encode(proof) for name, proof in proofs.items()}
+
+    def _select_current_partitions(self, partitions: Sequence[str]) -> dict[str, int]:
+        """Return the numbers of those that belong to the current topic, and release the others."""
+        topic_id = self._monitor.poll_metadata().topic_id
+        numbers = {name: self._parse_partition(name) for name in partitions if self._check_topic_id(name, topic_id)}
+        self.release_partitions([name for name in partitions if name not in numbers])
+        if topic_id != self._topic_id and self._owned:
+            self._fetcher.verify_positions(self._owned)  # A name without an ID also matches the new topic.
+        self._topic_id = topic_id
+        return numbers
 
     def _build_block(self, name: str, messages: list[Any]) -> RecordBlock:
         now_ms = self._clock.get_time_ms()

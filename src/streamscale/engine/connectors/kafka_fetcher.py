@@ -18,6 +18,7 @@ from streamscale.engine.connectors.kafka_history import (
     compute_proof,
     extend_history,
     find_divergence,
+    is_other_topic,
 )
 from streamscale.engine.connectors.kafka_monitor import REQUEST_TIMEOUT_S, TopicMonitor
 
@@ -81,6 +82,10 @@ class TopicFetcher:
         for number in self._buffers.keys() & numbers:
             self._set_assigned({number: False})
             del self._buffers[number]
+
+    def verify_positions(self, numbers: Iterable[int]) -> None:
+        """Make the next fetch of the partitions check that the last message that was read is unchanged."""
+        self._set_assigned(dict.fromkeys(numbers, False))
 
     def fetch_ranges(self, bounds: dict[int, tuple[int, int]]) -> list[FetchedRange]:
         """Return a prefix of each partition's range (start, end). Gaps in the offsets extend the range."""
@@ -212,9 +217,11 @@ class TopicFetcher:
                 buffer.read_offset, offset, history, buffer.topic_id, rewound_offset=offset
             )
         else:
+            alternative = "" if buffer.topic_id else ", or its topic was created again"
             raise InputDeletedError(
-                f"{name} was truncated, as an unclean leader election does: it no longer has the records that the job "
-                f"read before offset {buffer.fetched_offset}; set skip_deleted=True to read those that replaced them"
+                f"{name} was truncated, as an unclean leader election does{alternative}: it no longer has the records "
+                f"that the job read before offset {buffer.fetched_offset}; set skip_deleted=True to read those that "
+                "replaced them"
             )
 
     def _find_divergence(self, number: int, start_offset: int) -> tuple[int, ReadHistory]:
@@ -223,7 +230,10 @@ class TopicFetcher:
         offsets = range(start_offset, min(buffer.read_offset, self._monitor.query_offset(number, "latest")))
         history = self.take_proof(number, buffer.read_offset)
         with self._open_probe_consumer() as consumer:
-            return find_divergence(history, offsets, cache(partial(self._load_message, consumer, number)))
+            load_message = cache(partial(self._load_message, consumer, number))
+            if not buffer.topic_id and is_other_topic(history, offsets, load_message):
+                return min(start_offset, buffer.read_offset), ()
+            return find_divergence(history, offsets, load_message)
 
     def _load_message(self, consumer: Any, number: int, offset: int) -> Any:
         consumer.assign([position := TopicPartition(self._topic, number, offset)])

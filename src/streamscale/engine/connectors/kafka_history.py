@@ -64,3 +64,17 @@ def find_divergence(history: ReadHistory, offsets: range, load_message: MessageL
     if offset <= offsets.start:
         return offset, ()
     return offset, extend_history(tuple(each for each in history if each.offset < offset), [load_message(offset - 1)])
+
+
+def is_other_topic(history: ReadHistory, offsets: range, load_message: MessageLoader) -> bool:
+    """Return whether the log with offsets belongs to a re-created topic, for a partition without a topic ID."""
+    for proof in history:
+        message = load_message(proof.offset) if proof.offset in offsets else None
+        # A topic has only one message for an offset and a leader epoch.
+        if message is not None and compute_proof(message)[:2] == proof[:2]:
+            return not proof.matches_message(message)
+    if not history or (time_ms := history[-1].time_ms) is None:
+        return False
+    # A truncated log still starts with a message that is no newer than the last one that was read.
+    first = load_message(offsets.start) if offsets else None
+    return first is None or bool(first.timestamp()[1] > time_ms)
