@@ -102,6 +102,16 @@ def test_partitions_are_merged_by_message_time(broker):
     assert job.batches[0].times_ms[0] == 1000
 
 
+@pytest.mark.parametrize("valid_indexes", [[], [1]])
+def test_message_time_in_microseconds_is_a_dead_letter(broker, valid_indexes):
+    append_indexes(broker.logs[0], [0], time_ms=1_700_000_000 * 10**6)
+    append_indexes(broker.logs[0], valid_indexes)
+    job = start_job(broker, use_message_time=True, metadata_field="kafka", key="index")
+    assert [record["kafka"]["offset"] for record in job.read_records()] == valid_indexes
+    (letter,) = job.dead_letters
+    assert letter.offset == 0 and "over a day in the future" in letter.reason
+
+
 def test_distinct_binary_keys_stay_distinct(broker):
     keys = [b"\xff", rb"\xff", rb"\x5cxff", b"\\\xff", rb"a\b", b"a\0", b"a", b""]
     for key in keys:

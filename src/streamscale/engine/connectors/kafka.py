@@ -14,7 +14,7 @@ from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.engine.connectors.kafka_history import decode_history
-from streamscale.engine.connectors.record_parsing import RecordBlock
+from streamscale.engine.connectors.record_parsing import RecordBlock, reject_future_times
 from streamscale.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -214,6 +214,7 @@ class KafkaSource(JsonSource):
         block = RecordBlock(name, offsets, values, keys, times_ms, list(times_ms) if self._uses_message_time else [])
         if self._metadata_field is not None:
             block.metadata = messages
+        reject_future_times(block, now_ms)
         return block
 
     def _decode_block(self, block: RecordBlock) -> None:

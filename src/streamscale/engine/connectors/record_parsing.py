@@ -127,6 +127,12 @@ def extract_times(block: RecordBlock, selector: FieldSelector, time_format: str,
     block.times_ms = block.map_values(partial(_parse_time_ms, time_format, limit_ms), values)
 
 
+def reject_future_times(block: RecordBlock, now_ms: int) -> None:
+    """Apply the limit of extract_times to times that are not fields of the records."""
+    if max(block.times_ms, default=0) > (limit_ms := now_ms + MAX_FUTURE_MS):
+        block.map_values(partial(_parse_time_ms, "ms", limit_ms), block.times_ms)
+
+
 def _select_fields(block: RecordBlock, selector: FieldSelector, purpose: str) -> list[Any]:
     def describe_error(error: Exception) -> str:
         if isinstance(error, KeyError):
