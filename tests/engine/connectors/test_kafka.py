@@ -13,6 +13,7 @@ from streamscale import OffsetRange
 from streamscale.connectors import KafkaSource
 from streamscale.engine.connectors import kafka_fetcher, kafka_monitor
 from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.redaction import mark_private
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
 from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until
@@ -227,6 +228,12 @@ def test_running_job_reads_a_recreated_topic_under_names_without_a_topic_id(brok
     broker.recreate_topic()
     expected = produce_indexes(broker, range(10, 20))
     assert wait_until(job.read_records) == expected
+
+
+def test_error_text_of_the_client_is_private(broker):
+    broker.call_mock("topic_set_error", b"events", KafkaError.TOPIC_AUTHORIZATION_FAILED)
+    with pytest.raises(ConnectionError, match=mark_private("Broker: Topic authorization failed")):
+        KafkaSource(broker.servers, "events").list_partitions()
 
 
 def test_stored_partitions_without_a_topic_id_are_not_read_again(broker):

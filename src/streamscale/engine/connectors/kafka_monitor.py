@@ -10,6 +10,7 @@ from confluent_kafka import IsolationLevel, TopicCollection, TopicPartition
 from confluent_kafka.admin import AdminClient, OffsetSpec  # type: ignore[attr-defined]
 
 from streamscale.error_messages import get_error_message
+from streamscale.redaction import mark_private
 
 REFRESH_INTERVAL_S = 3.0
 UNAVAILABLE_TIMEOUT_S = 120.0
@@ -98,7 +99,8 @@ class TopicMonitor:
             request := self._request_offsets([number], position, self._isolation_level)[number]
         ).exception():
             if time.monotonic() > deadline_s:
-                raise ConnectionError(f"cannot query the offsets of {self._topic}-{number}: {error}") from error
+                cause = get_error_message(error)
+                raise ConnectionError(f"cannot query the offsets of {self._topic}-{number}: {cause}") from error
             time.sleep(_RETRY_DELAY_S)
         offset: int = request.result().offset
         return self.query_offset(number, "latest") if offset < 0 and isinstance(position, int) else offset
@@ -148,7 +150,7 @@ class TopicMonitor:
     def _query_metadata(self) -> TopicMetadata:
         cluster = self._client.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S)
         if (topic := cluster.topics[self._topic]).error:
-            raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {topic.error.str()}")
+            raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {mark_private(topic.error.str())}")
         # librdkafka sends describe_topics only to the controller, so without one the request times out.
         if cluster.controller_id not in cluster.brokers:
             return TopicMetadata(sorted(topic.partitions), "")
