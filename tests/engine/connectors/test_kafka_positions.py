@@ -1,5 +1,6 @@
 """Kafka positions that only the broker can verify: behind an open transaction, or at a compacted offset."""
 
+import time
 from contextlib import closing
 from datetime import UTC, datetime
 
@@ -8,6 +9,7 @@ import pytest
 from streamscale.engine.connectors.base import InputDeletedError
 from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
 from tests.support.scripted_broker import ScriptedBroker
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -45,3 +47,21 @@ def test_truncation_is_detected_after_compaction_removed_the_last_read_offset(br
     else:
         with pytest.raises(InputDeletedError, match="events-0 was truncated"):
             read_indexes(job)
+
+
+def test_overlapping_transactions_advance_the_watermark(broker):
+    (log,) = broker.logs
+    job = start_job(broker, time="index", time_format="ms", max_delay_s=0, idle_timeout_s=1e-9)
+    job.read_records()
+    time_ms = round(time.time() * 1000) + 10
+    append_indexes(log, [time_ms], producer_id=0)
+
+    def commit_oldest_transaction():
+        (producer_id,) = log.open_transactions
+        append_indexes(log, [time_ms], producer_id=producer_id + 1)
+        log.end_transaction(producer_id, True)
+        job.read_records()
+        return job.get_watermark_ms() == time_ms
+
+    wait_until(commit_oldest_transaction)
+    assert job.get_unread_since_s() * 1000 > time_ms - 1

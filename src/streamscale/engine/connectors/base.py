@@ -118,6 +118,10 @@ class Source(ABC):
         """Return the partitions that may have records after their end offsets, with the reasons. They are not idle."""
         return {}
 
+    def get_stable_time_s(self, partition: str) -> float | None:
+        """Return a Unix time before which no record after a blocked partition's end offset arrived, if one is known."""
+        return None
+
     def get_warning(self) -> str:
         """Return a problem with the input that makes the job unhealthy without stopping it, or an empty string."""
         return ""

@@ -170,9 +170,12 @@ class KafkaSource(JsonSource):
         for number, partition in self._owned.items():
             if number in self._monitor.unavailable:
                 reasons[partition] = f"its leader is unavailable: {self._monitor.unavailable[number][1]}"
-            elif self._monitor.has_open_transaction(number):
+            elif self._monitor.transactions[number].has_open_transaction:
                 reasons[partition] = f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
         return reasons
+
+    def get_stable_time_s(self, partition: str) -> float | None:
+        return self._monitor.transactions[self._parse_partition(partition)].stable_time_s
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
         builder = SourceBatchBuilder()

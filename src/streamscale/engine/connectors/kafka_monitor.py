@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
@@ -9,6 +10,7 @@ from typing import Any, NamedTuple
 from confluent_kafka import IsolationLevel, TopicCollection, TopicPartition
 from confluent_kafka.admin import AdminClient, OffsetSpec  # type: ignore[attr-defined]
 
+from streamscale.engine.connectors.kafka_transactions import TransactionTracker
 from streamscale.error_messages import get_error_message
 from streamscale.redaction import mark_private
 
@@ -31,13 +33,12 @@ class TopicMonitor:
     def __init__(self, topic: str, config: Mapping[str, Any]) -> None:
         self.end_offsets: dict[int, int] = {}  # the latest known
         self.unavailable: dict[int, tuple[float, str]] = {}  # the monotonic time of the first failure, and the cause
+        self.transactions = defaultdict[int, TransactionTracker](TransactionTracker)
         self._topic = topic
         # Unlike a consumer, an admin client by default lets list_topics create a missing topic.
         self._client: Any = AdminClient({"allow.auto.create.topics": False, **config})
         self._isolation_level = IsolationLevel[config.get("isolation.level", "read_committed").upper()]
         self._retries: dict[int, Future[Any]] = {}
-        self._high_watermarks: dict[int, int] = {}
-        self._high_watermark_requests: dict[int, Future[Any]] = {}
         self._executor = ThreadPoolExecutor(1, "kafka-metadata")
         self._refresh: Future[TopicMetadata] | None = None
         self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S
@@ -65,31 +66,32 @@ class TopicMonitor:
         return self._metadata.topic_id
 
     def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
-        """Update end_offsets and unavailable. has_open_transaction is then about max_age_s old at most."""
+        """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s."""
         available = [number for number in numbers if number not in self.unavailable]
+        sampled, time_s = (
+            [number for number in available if self.transactions[number].has_open_transaction],
+            time.time(),
+        )
         if time.monotonic() >= self._high_watermarks_due_s:
             self._high_watermarks_due_s = time.monotonic() + min(max_age_s, REFRESH_INTERVAL_S)
-            self._high_watermark_requests = self._request_offsets(available, "latest", IsolationLevel.READ_UNCOMMITTED)
+            sampled = available
+        high_watermark_requests = self._request_offsets(sampled, "latest", IsolationLevel.READ_UNCOMMITTED)
         # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
         is_id_due = self._metadata.topic_id and time.monotonic() >= self._topic_id_due_s
         description = self._request_description() if is_id_due else None
         requests = self._request_offsets(available, "latest", self._isolation_level)
-        wait([*requests.values(), *self._high_watermark_requests.values()], _REPLY_TIMEOUT_S)
-        while self._high_watermark_requests:
-            number, request = self._high_watermark_requests.popitem()
+        wait([*requests.values(), *high_watermark_requests.values()], _REPLY_TIMEOUT_S)
+        for number, request in high_watermark_requests.items():
             if request.done() and request.exception() is None:
-                self._high_watermarks[number] = request.result().offset
+                self.transactions[number].record_high_watermark(request.result().offset, time_s)
         for number in numbers:
             self._handle_end_offset(number, requests.get(number) or self._retries[number])
         if description:
             self._verify_topic_id(description)
 
-    def has_open_transaction(self, number: int) -> bool:
-        return self._high_watermarks.get(number, 0) > self.end_offsets.get(number, 0)
-
     def release_partitions(self, numbers: Collection[int]) -> None:
         for number in numbers:
-            for values in (self.end_offsets, self.unavailable, self._retries, self._high_watermarks):
+            for values in (self.end_offsets, self.unavailable, self._retries, self.transactions):
                 values.pop(number, None)
 
     def query_offset(self, number: int, position: str | int) -> int:
@@ -122,6 +124,7 @@ class TopicMonitor:
         error = request.exception() if request.done() else None
         if request.done() and error is None:
             self.end_offsets[number] = request.result().offset
+            self.transactions[number].record_stable_offset(self.end_offsets[number])
             self.unavailable.pop(number, None)
             self._retries.pop(number, None)
             return

@@ -296,7 +296,10 @@ class SourceReader:
             if end_offset > MAX_OFFSET:
                 raise ValueError(f"partition {partition.name!r} ends at offset {end_offset}; the limit is {MAX_OFFSET}")
             if not partition.is_deleted:
-                partition.record_poll(end_offset, None if partition.name in self._blocked else time_s)
+                name = partition.name
+                partition.record_poll(
+                    end_offset, self._source.get_stable_time_s(name) if name in self._blocked else time_s
+                )
 
     def _refresh_partitions(self) -> None:
         """Find the offsets of the partitions that are new, deleted or re-created, and those with unread input."""

@@ -68,7 +68,7 @@ class Partition(msgspec.Struct, array_like=True):
         return 0 if self.offset is None or self.end_offset is None else self.end_offset - self.offset
 
     def record_poll(self, end_offset: int, time_s: float | None) -> None:
-        """time_s is None if records may follow end_offset."""
+        """The records that arrived before time_s precede end_offset. It is None if no such time is known."""
         if self.end_offset is None:
             self.first_end_offset = end_offset
         else:
