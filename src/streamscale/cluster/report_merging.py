@@ -74,6 +74,7 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
         latest_ms=latest_ms,
         has_input=has_input,
         has_steady_lag=first.has_steady_lag or second.has_steady_lag,
+        has_blocked_partition=first.has_blocked_partition or second.has_blocked_partition,
         outage_ms=outage_ms,
         oldest_active_epoch=min(filter(None, [first.oldest_active_epoch, second.oldest_active_epoch]), default=0),
         last_active_epoch=max(first.last_active_epoch, second.last_active_epoch),

@@ -220,6 +220,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     # The lowest SeriesActivity.active_epoch of the series that are not idle, and the highest of all; 0 without any.
     oldest_active_epoch: int = 0
     last_active_epoch: int = 0
+    has_blocked_partition: bool = False  # see Source.get_blocked_partitions
     # The following are equal in all workers.
     max_delay_ms: int = 0
     has_append_times: bool = False  # the watermark then follows the clock, so no partition is idle

@@ -9,6 +9,7 @@ import pytest
 
 from streamscale.connectors import KafkaSource
 from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.protocol import IdleRule
 from streamscale.errors import InvalidInputError
 from tests.support.scripted_broker import PartitionLog, ScriptedBroker
 from tests.support.source_job import SourceJob
@@ -43,7 +44,9 @@ def test_aborted_records_are_skipped_and_an_open_transaction_is_not_idle(broker)
     job = start_job(broker, time="index", time_format="s", max_delay_s=0, idle_timeout_s=1e-9)
     assert read_indexes(job) == [0, 1]
     assert (job.read_records(), job.get_watermark_ms(), job.readers[0].get_unread_since_s()) == ([], 1000, 0)
-    assert job.readers[0].report_time().has_input
+    job.idle_rule = IdleRule(first_active_epoch=job.epoch + 1)
+    assert (job.run_epoch(), job.get_watermark_ms()) == ([], 1000)
+    assert job.readers[0].report_time().has_blocked_partition
     log.end_transaction(7, True)
     assert read_indexes(job) == [4]
     assert (job.read_records(), job.get_watermark_ms(), job.readers[0].report_time().has_input) == ([], 4000, False)

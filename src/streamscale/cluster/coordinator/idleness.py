@@ -40,6 +40,7 @@ class _StoredActivity(msgspec.Struct, array_like=True):
     outages_s: dict[str, float] = {}
     merged_until_ms: int | None = None
     max_delay_ms: int = 0
+    blocked_at_s: float | None = None
 
 
 class SourceActivity:
@@ -60,6 +61,7 @@ class SourceActivity:
         # Of the latest report. The second silence precedes its input, if it has any.
         self._min_silence_s = self._max_silence_s = 0.0
         self._has_input = self._has_discoveries = False
+        self._blocked_at_s = stored.blocked_at_s  # when a partition was last blocked, if within the idle timeout
         for each in stored.inputs:
             self._add_input(each)
 
@@ -69,6 +71,10 @@ class SourceActivity:
             self._limit_times(start_s)
         assert self._start_s is not None
         self.report, self._has_discoveries, timeout_s = report, has_discoveries, report.idle_timeout_s
+        if report.has_blocked_partition:
+            self._blocked_at_s = end_s
+        elif self._blocked_at_s is not None and start_s - self._blocked_at_s > timeout_s:
+            self._blocked_at_s = None
         inputs, resumptions = self._inputs, self._resumptions
         self._max_silence_s = end_s - self._arrived_after_s
         self._has_input = report.has_input or report.last_active_epoch > self._epoch or not inputs
@@ -105,6 +111,7 @@ class SourceActivity:
         stored = _StoredActivity(
             epoch, start_s, arrived_after_s, inputs, self._outages_s, report.merged_until_ms, report.max_delay_ms
         )
+        stored.blocked_at_s = self._blocked_at_s
         return msgspec.msgpack.encode(stored)
 
     @staticmethod
@@ -126,7 +133,7 @@ class SourceActivity:
                 is_idle |= each._min_silence_s - outage_s > report.idle_timeout_s
                 if min_silence_s > report.idle_timeout_s and not report.has_steady_lag:
                     is_idle |= each._get_end_time_ms() < trailing_ms
-            if is_idle and not each._has_discoveries:
+            if is_idle and not each._has_discoveries and each._blocked_at_s is None:
                 names.add(name)
         return names
 
@@ -147,4 +154,5 @@ class SourceActivity:
         inputs, self._inputs, self._resumptions = self._inputs, deque(), deque()
         for each in inputs:
             self._add_input(each._replace(arrived_by_s=min(each.arrived_by_s, now_s)))
+        self._blocked_at_s = self._blocked_at_s and min(self._blocked_at_s, now_s)
         self._start_s, self._arrived_after_s = now_s, min(self._arrived_after_s, now_s)

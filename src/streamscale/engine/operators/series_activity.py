@@ -12,6 +12,12 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     has_steady_lag: bool = False  # they did so for longer than the idle timeout
     # For how long it was not polled before its last records that were in order. A lag may have started in that time.
     unpolled_ms: int = 0
+    blocked_epoch: int = 0  # the last in which a partition was blocked. That is no input, so it ends no outage.
+
+    @property
+    def timeout_start_epoch(self) -> int:
+        """The epoch from which the idle timeout counts."""
+        return max(self.active_epoch, self.blocked_epoch)
 
     @property
     def clock_lead_ms(self) -> int:

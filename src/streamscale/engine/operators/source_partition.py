@@ -109,7 +109,7 @@ def restore_series_state(partitions: Sequence[Partition]) -> SeriesState:
     state = max(
         states,
         key=lambda each: (
-            each.activity.active_epoch if each.activity else 0,
+            each.activity.timeout_start_epoch if each.activity else 0,
             each.merge_time_ms,
             each.merge_key,
             len(each.unconfirmed_times_ms),

@@ -56,7 +56,9 @@ class EventTimeTracker:
         """Start the idle timeout of a series that is new or blocked."""
         activity = self.series_times[partition.series].activity
         if (is_blocked or not activity.active_epoch) and partition.offset is not None and not self.has_append_times:
-            activity.active_epoch, self._unsaved[partition.index] = self._epoch, partition
+            activity.active_epoch, self._unsaved[partition.index] = activity.active_epoch or self._epoch, partition
+            if is_blocked:
+                activity.blocked_epoch = self._epoch
 
     def acquire_partitions(self, added: list[Partition]) -> None:
         members: dict[int, list[Partition]] = {}
@@ -195,8 +197,12 @@ class EventTimeTracker:
             if self._is_idle(each):
                 continue
             if activity.active_epoch and not has_append_times:
-                report.oldest_active_epoch = min(activity.active_epoch, report.oldest_active_epoch or self._epoch)
-            if watermark_ms >= self._idle_rule.trailing_ms or activity.has_steady_lag:
+                report.oldest_active_epoch = min(
+                    activity.timeout_start_epoch, report.oldest_active_epoch or self._epoch
+                )
+            is_blocked = 0 < activity.blocked_epoch == self._epoch
+            report.has_blocked_partition |= is_blocked
+            if watermark_ms >= self._idle_rule.trailing_ms or activity.has_steady_lag or is_blocked:
                 report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
             if report.active_ms is None or watermark_ms < report.active_ms:
                 report.active_ms, report.partition = watermark_ms, each.name
@@ -232,8 +238,8 @@ class EventTimeTracker:
         return max(self._clock.get_max_time_ms(), self._idle_rule.min_time_ms)
 
     def _is_idle(self, partition: Partition) -> bool:
-        active_epoch = self.series_times[partition.series].activity.active_epoch
-        return 0 < active_epoch < self._idle_rule.first_active_epoch and not self.has_append_times
+        start_epoch = self.series_times[partition.series].activity.timeout_start_epoch
+        return 0 < start_epoch < self._idle_rule.first_active_epoch and not self.has_append_times
 
     def _is_overdue(self, series: SeriesTimes) -> bool:
         """Return whether its next record is usually here by now, or after a single one, whether all stopped too."""
