@@ -125,12 +125,26 @@ def test_records_that_arrive_during_an_epoch_exceed_its_limit_only_to_keep_their
     assert len(reader.cut_epoch(combined).records) == (501 if is_in_order else 101)
 
 
-def test_merge_waits_for_a_slow_fetch_but_not_for_an_unavailable_partition():
+@pytest.mark.parametrize("recovers", [False, True])
+@pytest.mark.parametrize(("is_unavailable", "end_offset", "timeout_s"), [(False, 1, 30), (True, 1, 30), (True, 0, 10)])
+def test_merge_waits_for_a_slow_or_unavailable_partition(monkeypatch, is_unavailable, end_offset, timeout_s, recovers):
+    monkeypatch.setattr("streamscale.engine.operators.source_merge.time", clock := mock.Mock())
     source, reader = build_merging_reader(a=[1], b=[2])
-    read_ranges = source.read
+    read_ranges, blocked = source.read, {}
     source.read = lambda ranges: read_ranges(
         [each._replace(end=0) if each.partition == "a" else each for each in ranges]
     )
-    assert reader.cut_epoch(propose_cut(reader, epoch=1)).records is None
-    source.get_blocked_partitions = lambda: {"a": "its leader is unavailable"}
-    assert reader.cut_epoch(propose_cut(reader, epoch=2)).records.batch.to_records() == [2]
+    source.get_end_offsets = lambda _: [end_offset, 1]
+    source.get_blocked_partitions = source.get_unavailable_partitions = lambda: blocked
+    reader.poll_end_offsets()
+    if is_unavailable:
+        blocked["a"] = "its leader is unavailable"
+    for epoch, time_s in enumerate([1, timeout_s], 1):
+        clock.monotonic.return_value = time_s
+        assert reader.cut_epoch(propose_cut(reader, epoch)).records is None
+    clock.monotonic.return_value = timeout_s + 2
+    if recovers:
+        del source.read, source.get_end_offsets
+        blocked.clear()
+    records = reader.cut_epoch(propose_cut(reader, epoch=3)).records
+    assert records.sort_records().batch.to_records() == ([1, 2] if recovers else [2])

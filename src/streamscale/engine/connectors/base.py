@@ -118,6 +118,10 @@ class Source(ABC):
         """Return the partitions that may have records after their end offsets, with the reasons. They are not idle."""
         return {}
 
+    def get_unavailable_partitions(self) -> Collection[str]:
+        """Return the blocked partitions whose end offsets could not be queried. A merge waits briefly for them."""
+        return ()
+
     def get_stable_time_s(self, partition: str) -> float | None:
         """Return a Unix time before which no record after a blocked partition's end offset arrived, if one is known."""
         return None

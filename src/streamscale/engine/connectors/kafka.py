@@ -174,6 +174,9 @@ class KafkaSource(JsonSource):
                 reasons[partition] = f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
         return reasons
 
+    def get_unavailable_partitions(self) -> set[str]:
+        return {partition for number, partition in self._owned.items() if number in self._monitor.unavailable}
+
     def get_stable_time_s(self, partition: str) -> float | None:
         return self._monitor.transactions[self._parse_partition(partition)].stable_time_s
 

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -82,6 +82,7 @@ class SourceReader:
         self._series: dict[str, int] = {}
         self._changed: dict[int, Partition] = {}
         self._blocked: Mapping[str, str] = {}
+        self._unavailable: Collection[str] = ()
         self._discovered: dict[str, _Discovery] = {}  # each with the last discovery without it
         self._discovery = _Discovery()
         self._admitted: dict[str, tuple[int, _Discovery]] = {}  # former entries of it, until their first epochs
@@ -164,7 +165,8 @@ class SourceReader:
 
     def propose_cut(self, merge_limit_ms: int | None = None) -> CutProposal:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
-        horizon = self._merger.read_ahead(self._unread, self._blocked, self._record_limit)
+        unavailable = {each.series for each in self.partitions if each.name in self._unavailable}
+        horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit)
         latest = self._merger.get_latest_position()
         if merge_limit_ms is not None and latest.merge_key[0] >= merge_limit_ms:
             horizon = min(horizon or latest, MergePosition((merge_limit_ms, -1), 0, 0))
@@ -291,12 +293,14 @@ class SourceReader:
         time_s = time.time()
         end_offsets = self._source.get_end_offsets([partition.name for partition in partitions])
         self._blocked = self._source.get_blocked_partitions()
+        self._unavailable = self._source.get_unavailable_partitions()
         for partition, end_offset in zip(partitions, map(int, end_offsets), strict=True):
             partition.is_deleted = end_offset == DELETED_OFFSET
             if end_offset > MAX_OFFSET:
                 raise ValueError(f"partition {partition.name!r} ends at offset {end_offset}; the limit is {MAX_OFFSET}")
-            if not partition.is_deleted:
-                name = partition.name
+            name = partition.name
+            # Growth from an assumed first end offset would count as arrivals.
+            if not partition.is_deleted and (partition.end_offset is not None or name not in self._unavailable):
                 partition.record_poll(
                     end_offset, self._source.get_stable_time_s(name) if name in self._blocked else time_s
                 )

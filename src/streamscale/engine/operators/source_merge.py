@@ -4,7 +4,7 @@ import heapq
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, islice, pairwise
 
@@ -23,6 +23,8 @@ _MAX_LOOKAHEAD_EPOCH_COUNT = 4
 # A jump in event time gets LOOKAHEAD_COUNT successors at any record limit, while the reader holds less than this.
 _MAX_JUMP_LOOKAHEAD_BYTES = 32 << 20
 _LAST_PARTITION_INDEX = 2**62
+# How long the merge waits for an unavailable series, even if it is not known to have unread records.
+_UNAVAILABLE_TIMEOUT_S = 10.0
 
 
 @dataclass(slots=True)
@@ -88,6 +90,7 @@ class EventTimeMerger:
         self._read_ranges = read_ranges
         self._estimate_records = estimate_records
         self._series: dict[int, _Series] = {}
+        self._unavailable_since_s: dict[int, float] = {}  # monotonic times, by series
         self._lookahead_count = 0
         self._previous_end = START_POSITION
 
@@ -102,11 +105,12 @@ class EventTimeMerger:
         return any(chunk.partition is partition for chunk in chunks)
 
     def read_ahead(
-        self, unread: Sequence[Partition], blocked_names: Container[str], record_limit: int
+        self, unread: Sequence[Partition], unavailable_series: Collection[int], record_limit: int
     ) -> MergePosition | None:
         """Return the last position up to which all records are read and fit record_limit, or None if all of them do."""
         behind = self._list_unread_series(unread)
-        blocked = {partition.series for partition in unread if partition.name in blocked_names}
+        now_s = time.monotonic()
+        self._unavailable_since_s = {index: self._unavailable_since_s.get(index, now_s) for index in unavailable_series}
         for series in self._series.values():
             series.stalled_at_s = series.stalled_at_s if series.unread else None
         chunk_count = max(1, math.ceil(record_limit / max(1, len(self._series))))
@@ -115,9 +119,9 @@ class EventTimeMerger:
             self._read_chunks(behind, record_limit)
         else:
             self._read_chunks([each for each in behind if not each.chunks], chunk_count + self._lookahead_count)
-        end = self._read_until_limit(behind, blocked, record_limit, chunk_count)
+        end = self._read_until_limit(behind, record_limit, chunk_count)
         while end and self._lookahead_count < LOOKAHEAD_COUNT and self._read_jump_successors(behind, end):
-            end = self._read_until_limit(behind, blocked, record_limit, chunk_count)
+            end = self._read_until_limit(behind, record_limit, chunk_count)
         return end
 
     def read_arrivals(self, unread: Sequence[Partition], record_limit: int, end: MergePosition) -> None:
@@ -152,19 +156,21 @@ class EventTimeMerger:
                     taken.append(head)
         return ([chunk.partition for chunk in taken], _concatenate_chunks(taken)) if taken else None
 
-    def _read_until_limit(
-        self, behind: list[_Series], blocked: set[int], record_limit: int, chunk_count: int
-    ) -> MergePosition | None:
+    def _read_until_limit(self, behind: list[_Series], record_limit: int, chunk_count: int) -> MergePosition | None:
         while horizon := min([self._get_horizon(each) for each in behind if each.unread], default=None):
             if (missing_count := record_limit - self._count_records_until(horizon)) <= 0:
                 break
             self._advance_horizon(missing_count, chunk_count)
-        # The merge waits for a slow fetch, but not for a partition that is unavailable.
-        waits_since_s = time.monotonic() - self._stall_timeout_s
+        now_s = time.monotonic()
         stalled_horizons = [
             self._get_horizon(series)
-            for index, series in self._series.items()
-            if series.stalled_at_s and series.stalled_at_s > waits_since_s and index not in blocked
+            for series in self._series.values()
+            if series.stalled_at_s and now_s - series.stalled_at_s < self._stall_timeout_s
+        ]
+        stalled_horizons += [
+            MergePosition(self._series_times[index].get_last_key(0), self._source_index, _LAST_PARTITION_INDEX)
+            for index, since_s in self._unavailable_since_s.items()
+            if now_s - since_s < _UNAVAILABLE_TIMEOUT_S
         ]
         return min(filter(None, [horizon, self._find_limit_position(record_limit), *stalled_horizons]), default=None)
 

@@ -1,0 +1,12 @@
+# A short broker outage broke the event-time merge
+
+- **Found by:** an independent check, s1-connectors 3.
+- **Symptom:** With a broker that was down for 0.3 s or answered in 1.3 s, up to 42,196 of a backlog's 100,000 records
+  were at a wrong position.
+- **Cause:** One failed or late reply made a partition blocked, and the merge did not wait for blocked partitions. A
+  slow fetch beside an open transaction had the same effect.
+- **Fix:** The merge waits `idle_timeout_s` for any partition with known unread offsets. It waits 10 s for an
+  unavailable one without any, as after a restart. The wait is bounded because the other partitions must be read while
+  one has no leader.
+- **Test:** `test_merge_waits_for_a_slow_or_unavailable_partition` in `tests/engine/operators/test_source.py`.
+- **Cost:** A leaderless partition delays the merge by those timeouts, once in each attempt.
