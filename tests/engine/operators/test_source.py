@@ -148,3 +148,13 @@ def test_merge_waits_for_a_slow_or_unavailable_partition(monkeypatch, is_unavail
         blocked.clear()
     records = reader.cut_epoch(propose_cut(reader, epoch=3)).records
     assert records.sort_records().batch.to_records() == ([1, 2] if recovers else [2])
+
+
+@pytest.mark.parametrize("record_limit", [7, 30, 100])
+def test_series_stays_in_order_if_reads_return_prefixes(record_limit):
+    source = ListSource({str(start): [(0, 0, index) for index in range(start, start + 20)] for start in (0, 20, 40)})
+    read_ranges, source.register_partitions = source.read, lambda names: ["log"] * len(names)
+    source.read = lambda ranges: read_ranges([each._replace(end=min(each.end, each.start + 3)) for each in ranges])
+    reader = SourceReader(source, 0, list(source.partitions), {}, ALL_KEY_GROUPS)
+    parts = filter(None, [cut_epoch(reader, record_limit, epoch).records for epoch in range(1, 30)])
+    assert [record for part in parts for record in part.sort_records().batch.to_records()] == [*range(60)]

@@ -23,6 +23,7 @@ from streamscale.engine.operators.source_partition import (
     Partition,
     plan_ranges,
 )
+from streamscale.engine.operators.source_series import read_in_series_order
 from streamscale.engine.operators.source_times import EventTimeTracker
 from streamscale.engine.ordering import (
     MAX_OFFSET,
@@ -355,8 +356,7 @@ class SourceReader:
     def _read_fraction(self) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
         unread_count = self._estimate_records(sum(max(0, each.get_unread_offsets()) for each in self._unread))
         fraction = min(1.0, self._record_limit / max(unread_count, 1e-9))
-        ranges = plan_ranges(self._unread, fraction)
-        return ([partition for partition, _ in ranges], self._read_ranges(ranges)) if ranges else None, fraction < 1
+        return read_in_series_order(plan_ranges(self._unread, fraction), self._read_ranges), fraction < 1
 
     def _read_ranges(self, ranges: Sequence[tuple[Partition, OffsetRange]]) -> SourceBatch:
         """Read and validate records, and learn their event times and how many offsets each one takes."""
