@@ -82,7 +82,9 @@ class KafkaSource(JsonSource):
         # A search by time ends at the first open transaction, so older messages can follow the start offset. Until a
         # partition has had a message of its start time, checkpoints store that time as its proof.
         self._start_times_ms: dict[str, int] = {}
-        self._started_partitions: set[str] = set()  # since the last take_proofs call
+        self._start_proofs: dict[str, bytes] = {}  # of the partitions started since the last take_proofs call
+        # The start positions of partitions that had no leader. Each is at offset 0, and has its position as its proof.
+        self._deferred_starts: dict[str, str | int] = {}
 
     @cached_property
     def _monitor(self) -> "TopicMonitor":
@@ -99,7 +101,7 @@ class KafkaSource(JsonSource):
         return TopicFetcher(self._topic, self._config, self._monitor, self.skips_deleted_input)
 
     def list_partitions(self) -> list[str]:
-        numbers, topic_id = self._monitor.poll_metadata()
+        numbers, topic_id, _ = self._monitor.poll_metadata()
         return [f"{self._topic}-{number}@{topic_id}".removesuffix("@") for number in numbers]
 
     def select_new_partitions(self, listed: Sequence[str], known: Collection[str]) -> list[str]:
@@ -130,7 +132,9 @@ class KafkaSource(JsonSource):
                 self._monitor.release_partitions([number])
                 self._monitor.end_offsets[number] = offset  # until its leader replies
                 stored, topic_id = msgspec.msgpack.decode(proof) if proof else None, partition.partition("@")[2]
-                if isinstance(stored, int):
+                if isinstance(stored, dict):
+                    self._deferred_starts[partition] = stored["start"]
+                elif isinstance(stored, int):
                     self._start_times_ms[partition] = stored
                     self._fetcher.seek_partition(number, offset, (), topic_id, stored)
                 else:
@@ -139,7 +143,8 @@ class KafkaSource(JsonSource):
     def release_partitions(self, partitions: Sequence[str]) -> None:
         for partition in partitions:
             self._start_times_ms.pop(partition, None)
-            self._started_partitions.discard(partition)
+            self._start_proofs.pop(partition, None)
+            self._deferred_starts.pop(partition, None)
         # A worker without partitions must not connect.
         if numbers := [number for number, partition in self._owned.items() if partition in partitions]:
             self._fetcher.release_partitions(numbers)
@@ -152,16 +157,24 @@ class KafkaSource(JsonSource):
         position = (
             start if isinstance(start, str) else round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000)
         )
-        offset = self._monitor.query_offset(self._parse_partition(partition), position)
-        proof = b"" if isinstance(position, str) else msgspec.msgpack.encode(position)
+        if (number := self._parse_partition(partition)) in self._monitor.poll_metadata().leaderless_numbers:
+            position = self._clock.get_time_ms() if position == "latest" else position
+            offset, proof = 0, msgspec.msgpack.encode({"start": position})
+        else:
+            offset = self._monitor.query_offset(number, position)
+            proof = b"" if isinstance(position, str) else msgspec.msgpack.encode(position)
         self.acquire_partitions({partition: Position(offset, proof)})
-        self._started_partitions |= self._start_times_ms.keys() & {partition}
+        if proof:
+            self._start_proofs[partition] = proof
         return offset
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
         if numbers := self._select_current_partitions(partitions):
             self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2)
             numbers = self._select_current_partitions(partitions)  # The poll can find a new topic ID.
+        for name in self._deferred_starts.keys() & numbers:
+            if numbers[name] not in self._monitor.unavailable:
+                self._resolve_deferred_start(name, numbers[name])
         end_offsets = self._monitor.end_offsets
         return [end_offsets.get(numbers[name], 0) if name in numbers else DELETED_OFFSET for name in partitions]
 
@@ -192,13 +205,20 @@ class KafkaSource(JsonSource):
         return builder.build_batch()
 
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
-        proofs: dict[str, object] = {name: self._start_times_ms[name] for name in self._started_partitions}
-        self._started_partitions.clear()
+        proofs, self._start_proofs = self._start_proofs, {}
         for name, offset in offsets.items():
             if proof := self._fetcher.take_proof(self._parse_partition(name), offset):
                 self._start_times_ms.pop(name, None)
-            proofs[name] = self._start_times_ms.get(name, proof)
-        return {name: b"" if proof is None else msgspec.msgpack.encode(proof) for name, proof in proofs.items()}
+            stored = self._start_times_ms.get(name, proof or None)
+            proofs[name] = b"" if stored is None else msgspec.msgpack.encode(stored)
+        return proofs
+
+    def _resolve_deferred_start(self, partition: str, number: int) -> None:
+        position = self._deferred_starts.pop(partition)
+        if isinstance(position, int) and isinstance(self._start, datetime):
+            self._start_times_ms[partition] = position
+        self._fetcher.seek_partition(number, 0, (), partition.partition("@")[2], self._start_times_ms.get(partition))
+        self._fetcher.skip_to_offset(number, self._monitor.query_offset(number, position))
 
     def _select_current_partitions(self, partitions: Sequence[str]) -> dict[str, int]:
         """Return the numbers of those that belong to the current topic, and release the others."""

@@ -77,6 +77,10 @@ class TopicFetcher:
         self.release_partitions([number])
         self._buffers[number] = _PartitionBuffer(offset, offset, history, topic_id, start_time_ms)
 
+    def skip_to_offset(self, number: int, offset: int) -> None:
+        """Make the offsets between that of the preceding seek_partition and offset a gap."""
+        self._buffers[number].fetched_offset = offset
+
     def release_partitions(self, numbers: Iterable[int]) -> None:
         """Stop fetching the partitions, and drop their buffers."""
         for number in self._buffers.keys() & numbers:
@@ -85,7 +89,7 @@ class TopicFetcher:
 
     def verify_positions(self, numbers: Iterable[int]) -> None:
         """Make the next fetch of the partitions check that the last message that was read is unchanged."""
-        self._set_assigned(dict.fromkeys(numbers, False))
+        self._set_assigned(dict.fromkeys(self._buffers.keys() & numbers, False))
 
     def fetch_ranges(self, bounds: dict[int, tuple[int, int]]) -> list[FetchedRange]:
         """Return a prefix of each partition's range (start, end). Gaps in the offsets extend the range."""

@@ -25,6 +25,7 @@ _MAX_METADATA_LAG_S = 30.0  # for this long, a broker may still report the ID of
 class TopicMetadata(NamedTuple):
     partition_numbers: list[int]
     topic_id: str  # changes when the topic is deleted and created again; empty if the brokers report none
+    leaderless_numbers: set[int]
 
 
 class TopicMonitor:
@@ -154,10 +155,11 @@ class TopicMonitor:
         cluster = self._client.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S)
         if (topic := cluster.topics[self._topic]).error:
             raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {mark_private(topic.error.str())}")
+        leaderless = {number for number, each in topic.partitions.items() if each.leader not in cluster.brokers}
         # librdkafka sends describe_topics only to the controller, so without one the request times out.
         if cluster.controller_id not in cluster.brokers:
-            return TopicMetadata(sorted(topic.partitions), "")
-        return TopicMetadata(sorted(topic.partitions), _get_topic_id(self._request_description()))
+            return TopicMetadata(sorted(topic.partitions), "", leaderless)
+        return TopicMetadata(sorted(topic.partitions), _get_topic_id(self._request_description()), leaderless)
 
     def _request_description(self) -> Future[Any]:
         topics = TopicCollection([self._topic])
