@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from streamscale.connectors import KafkaSource
 from streamscale.engine.connectors.base import InputDeletedError
 from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
 from tests.support.scripted_broker import ScriptedBroker
@@ -65,3 +66,17 @@ def test_overlapping_transactions_advance_the_watermark(broker):
 
     wait_until(commit_oldest_transaction)
     assert job.get_unread_since_s() * 1000 > time_ms - 1
+
+
+def test_epoch_that_resolves_the_latest_offset_reads_nothing(broker, monkeypatch):
+    get_start_offset = KafkaSource.get_start_offset
+
+    def append_after_query(source, partition):
+        offset = get_start_offset(source, partition)
+        append_indexes(broker.logs[0], [0])
+        return offset
+
+    monkeypatch.setattr(KafkaSource, "get_start_offset", append_after_query)
+    job = start_job(broker, start="latest")
+    assert (job.run_epoch(), job.run_epoch(), job.offsets) == ([], [], {0: 0})
+    assert read_indexes(job) == [0]

@@ -244,6 +244,7 @@ class Attempt:
         if (
             (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
             or (running_count and epochs.processed_epoch < self._initial_epoch)
+            or self.durable_epoch < epochs.start_offsets_epoch
             or self._publications.is_full()
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)
         ):
@@ -254,7 +255,8 @@ class Attempt:
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch
         is_ending = isinstance(self.phase, phases.Draining | phases.SwitchScheduled)
-        return is_first_epoch or is_ending or self._publications.needs_empty_checkpoint
+        starts_source = self.phase.allows_partitions and self.epochs.has_first_partitions()
+        return is_first_epoch or starts_source or is_ending or self._publications.needs_empty_checkpoint
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1

@@ -53,6 +53,9 @@ class EpochTracker:
         # Every worker has processed the epochs up to this one; earlier ones may still be uploading.
         self.processed_epoch = committed.epoch
         self.progress_at_s = now_s
+        # The last epoch that gave a source its first partitions. Their start offsets can depend on the time, so it is
+        # a checkpoint, and later epochs wait for its commit.
+        self.start_offsets_epoch = 0
         self.watermarks = WatermarkTracker(graph, committed)
         self.late_records = LateRecordTracker()
         self.partitions = {source: list(names) for source, names in committed.partitions.items()}
@@ -69,8 +72,14 @@ class EpochTracker:
     def record_progress(self, now_s: float) -> None:
         self.progress_at_s = now_s
 
+    def has_first_partitions(self) -> bool:
+        """Return whether admit_partitions would give a source its first partitions."""
+        return not all(map(self.partitions.get, self._discovered))
+
     def admit_partitions(self) -> PartitionNames:
         """Give the discovered partitions their indexes, and return them for the next StartEpoch."""
+        if self.has_first_partitions():
+            self.start_offsets_epoch = self.started_epoch + 1
         added = {source: list(names) for source, names in self._discovered.items()}
         self._discovered.clear()
         for source, names in added.items():

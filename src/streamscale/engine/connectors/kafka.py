@@ -83,6 +83,8 @@ class KafkaSource(JsonSource):
         # partition has had a message of its start time, checkpoints store that time as its proof.
         self._start_times_ms: dict[str, int] = {}
         self._start_proofs: dict[str, bytes] = {}  # of the partitions started since the last take_proofs call
+        # The start offsets of "latest", until the end of their epoch. Nothing is read before they are committed.
+        self._uncommitted_starts: dict[int, int] = {}
         # The start positions of partitions that had no leader. Each is at offset 0, and has its position as its proof.
         self._deferred_starts: dict[str, str | int] = {}
 
@@ -119,6 +121,7 @@ class KafkaSource(JsonSource):
     def start_attempt(self) -> None:
         self.release_partitions(list(self._owned.values()))
         self._initial_partitions.clear()
+        self._uncommitted_starts.clear()
 
     def register_partitions(self, partitions: Sequence[str]) -> Sequence[str]:
         self._initial_partitions = self._initial_partitions or set(partitions)
@@ -163,6 +166,8 @@ class KafkaSource(JsonSource):
         else:
             offset = self._monitor.query_offset(number, position)
             proof = b"" if isinstance(position, str) else msgspec.msgpack.encode(position)
+            if position == "latest":
+                self._uncommitted_starts[number] = offset
         self.acquire_partitions({partition: Position(offset, proof)})
         if proof:
             self._start_proofs[partition] = proof
@@ -175,7 +180,7 @@ class KafkaSource(JsonSource):
         for name in self._deferred_starts.keys() & numbers:
             if numbers[name] not in self._monitor.unavailable:
                 self._resolve_deferred_start(name, numbers[name])
-        end_offsets = self._monitor.end_offsets
+        end_offsets = self._monitor.end_offsets | self._uncommitted_starts
         return [end_offsets.get(numbers[name], 0) if name in numbers else DELETED_OFFSET for name in partitions]
 
     def get_blocked_partitions(self) -> dict[str, str]:
@@ -205,6 +210,7 @@ class KafkaSource(JsonSource):
         return builder.build_batch()
 
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
+        self._uncommitted_starts.clear()
         proofs, self._start_proofs = self._start_proofs, {}
         for name, offset in offsets.items():
             if proof := self._fetcher.take_proof(self._parse_partition(name), offset):
