@@ -8,6 +8,7 @@ import pytest
 
 from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
 from tests.support.scripted_broker import PartitionLog, ScriptedBroker
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -65,3 +66,19 @@ def test_recreated_topic_without_an_id_is_read_from_its_start(broker, start, lea
     append_indexes(broker.logs[0], range(new_count), time_ms=3000)
     job.restart()
     assert [record["index"] for record in job.read_records()] == [*range(new_count)]
+
+
+@pytest.mark.parametrize("election_offset", [1, 15])
+def test_rollback_after_a_truncation_of_messages_that_a_merge_read_ahead(broker, election_offset):
+    (log,) = broker.logs
+    append_indexes(log, range(20))
+    job = start_job(broker, skip_deleted=True, time="index", time_format="ms")
+    records = wait_until(lambda: job.run_epoch(2))
+    log.truncate_to(election_offset)
+    append_indexes(log, range(100, 104))
+    for _ in range(3):
+        records += job.run_epoch(2)
+    append_indexes(log, range(104, 130))
+    job.restart()
+    indexes = [record["index"] for record in records + job.read_records()]
+    assert indexes == [*range(max(len(records), election_offset)), *range(100, 130)]

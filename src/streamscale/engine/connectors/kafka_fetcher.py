@@ -54,10 +54,16 @@ class _PartitionBuffer:
     messages: deque[Any] = field(default_factory=deque)
     size_bytes: int = 0
     is_assigned: bool = False
-    is_topic_replaced: bool = False  # nothing more is fetched then
+    is_topic_replaced: bool = False
+    # That of a rewind, until the job has consumed what it read ahead. A proof must not mix the two logs.
+    awaited_offset: int | None = None
     # An assignment starts one message early, and expects that message to be unchanged.
     expected: MessageProof | None = None
     rewound_offset: int | None = None  # where a truncated log diverged; the next read returns only this offset
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.is_topic_replaced or self.awaited_offset is not None
 
 
 class TopicFetcher:
@@ -105,7 +111,7 @@ class TopicFetcher:
         def is_incomplete(number: int) -> bool:
             buffer, (start, end) = self._buffers[number], bounds[number]
             return (
-                not buffer.is_topic_replaced
+                not buffer.is_suspended
                 and start <= buffer.fetched_offset < limits[number]
                 and len(buffer.messages) < end - start
             )
@@ -119,7 +125,7 @@ class TopicFetcher:
                 {
                     number: number in incomplete or buffer.size_bytes < limit_bytes / (1 if buffer.is_assigned else 2)
                     for number, buffer in self._buffers.items()
-                    if not buffer.is_topic_replaced
+                    if not buffer.is_suspended
                 }
             )
             if not incomplete:
@@ -133,6 +139,8 @@ class TopicFetcher:
         count = bisect_left(buffer.returned, offset, key=lambda message: message.offset())
         buffer.history = extend_history(buffer.history, buffer.returned[:count])
         del buffer.returned[:count]
+        if offset == buffer.awaited_offset and buffer.rewound_offset is None:
+            buffer.awaited_offset = None
         return buffer.history
 
     def _set_assigned(self, states: Mapping[int, bool]) -> None:
@@ -217,9 +225,13 @@ class TopicFetcher:
             self._consumer.incremental_assign([TopicPartition(self._topic, number, buffer.fetched_offset)])
         elif self._skips_deleted:
             offset, history = self._find_divergence(number, start_offset)
-            self._buffers[number] = _PartitionBuffer(
+            self._buffers[number] = rewound = _PartitionBuffer(
                 buffer.read_offset, offset, history, buffer.topic_id, rewound_offset=offset
             )
+            if remaining := [message for message in buffer.returned if message.offset() < offset]:
+                rewound.history, rewound.returned = buffer.history, remaining
+            if len(remaining) < len(buffer.returned) or buffer.awaited_offset is not None:
+                rewound.awaited_offset = offset
         else:
             alternative = "" if buffer.topic_id else ", or its topic was created again"
             raise InputDeletedError(
@@ -232,7 +244,7 @@ class TopicFetcher:
         """Return the offset, up to read_offset, after the last remaining message that was read, and its history."""
         buffer = self._buffers[number]
         offsets = range(start_offset, min(buffer.read_offset, self._monitor.query_offset(number, "latest")))
-        history = self.take_proof(number, buffer.read_offset)
+        history = extend_history(buffer.history, buffer.returned)
         with self._open_probe_consumer() as consumer:
             load_message = cache(partial(self._load_message, consumer, number))
             if not buffer.topic_id and is_other_topic(history, offsets, load_message):
