@@ -1,0 +1,31 @@
+from contextlib import closing
+from unittest import mock
+
+import pytest
+
+from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
+from tests.engine.operators.test_source import build_merging_reader, propose_cut
+from tests.support.scripted_broker import PartitionLog, ScriptedBroker
+
+
+@pytest.mark.xfail(reason="A long Kafka broker outage breaks the merge", strict=True)
+def test_merge_keeps_its_order_through_a_long_outage(monkeypatch):
+    monkeypatch.setattr("streamscale.engine.operators.source_merge.time", clock := mock.Mock())
+    source, reader = build_merging_reader(a=[1], b=[2])
+    records = []
+    for epoch, blocked in enumerate([{"a": "no leader"}, {"a": "no leader"}, {}], 1):
+        clock.monotonic.return_value = 60 * epoch
+        source.get_blocked_partitions = source.get_unavailable_partitions = blocked.copy
+        if part := reader.cut_epoch(propose_cut(reader, epoch)).records:
+            records += part.sort_records().batch.to_records()
+    assert records == [1, 2]
+
+
+@pytest.mark.xfail(reason="Without topic IDs, a running job can miss a re-created topic", strict=True)
+def test_running_job_reads_a_longer_recreated_topic_from_its_start():
+    with closing(ScriptedBroker(1)) as broker:
+        append_indexes(broker.logs[0], range(3))
+        read_indexes(job := start_job(broker, skip_deleted=True))
+        append_indexes(log := PartitionLog(), range(10, 20))
+        broker.logs[0] = log
+        assert read_indexes(job) == [*range(10, 20)]
