@@ -42,6 +42,9 @@ class MockCluster:
         self.scheduler_type = "Adaptive"
         self.has_backlog_metric = True
         self.has_checkpoints = True
+        self.has_periodic_checkpoints = True
+        self.is_only_restored = False  # the statistics have a restore, and no completed checkpoint
+        self.idle_slot_job_ids = []  # the owner of each slot that is allocated, but runs no subtask
         self.is_legacy_source = False
         self.authorization = None
         self.restart_pause_s = 2.0
@@ -91,6 +94,9 @@ class MockCluster:
         groups = {vertex.sharing_group for vertex in self.vertices}
         pairs = list(zip(self.vertices, parallelism, strict=True))
         return sum(max(count for vertex, count in pairs if vertex.sharing_group == group) for group in groups)
+
+    def _list_slot_owners(self):
+        return [self.job_id] * self._count_slots(self.get_parallelism()) + self.idle_slot_job_ids
 
     def _take_checkpoint(self):
         self.checkpoint_count += 1
@@ -187,6 +193,8 @@ class MockCluster:
 
     def _get_checkpoints(self):
         completed = {"id": 2, "trigger_timestamp": int(self.now_s * 1000)}
+        if self.is_only_restored:
+            return {"latest": {"restored": {"id": 1, "restore_timestamp": int(self._start_s * 1000)}}}
         if self._restore_s is None or self.now_s < self.checkpoints_cached_until_s:
             return {"latest": {"completed": completed, "restored": None}, "history": [completed]}
         restored = {"id": 1, "restore_timestamp": int(self._restore_s * 1000)}
@@ -214,8 +222,13 @@ class MockCluster:
             return self._put_requirements(await request.json())
         match request.path.replace(f"/jobs/{self.job_id}", "/job").strip("/").split("/"):
             case ["overview"]:
-                free_count = self.slot_count - self._count_slots(self.get_parallelism())
+                free_count = self.slot_count - len(self._list_slot_owners())
                 body = {"taskmanagers": self.slot_count, "slots-total": self.slot_count, "slots-available": free_count}
+            case ["taskmanagers"]:
+                body = {"taskmanagers": [{"id": f"host:{index}"} for index in range(self.slot_count)]}
+            case ["taskmanagers", taskmanager_id]:
+                owners = self._list_slot_owners()[int(taskmanager_id.removeprefix("host:")) :][:1]
+                body = {"allocatedSlots": [{"jobId": job_id} for job_id in owners]}
             case ["jobmanager", "config"]:
                 body = [{"key": key, "value": value} for key, value in self.config.items()]
             case ["job", "checkpoints"] if request.method == "POST":
@@ -229,6 +242,8 @@ class MockCluster:
                 body = self._get_plan()
             case ["job", "checkpoints"] if self.has_checkpoints:
                 body = self._get_checkpoints() | {"counts": {"total": self.checkpoint_count}}
+            case ["job", "checkpoints", "config"] if self.has_checkpoints:
+                body = {"interval": self.checkpoint_interval_s * 1000 if self.has_periodic_checkpoints else 2**63 - 1}
             case ["job", "checkpoints", "details", _]:
                 body = {"tasks": {vertex.id: {"state_size": vertex.state_bytes} for vertex in self.vertices}}
             case ["job", "resource-requirements"] if self.scheduler_type != "Adaptive":

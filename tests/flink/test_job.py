@@ -324,7 +324,7 @@ async def test_request_count_is_independent_of_the_subtask_count(attach_job):
     for cluster in clusters:
         async with attach_job(cluster, apply=False) as job:
             await job.run_for(30)
-    assert len(clusters[0].requests) == len(clusters[1].requests) == 1 + 3 * 10
+    assert len(clusters[0].requests) == len(clusters[1].requests) == 2 + 3 * 10
 
 
 async def test_controls_pause_rescale_manually_and_change_bounds(attach_job):
@@ -433,3 +433,22 @@ async def test_unknown_state_version_is_an_error(attach_job, tmp_path):
         next(tmp_path.glob("*.state.json")).write_text('{"version": 2}')
         with pytest.raises(InvalidInputError, match="version"):
             job.restart_controller()
+
+
+@pytest.mark.parametrize(("is_periodic", "is_only_restored"), [(False, True), (False, False), (True, True)])
+async def test_job_is_not_rewound_to_a_savepoint_or_a_manual_checkpoint(attach_job, is_periodic, is_only_restored):
+    cluster = build_cluster()
+    cluster.has_periodic_checkpoints, cluster.is_only_restored = is_periodic, is_only_restored
+    async with attach_job(cluster) as job:
+        report = await job.run_for(60)
+    assert {method for method, _ in cluster.requests} == {"GET"}
+    assert "no completed checkpoint" in report.messages[0]
+
+
+async def test_job_is_rescaled_after_a_restart_has_reset_its_checkpoint_statistics(attach_job):
+    cluster = build_cluster(parallelism=4)
+    async with attach_job(cluster) as job:
+        await job.run_for(10)
+        cluster.is_only_restored, cluster.rate = True, 3000
+        await job.run_for(60)
+    assert cluster.restarts

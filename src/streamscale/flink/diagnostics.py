@@ -44,8 +44,8 @@ def diagnose_job(
     if not snapshot.has_checkpoint:
         diagnosis.is_advisory = True
         diagnosis.messages.append(
-            f"{ADVICE_ONLY}: the job has no completed checkpoint, so a restart would lose its state; "
-            "check `execution.checkpointing.interval`."
+            f"{ADVICE_ONLY}: the job has no completed checkpoint, or takes none periodically, "
+            "so a restart would lose its progress; check `execution.checkpointing.interval`."
         )
     for name, vertex in topology.vertices.items():
         sample = snapshot.samples[vertex.id]

@@ -14,7 +14,7 @@ from streamscale.flink.options import FlinkOptions
 from streamscale.flink.overrides import parse_operator_generation
 from streamscale.flink.report import JobReport, build_job_detail
 from streamscale.flink.rescaler import Rescaler, is_settled
-from streamscale.flink.responses import ClusterOverview, ConfigEntry, JobSummary
+from streamscale.flink.responses import CheckpointConfig, ClusterOverview, ConfigEntry, JobSummary
 from streamscale.flink.rest import FlinkClient
 from streamscale.flink.slots import SlotLedger
 from streamscale.flink.snapshot import JobSnapshot, fetch_restart_pause_s, fetch_snapshot
@@ -46,6 +46,8 @@ class JobController:
         self._measured_execution: tuple[object, object] = ((), ())
         self._config: dict[str, str] = {}
         self._config_execution: object = None
+        self._has_periodic_checkpoints = False
+        self._has_completed_checkpoint = False
         self._restart_pause_s = 0.0
         self._recorded_decision: object = None
         self._save_time_s = 0.0
@@ -70,6 +72,7 @@ class JobController:
             state = None if self._advisor else self._store.saved.autoscaler_state
             self._advisor = JobAdvisor(topology, self._settings, self._options, overview.slots_per_taskmanager, state)
         advisor, config = self._advisor, await self._load_config(snapshot)
+        snapshot.has_checkpoint = self._track_checkpoints(snapshot)
         overrides = self._rescaler.track_overrides(snapshot, parse_operator_generation(config))
         advisor.observe_snapshot(snapshot, topology, self._settings, config, overrides, now_s)
         await self._measure_restart(snapshot, advisor, now_s)
@@ -116,12 +119,23 @@ class JobController:
         )
 
     async def _load_config(self, snapshot: JobSnapshot) -> dict[str, str]:
-        """Read the JobManager's configuration once for each execution: an upgrade can keep the job's ID."""
+        """Read the configuration once for each execution: an upgrade can keep the job's ID."""
         if snapshot.execution_key != self._config_execution:
             entries = await self._client.get_optional("/jobmanager/config", list[ConfigEntry])
             self._config = {entry.key: entry.value for entry in entries or ()}
-            self._config_execution = snapshot.execution_key
+            path = f"/jobs/{self._summary.job_id}/checkpoints/config"
+            checkpoint_config = await self._client.get_optional(path, CheckpointConfig)
+            self._has_periodic_checkpoints = checkpoint_config is not None and checkpoint_config.is_periodic
+            # Flink can serve a cached placeholder graph, which has no checkpoint configuration.
+            self._config_execution = snapshot.execution_key if checkpoint_config else None
         return self._config
+
+    def _track_checkpoints(self, snapshot: JobSnapshot) -> bool:
+        """Return JobSnapshot.has_checkpoint. A restart can reset the statistics, and a restore can be a savepoint's."""
+        latest = snapshot.checkpoints.latest
+        self._has_completed_checkpoint |= latest.completed is not None
+        is_restorable = bool(latest.completed or latest.restored)
+        return self._has_periodic_checkpoints and self._has_completed_checkpoint and is_restorable
 
     def _update_topology(self, snapshot: JobSnapshot) -> Topology | None:
         """Return the topology that the job was last deployed with."""

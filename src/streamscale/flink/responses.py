@@ -117,6 +117,15 @@ class CheckpointCounts(msgspec.Struct):
         return self.total - self.in_progress
 
 
+class CheckpointConfig(msgspec.Struct):
+    interval_ms: int = field(name="interval")
+
+    @property
+    def is_periodic(self) -> bool:
+        """Flink reports Long.MAX_VALUE if checkpointing is disabled."""
+        return 0 < self.interval_ms < 2**63 - 1
+
+
 class ConfigEntry(msgspec.Struct):
     key: str
     value: str

@@ -43,6 +43,7 @@ class JobSnapshot:
     samples: dict[str, VertexSample] = field(default_factory=dict)  # by vertex ID
     state_bytes: dict[str, int] | None = None  # by vertex ID; None without a completed checkpoint
     fetch_duration_s: float = 0.0
+    has_checkpoint: bool = False  # the job takes periodic checkpoints, and has completed one under its current ID
 
     @property
     def now_ms(self) -> float:
@@ -55,10 +56,6 @@ class JobSnapshot:
         vertex_ids = {vertex.id for vertex in self.details.vertices}
         is_complete = bool(vertex_ids) and vertex_ids == {node.id for node in self.plan.nodes}
         return self.details.state == "RUNNING" and is_complete
-
-    @property
-    def has_checkpoint(self) -> bool:
-        return bool(self.checkpoints.latest.completed or self.checkpoints.latest.restored)
 
     @property
     def is_running(self) -> bool:
