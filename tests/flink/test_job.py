@@ -452,3 +452,41 @@ async def test_job_is_rescaled_after_a_restart_has_reset_its_checkpoint_statisti
         cluster.is_only_restored, cluster.rate = True, 3000
         await job.run_for(60)
     assert cluster.restarts
+
+
+@pytest.mark.parametrize(("attribute", "value"), [("config", build_operator_config(1)), ("has_backlog_metric", False)])
+async def test_bounds_do_not_rescale_a_job_that_gets_advice_only(attach_job, attribute, value):
+    cluster = build_cluster(parallelism=4)
+    setattr(cluster, attribute, value)
+    async with attach_job(cluster, settings=JobSettings(bounds={"work": Bounds(1, 2)})) as job:
+        report = await job.run_for(40)
+    assert {method for method, _ in cluster.requests} == {"GET"}
+    assert (report.detail.decision_action, report.recommended_slot_count) == ("recommend", 2)
+
+
+async def test_reported_settings_do_not_turn_an_override_into_bounds(attach_job):
+    cluster = build_cluster()
+    async with attach_job(cluster, settings=JobSettings(policy="static")) as job:
+        for parallelism in (2, 3, 6):
+            cluster.bounds[cluster.vertices[1].id] = (1, parallelism)
+            report = await job.run_for(30)
+            job.controller.apply_controls(ExternalJobControls(settings=report.detail.settings))
+    assert cluster.restarts == [[1, 3], [1, 6]]
+
+
+@pytest.mark.parametrize(
+    ("config", "cause"),
+    [
+        (build_operator_config(1), "--sole-autoscaler"),
+        ({"pipeline.jobvertex-parallelism-overrides": f"{MockVertex('work', 1, 1).id}:4"}, "overrides"),
+    ],
+)
+async def test_manual_rescale_against_another_client_is_refused_with_the_cause(attach_job, config, cause):
+    cluster = build_cluster(parallelism=4)
+    cluster.config = config
+    async with attach_job(cluster) as job:
+        job.controller.apply_controls(ExternalJobControls(settings=JobSettings(), manual_parallelism={"work": 9}))
+        await job.run_for(10)
+    assert job.history[0].action == "refuse"
+    assert cause in job.history[0].reason
+    assert cluster.bounds[cluster.vertices[1].id][1] == 4

@@ -55,7 +55,8 @@ class JobAdvisor:
         saved_state: bytes | None,
     ) -> None:
         self.topology = topology
-        self.settings = _restrict_settings(settings, topology.graph)
+        self.user_settings = _restrict_settings(settings, topology.graph)
+        self.settings = self.user_settings  # with other clients' overrides as bounds
         self.diagnosis = Diagnosis()
         self.backlog: int | None = None
         self._has_source_intervals = False  # until then the policy does not know the backlog that a restart left
@@ -86,8 +87,9 @@ class JobAdvisor:
         evidence = find_autoscaler_evidence(flink_config, topology, has_foreign_request=bool(overrides))
         # Another autoscaler's choices do not constrain the advice.
         overrides = {} if evidence else parse_overrides(flink_config) | overrides
-        self.topology, self.settings, self.backlog = topology, _restrict_settings(settings, topology.graph), None
-        self.settings = pin_overrides(self.settings, topology, overrides)
+        self.topology, self.backlog = topology, None
+        self.user_settings = _restrict_settings(settings, topology.graph)
+        self.settings = pin_overrides(self.user_settings, topology, overrides)
         if snapshot.is_running:
             conflict = describe_autoscaler_conflict(flink_config, evidence, self._is_sole_autoscaler)
             self.diagnosis = diagnose_job(snapshot, topology, settings, flink_config, overrides, conflict)

@@ -23,15 +23,20 @@ class ControllerLink:
         self._unsent_entries: deque[HistoryEntry] = deque(maxlen=MAX_UNSENT_ENTRY_COUNT)
         self._task: asyncio.Task[ExternalJobControls | None] | None = None
 
-    def exchange_report(self, report: JobReport) -> ExternalJobControls | None:
-        """Send report in the background, unless one is in flight, and return the reply to the previous one."""
-        self._unsent_entries.extend(report.history)
-        if report.detail is None or (self._task and not self._task.done()):
+    def take_controls(self) -> ExternalJobControls | None:
+        """Return the reply to the latest report, once, if it has arrived."""
+        if self._task is None or not self._task.done():
             return None
-        controls = self._task.result() if self._task else None
+        task, self._task = self._task, None
+        return task.result()
+
+    def publish_report(self, report: JobReport) -> None:
+        """Send report in the background, unless the reply to the previous one has yet to be taken."""
+        self._unsent_entries.extend(report.history)
+        if report.detail is None or self._task:
+            return
         entries = list(islice(self._unsent_entries, MAX_ENTRIES_PER_REPORT))
         self._task = asyncio.create_task(self._send_report(ExternalJobReport(detail=report.detail, history=entries)))
-        return controls
 
     async def _send_report(self, report: ExternalJobReport) -> ExternalJobControls | None:
         try:

@@ -15,6 +15,7 @@ ADVICE_ONLY = "Advice only"  # starts each message that says why the job cannot 
 class Diagnosis:
     messages: list[str] = field(default_factory=list)
     is_advisory: bool = False  # the job can only get recommendations
+    is_read_only: bool = False  # not even a manual rescale is applied
     is_demand_known: bool = True
     has_backlog_metrics: bool = True
     unmeasured_groups: set[str] = field(default_factory=set)
@@ -30,19 +31,19 @@ def diagnose_job(
 ) -> Diagnosis:
     diagnosis = Diagnosis()
     if autoscaler_conflict:
-        diagnosis.is_advisory = True
+        diagnosis.is_advisory = diagnosis.is_read_only = True
         diagnosis.messages.append(f"{ADVICE_ONLY}: {autoscaler_conflict}")
     if names := [name for name, vertex in topology.vertices.items() if vertex.id in overrides]:
         diagnosis.messages.append(f"Another client overrides the parallelism of {', '.join(names)}, so it is kept.")
     if any(vertex.slot_sharing_group_id is None for vertex in topology.vertices.values()):
         diagnosis.messages.append("This Flink version reports no slot sharing groups, so slots are counted for one.")
     if snapshot.requirements is None:
-        diagnosis.is_advisory = True
+        diagnosis.is_advisory = diagnosis.is_read_only = True
         diagnosis.messages.append(
             f"{ADVICE_ONLY}: the job does not use the adaptive scheduler; set `jobmanager.scheduler: adaptive`."
         )
     if not snapshot.has_checkpoint:
-        diagnosis.is_advisory = True
+        diagnosis.is_advisory = diagnosis.is_read_only = True
         diagnosis.messages.append(
             f"{ADVICE_ONLY}: the job has no completed checkpoint, or takes none periodically, "
             "so a restart would lose its progress; check `execution.checkpointing.interval`."

@@ -32,6 +32,7 @@ class JobController:
         options: FlinkOptions,
         slots: SlotLedger,
         is_name_shared: bool = False,
+        is_published: bool = False,
     ) -> None:
         self._name = name_job(options.state_directory, client.url, summary, is_name_shared)
         self._client = client
@@ -39,6 +40,7 @@ class JobController:
         self._options = options
         self._slots = slots
         self._settings = options.settings
+        self._has_settings = not is_published  # a controller may store settings that replace those of options
         self._store = JobStore(options.state_directory, self._name, summary.job_id)
         self._rescaler = Rescaler(client, summary.job_id, self._store, options.rescale_timeout_s)
         self._advisor: JobAdvisor | None = None
@@ -53,7 +55,7 @@ class JobController:
         self._save_time_s = 0.0
 
     def apply_controls(self, controls: ExternalJobControls) -> None:
-        self._settings = controls.settings
+        self._settings, self._has_settings = controls.settings, True
         self._manual_parallelism = controls.manual_parallelism or self._manual_parallelism
 
     async def run_cycle(self) -> JobReport:
@@ -77,14 +79,22 @@ class JobController:
         advisor.observe_snapshot(snapshot, topology, self._settings, config, overrides, now_s)
         await self._measure_restart(snapshot, advisor, now_s)
 
-        can_write = self._options.apply and snapshot.requirements is not None and snapshot.has_checkpoint
-        is_rescaling = can_write and await self._follow_rescale(snapshot, advisor, now_s)
-        free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
+        messages = advisor.diagnosis.messages
+        if self._options.apply and not self._has_settings:
+            messages = [*messages, "Rescales wait until the controller has sent the job's settings."]
+        is_enabled = self._options.apply and self._has_settings and snapshot.requirements is not None
+        is_rescaling = is_enabled and await self._follow_rescale(snapshot, advisor, now_s)
         manual_parallelism = None
         if snapshot.is_running and not is_rescaling:
             manual_parallelism, self._manual_parallelism = self._manual_parallelism, None
+        is_blocked = advisor.diagnosis.is_read_only if manual_parallelism else advisor.diagnosis.is_advisory
+        can_write = is_enabled and not is_blocked
+        free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
         decision = advisor.make_decision(snapshot, free_slot_count, is_rescaling, manual_parallelism, now_s)
-        if decision.action == "rescale" and not can_write:
+        is_manual_change = not (manual_parallelism or {}).items() <= topology.get_parallelism().items()
+        if is_manual_change and (is_blocked or decision.action == "hold"):
+            decision = replace(decision, action="refuse", reason=" ".join([decision.reason, *messages]))
+        elif decision.action == "rescale" and not can_write:
             decision = replace(decision, action="recommend")
         elif decision.action == "rescale" and now_s < self._rescaler.retry_time_s and not manual_parallelism:
             reason = f"{decision.reason} The last rescale failed; it is retried later."
@@ -102,7 +112,7 @@ class JobController:
         recommended = decision.get_recommended_parallelism()
         return replace(
             report,
-            detail=build_job_detail(self._name, state_name, advisor, decision, explanation),
+            detail=build_job_detail(self._name, state_name, advisor, decision, explanation, messages),
             is_conclusive=decision.is_measured and snapshot.is_running,
             slot_count=topology.count_held_slots(),
             recommended_slot_count=topology.count_slots(recommended),
@@ -114,7 +124,7 @@ class JobController:
                 if (sample := snapshot.samples.get(topology.vertices[name].id))
             },
             restart_pause_s=self._restart_pause_s or None,
-            messages=advisor.diagnosis.messages,
+            messages=messages,
             history=self._store.take_new_entries(),
         )
 

@@ -105,7 +105,11 @@ class ClusterMonitor:
         while True:
             next_cycle_s = time.monotonic() + self._options.interval_s
             try:
-                job = job or JobController(self._client, summary, self._options, self._slots, is_name_shared)
+                job = job or JobController(
+                    self._client, summary, self._options, self._slots, is_name_shared, bool(link)
+                )
+                if link and (controls := link.take_controls()):
+                    job.apply_controls(controls)
                 report = await job.run_cycle()
             except (FlinkRequestError, InvalidInputError, OSError) as error:
                 self._listener.handle_error(self._client.url, summary.job_id, str(error))
@@ -114,6 +118,6 @@ class ClusterMonitor:
                 self._listener.handle_error(self._client.url, summary.job_id, repr(error))
             else:
                 self._listener.handle_report(report)
-                if link and (controls := link.exchange_report(report)):
-                    job.apply_controls(controls)
+                if link:
+                    link.publish_report(report)
             await asyncio.sleep(next_cycle_s - time.monotonic())

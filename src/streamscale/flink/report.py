@@ -24,9 +24,14 @@ class JobReport(msgspec.Struct, kw_only=True):
 
 
 def build_job_detail(
-    name: str, state: str, advisor: JobAdvisor, decision: Decision, explanation: list[OperatorExplanation]
+    name: str,
+    state: str,
+    advisor: JobAdvisor,
+    decision: Decision,
+    explanation: list[OperatorExplanation],
+    messages: list[str],
 ) -> JobDetail:
-    topology, settings = advisor.topology, advisor.settings
+    topology, settings = advisor.topology, advisor.user_settings
     rates = [row.demand_rate for row in explanation if row.operator in topology.graph.sources]
     status = JobStatus(
         name=name,
@@ -45,7 +50,7 @@ def build_job_detail(
         settings=settings,
         parallelism=topology.get_parallelism(),
         operators=explanation,
-        messages=advisor.diagnosis.messages,
+        messages=messages,
         decision_action=decision.action,
         decision_reason=decision.reason,
         decision_time_s=decision.time_s,
