@@ -13,6 +13,7 @@ def test_epochs_wait_for_the_commit_of_the_first_partitions(monkeypatch):
         start_epoch(worker, start)
 
     monkeypatch.setattr(ModelWorker, "_start_epoch", record_start)
+    cluster.change_record(checkpoint_interval_s=30.0)
     cluster.run_rescale(parse_placement("a0", "a0"))
     cluster.run_until(lambda: len(starts) > 10)
     index, first = next((index, start) for index, (start, _) in enumerate(starts) if start.new_partitions)
