@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Decision, GroupDecision
 from streamscale.autoscaler.metrics import JobMetrics
-from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.autoscaler.settings import Bounds, JobSettings, Period
 from streamscale.autoscaler.work import GroupWork
 from streamscale.control.loop import ControlLoop
 from streamscale.control.node_speeds import SavedSpeeds
@@ -454,3 +454,21 @@ def test_terminating_node_is_emptied_before_its_replacement_is_ready():
     assert sorted(cluster.nodes) == ["n1", "n2", "n3", "n4", "n5"]
     cluster.run_cycles(STARTUP_S + 1)
     assert len(set(cluster.get_slots("job"))) == 10
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        JobSettings(paused=True),
+        JobSettings(advisory=True),
+        JobSettings(no_scale_down_periods=(Period(start_s=0, end_s=1000),)),
+    ],
+    ids=["paused", "advisory", "no_scale_down"],
+)
+def test_full_cluster_takes_no_subtasks_from_a_job_that_may_not_be_scaled_down(settings):
+    cluster = start_cluster({"lagging": (6, 6.0), "fresh": (2, 1.8)}, max_nodes=4)
+    cluster.set_view(cluster.views["lagging"], settings=settings)
+    cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
+    cluster.set_decision("fresh", 5, 4.5)
+    cluster.run_cycles(10)
+    assert (len(cluster.get_slots("lagging")), cluster.errors) == (6, {})

@@ -15,6 +15,7 @@ from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, get_total_slots
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 
 
 def needs_resizing(job: ManagedJob) -> bool:
@@ -132,9 +133,12 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
             count = min(max(view.manual_parallelism.get(name, current.parallelism), minimum), maximum)
             demand[name] = msgspec.structs.replace(current, parallelism=count, is_divisible=False)
         return Move(job, "manual", "A user set the parallelism.", demand)
-    is_reclaimed = not allow_catch_up and has_catch_up_subtasks(job)
+    is_automatic = not (view.settings.paused or view.settings.advisory or view.settings.policy == "static")
+    is_reclaimed = is_automatic and not allow_catch_up and has_catch_up_subtasks(job)
     if decision is None or not (decision.action == "rescale" or is_reclaimed):
         return None
+    end_s = decision.time_s + RESCALE_OVERHEAD_S
+    is_scale_down_blocked = any(each.overlaps(decision.time_s, end_s) for each in view.settings.no_scale_down_periods)
     demand = {}
     for name, group in decision.groups.items():
         current = job.demand[name]
@@ -142,7 +146,8 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
             demand[name] = msgspec.structs.replace(current, parallelism=group.parallelism)
         elif is_reclaimed:
             steady_slots = group.reserved_slots - group.drain_slots
-            demand[name] = GroupDemand(group.steady_parallelism, steady_slots, group.state_bytes, current.is_divisible)
+            count = max(group.steady_parallelism, current.parallelism if is_scale_down_blocked else 0)
+            demand[name] = GroupDemand(count, steady_slots, group.state_bytes, current.is_divisible)
         else:
             demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes, current.is_divisible)
     # steady_parallelism is not damped, so a difference that would be no overload is left alone.
