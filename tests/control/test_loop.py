@@ -472,3 +472,13 @@ def test_full_cluster_takes_no_subtasks_from_a_job_that_may_not_be_scaled_down(s
     cluster.set_decision("fresh", 5, 4.5)
     cluster.run_cycles(10)
     assert (len(cluster.get_slots("lagging")), cluster.errors) == (6, {})
+
+
+def test_shortage_of_a_removed_job_does_not_deny_a_backlog_its_subtasks():
+    cluster = start_cluster({"lagging": (2, 1.8), "large": (2, 1.8)}, max_nodes=4)
+    cluster.set_decision("large", 20, 18.0)
+    cluster.run_cycles(2 * STARTUP_S)
+    cluster.loop.remove_job(cluster.views.pop("large").name)
+    cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
+    cluster.run_cycles(2 * STARTUP_S)
+    assert len(cluster.get_slots("lagging")) == 6

@@ -96,6 +96,7 @@ class ControlLoop:
         self._outcomes.pop(name, None)
         self._planned_growth_slots.pop(name, None)
         self._recorded_outcomes.pop(name, None)
+        self._shortage_ends_s.pop(name, None)
         self._overloads.remove_job(name)
         self.provisioner.remove_job(name)
         self._ledger.set_footprints(name, {})
