@@ -482,3 +482,13 @@ def test_shortage_of_a_removed_job_does_not_deny_a_backlog_its_subtasks():
     cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
     cluster.run_cycles(2 * STARTUP_S)
     assert len(cluster.get_slots("lagging")) == 6
+
+
+def test_only_changes_that_a_user_requires_may_overcommit_agents():
+    cluster = start_cluster({"job": (2, 1.8), "other": (1, 0.9)}, max_nodes=2)
+    cluster.set_decision("job", 3, 2.7)
+    cluster.run_cycles(5)
+    cluster.set_view(cluster.views["job"], settings=JobSettings(bounds={"events": Bounds(min_parallelism=6)}))
+    cluster.set_decision("job", 6, 5.0)
+    cluster.run_cycles(1)
+    assert [action.allow_cpu_overcommit for action in cluster.rescales if action.cause == "policy"] == [False, True]

@@ -77,6 +77,7 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     is_withdrawn: bool = False  # a more urgent rescale is needed; aborts this one unless its switch has begun
     # Increases with each request of the job, which identifies one that a restored metadata store repeats. 0 is unknown.
     request_number: int = 0
+    allow_cpu_overcommit: bool = False  # agents grant the reservations even if they lack free slots
 
 
 class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -25,6 +25,7 @@ class PlacementAction(msgspec.Struct, frozen=True):
     shares: Shares = {}
     node_speeds: dict[str, float] = {}  # of the nodes of placement, unless 1
     later_steps: list[WeightedPlacement] = []  # the rescales that complete a move in steps
+    allow_cpu_overcommit: bool = False  # the action is required even if its nodes lack free slots
 
 
 class Outcome(msgspec.Struct, frozen=True):

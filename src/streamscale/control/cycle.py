@@ -174,6 +174,7 @@ class Cycle:
                     weighted.shares,
                     speeds,
                     later_steps,
+                    move.cause in ("start", "manual", "policy") and move.max_load == math.inf,
                 )
 
     def add_node(self) -> LedgerNode | None:

@@ -1,5 +1,8 @@
+from unittest import mock
+
 import pytest
 
+from streamscale.cluster.coordinator.workers import WorkerSet
 from tests.cluster.coordinator.simulation.cluster import run_checked_job
 from tests.cluster.coordinator.test_job import INITIAL_PLACEMENT, LARGER_PLACEMENT
 
@@ -17,3 +20,10 @@ def test_request_that_a_restored_record_repeats_gets_no_second_outcome(cluster):
     cluster.change_record(rescale=first)
     cluster.run_until(lambda: cluster.record.rescale is None)
     assert (cluster.summary.last_rescale.rescale_id, second.outcome) == (second.rescale_id, "completed")
+
+
+@pytest.mark.parametrize("allow_cpu_overcommit", [False, True])
+def test_agents_are_told_whether_a_request_may_overcommit_them(cluster, allow_cpu_overcommit):
+    with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as start:
+        cluster.run_rescale(LARGER_PLACEMENT, allow_cpu_overcommit=allow_cpu_overcommit)
+    assert start.call_args.args[-1] == allow_cpu_overcommit

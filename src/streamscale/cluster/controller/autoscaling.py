@@ -237,6 +237,7 @@ class AutoscalingDriver:
             requested_at_s=now_s,
             request_number=job.last_request_number + 1,
             new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
+            allow_cpu_overcommit=action.allow_cpu_overcommit,
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
         record = replace(record, rescale=request, manual_parallelism=manual_parallelism)

@@ -94,6 +94,8 @@ class Rescale:
         self.deployment = _build_requested_deployment(context, request, target)
         self._context = context
         self._attempt = attempt
+        # On a full cluster, the controller starts a job on fewer slots than it reserves.
+        self._allow_cpu_overcommit = request.allow_cpu_overcommit or not self.record.old_parallelism
         self._size_report_epoch = attempt.request_load_report() if attempt else 0
         self._old_reservations = context.workers.reservations
         self._has_requested_workers = False
@@ -177,9 +179,8 @@ class Rescale:
                 new = node.get(index, Reservation())
                 node[index] = Reservation(new.cpu, old.memory_bytes, max(old.disk_bytes, new.disk_bytes))
         min_attempts = {slot: context.attempt for slot in self.target.get_slots() if slot not in context.workers}
-        # On a full cluster, the controller starts a job on fewer slots than it reserves.
-        is_start = not self.record.old_parallelism
-        context.workers.start_workers(context.attempt, context.record.program, reservations, min_attempts, is_start)
+        program = context.record.program
+        context.workers.start_workers(context.attempt, program, reservations, min_attempts, self._allow_cpu_overcommit)
         self._has_requested_workers = True
 
     def _update_record(self, **changes: Any) -> None:
