@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import CAPACITY
@@ -82,3 +83,12 @@ def test_state_size_follows_its_operator_into_a_renamed_group():
     cluster.change_record(graph=JobGraph((*operators, publish), GRAPH.key_group_count))
     cluster.run_until(lambda: cluster.summary.state == "pending")
     assert cluster.summary.state_bytes == {"clean": 1.5 * CAPACITY.disk_bytes}
+
+
+def test_overfull_node_is_asked_for_no_more_disk_unless_it_gains_state(cluster):
+    set_state_sizes(cluster, [0, 1.4, 0, 0, 0, 0])
+    held_bytes = cluster.agents["b"].reservations[0].disk_bytes
+    loads = {"count": SubtaskLoad(0.1, 2 * CAPACITY.disk_bytes)}
+    cluster.change_record(rescale=cluster.build_request(parse_placement("a0 b1", "a1 b0 c0 d0"), loads=loads))
+    cluster.run_until(lambda: len(cluster.agents["b"].reservations) == 2)
+    assert sum(each.disk_bytes for each in cluster.agents["b"].reservations.values()) == held_bytes

@@ -51,6 +51,7 @@ class AutoscalingDriver:
         self._logged_speeds: dict[str, float] = {}
         self._errors: dict[str, str] = {}
         self._job_node_ids: dict[str, set[str]] = {}
+        self._jobs_with_new_bounds: set[str] = set()
 
     def build_status(self, job: TrackedJob, now_s: float) -> JobStatus:
         managed, error = self.loop.jobs.get(job.name), self._nodes.provisioning_error
@@ -126,6 +127,9 @@ class AutoscalingDriver:
         async for name in iterate_in_time_slices(list(self._table.changed_names)):
             with isolate_errors(name, self._errors):
                 self._update_view(self._table.jobs[name], time.time())
+        for name in sorted(self._jobs_with_new_bounds):
+            with isolate_errors(name, self._errors):
+                self._request_new_bounds(name, time.time())
         now_s, used_node_ids = time.time(), set[str]().union(*self._job_node_ids.values())
         self._nodes.reconcile_nodes(used_node_ids, now_s)
         self.loop.settings = self._nodes.get_cluster_settings()
@@ -179,10 +183,27 @@ class AutoscalingDriver:
             view = replace(view, shares=job.summary.shares, pending_shares=requested_shares)
         elif view.placement:
             view = replace(view, shares=requested_shares)
-        if job.changed_bounds and view.placement and satisfies_bounds(job.graph, get_parallelism(view.placement)):
-            # New bounds take effect through a rescale, even one that changes no parallelism.
-            view = replace(view, manual_parallelism=view.manual_parallelism or job.parallelism)
+        if job.changed_bounds:
+            self._jobs_with_new_bounds.add(job.name)
         self.loop.update_job(view, now_s, self._archive.records[job.name].policy_state)
+
+    def _request_new_bounds(self, name: str, now_s: float) -> None:
+        """Bounds that the job satisfies take effect through a rescale that moves nothing, which no node can refuse."""
+        job, managed = self._table.jobs.get(name), self.loop.jobs.get(name)
+        if not (job and managed and job.changed_bounds):
+            self._jobs_with_new_bounds.discard(name)
+        elif (
+            managed.can_rescale(now_s)
+            and satisfies_bounds(job.graph, managed.parallelism)
+            and not job.record.manual_parallelism
+        ):
+            current, generation, demand = managed.current, managed.view.generation, managed.demand
+            loads = {group: each.subtask_slots * managed.target_utilization for group, each in demand.items()}
+            action = PlacementAction(
+                name, "manual", "New bounds take effect.", generation, current.placement, demand, loads
+            )
+            self._request_placement(job, replace(action, shares=current.shares))
+            self._update_view(job, now_s)
 
     def _record_outcome(self, job: TrackedJob, now_s: float) -> None:
         rescale = job.summary.last_rescale if job.summary else None
@@ -216,8 +237,7 @@ class AutoscalingDriver:
         if is_outdated or job.request or job.record.desired_state != "running":
             return
         now_s, record, parallelism = time.time(), job.record, get_parallelism(action.placement)
-        is_bounds_change = action.cause == "manual" and record.manual_parallelism is None
-        reason = "New bounds take effect." if is_bounds_change else action.reason
+        reason = action.reason
         if job.summary and job.summary.lost_nodes:
             reason = f"Subtasks were lost with {', '.join(job.summary.lost_nodes)}."
         entry = describe_request(now_s, reason, job.parallelism, parallelism, self.explain_job(job.name))

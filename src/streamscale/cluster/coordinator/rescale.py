@@ -17,6 +17,7 @@ from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.requests import find_capacity_error, find_disk_error
 from streamscale.cluster.coordinator.rescale_outcome import add_output_delay
+from streamscale.cluster.coordinator.state_fit import compute_disk_usage
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.cluster.records import RescaleRequest, apply_bounds
 from streamscale.graph.assignment import Assignment, get_node_ids, get_parallelism
@@ -174,7 +175,11 @@ class Rescale:
         if self.record.mode == "live":
             node_ids = {slot.node_id for slot in find_involved_slots(context.deployment.assignment, self.target)}
             reservations = {node_id: node for node_id, node in reservations.items() if node_id in node_ids}
+        usages = compute_disk_usage(context, self.target) if self._attempt else {}
         for node_id, node in reservations.items():
+            if (usage := usages.get(node_id)) and 0 < usage.target_bytes <= usage.current_bytes:
+                # Its agent would refuse a larger reservation if the state that it keeps has outgrown its disk.
+                node |= {index: msgspec.structs.replace(each, disk_bytes=0) for index, each in node.items()}
             for index, old in self._old_reservations.get(node_id, {}).items():
                 new = node.get(index, Reservation())
                 node[index] = Reservation(new.cpu, old.memory_bytes, max(old.disk_bytes, new.disk_bytes))

@@ -1,0 +1,57 @@
+"""The driver between a leader's tables and the control loop, with scripted summaries."""
+
+import time
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from streamscale.autoscaler.settings import Bounds, JobSettings
+from streamscale.cluster.controller.archive import Archive
+from streamscale.cluster.controller.autoscaling import AutoscalingDriver
+from streamscale.cluster.controller.job_table import JobTable
+from streamscale.cluster.controller.tracked_job import TrackedJob
+from streamscale.cluster.records import JobRecord, JobSummary, ProgramRef
+from streamscale.control.views import ClusterSettings, NodeView
+from streamscale.graph.assignment import Slot
+from streamscale.scheduler.demand import NodeCapacity
+from tests.support.reported_jobs import GRAPH
+
+CAPACITY = NodeCapacity(slot_count=2, memory_bytes=2**32, disk_bytes=1000)
+PLACEMENT = dict.fromkeys(GRAPH.groups, (Slot("a", 0),))
+RECORD = JobRecord("job", GRAPH, ProgramRef("program"), "shard")
+
+
+class ScriptedLeader:
+    """One job runs on the cluster's only node."""
+
+    def __init__(self, store):
+        self.nodes = Mock(nodes={}, provisioning_error="")
+        self.nodes.get_cluster_settings.return_value = ClusterSettings(CAPACITY, max_nodes=1)
+        self.nodes.get_views.return_value = [NodeView("a", CAPACITY, is_ready=True)]
+        archive = Archive(store, 0)
+        self.table = JobTable(AsyncMock(), archive)
+        self.job = self.table.jobs["job"] = TrackedJob(RECORD, 1, time.time())
+        tasks = Mock(create_task=lambda coroutine: coroutine.close())
+        self.driver = AutoscalingDriver(self.table, self.nodes, archive, store, tasks)
+
+    def receive_summary(self, **fields):
+        summary = replace(JobSummary("job", time.time(), "running", 1, 1, PLACEMENT), **fields)
+        self.table.accept_summary(msgspec.msgpack.encode(summary))
+
+
+@pytest.fixture
+def leader(object_store):
+    yield (leader := ScriptedLeader(object_store))
+    assert not leader.driver.error_count
+
+
+@pytest.mark.parametrize("state_bytes", [100, 1400])
+async def test_bounds_that_the_job_satisfies_take_effect_without_a_move(leader, state_bytes):
+    leader.job.set_record(replace(RECORD, settings=JobSettings(bounds={"count": Bounds(1, 16)})), 2)
+    placement, shares = PLACEMENT | {"count": (Slot("a", 0), Slot("a", 1))}, {"count": (0.3, 0.7)}
+    leader.receive_summary(placement=placement, shares=shares, state_bytes={"count": state_bytes})
+    await leader.driver.run_cycle()
+    request = leader.job.request
+    assert (request.placement, request.shares, request.new_bounds) == (placement, shares, {"count": (1, 16)})
