@@ -204,9 +204,9 @@ def start_pool(tmp_path, monkeypatch):
     monkeypatch.setattr(nodes, "cancel_release", AsyncMock())
 
     @asynccontextmanager
-    async def start_with_agents(startup_delay_s=0):
+    async def start_with_agents(startup_delay_s=0, max_nodes=20):
         """Agent a is in use, and y and z are idle."""
-        async with start_manager(tmp_path, provider := PoolProvider(), 20, startup_delay_s) as manager:
+        async with start_manager(tmp_path, provider := PoolProvider(), max_nodes, startup_delay_s) as manager:
             for node_id in "yza":
                 await register_agent(provider, node_id)
             await wait_until_async(lambda: get_states(manager, "a") == {"a": "ready"})
@@ -254,3 +254,10 @@ async def test_idle_agents_refuse_workers_if_the_pool_has_a_startup_delay(start_
     async with start_pool(startup_delay_s=3600):
         await wait_until_async(lambda: nodes.request_release.await_count >= 2)
         assert sorted(call.args[2] for call in nodes.request_release.await_args_list) == ["y", "z"]
+
+
+@pytest.mark.parametrize(("max_nodes", "expected_ids"), [(1, ["z"]), (2, [])])
+async def test_recovery_finds_only_as_many_idle_agents_as_max_nodes_allows(start_pool, max_nodes, expected_ids):
+    async with start_pool(max_nodes=max_nodes) as manager:
+        get_states(manager, "a")
+    assert [call.args[2] for call in nodes.request_release.await_args_list] == expected_ids

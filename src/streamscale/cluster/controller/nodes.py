@@ -173,7 +173,7 @@ class NodeManager:
         for node_id in set(self._provider.list_node_ids()) - self.nodes.keys():
             logger.info("adopting machine", node_id=node_id)
             self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
-        for node_id in self._agents.keys() - self._idle_releases.keys() if self._startup_delay_s else ():
+        for node_id in self._list_withheld_agents() - self._idle_releases.keys():
             if node_id not in used_node_ids and (node_id not in self.nodes or self.nodes[node_id].state == "starting"):
                 self._idle_releases[node_id] = self._tasks.create_task(self._release_idle_agent(self._agents[node_id]))
         for node_id, node in self.nodes.items():
@@ -207,6 +207,13 @@ class NodeManager:
     def _list_idle_agents(self) -> list[str]:
         return self.health.sort_by_preference(self._agents.keys() - self.nodes.keys())
 
+    def _list_withheld_agents(self) -> set[str]:
+        """Return the agents that a coordinator must not take for a recovery while they are idle."""
+        if self._startup_delay_s:
+            return set(self._agents)
+        # One more than max_nodes leaves, since it replaces the lost node.
+        return set(self._list_idle_agents()[max(0, self._config.max_nodes - len(self.nodes)) + 1 :])
+
     def _compute_is_growth_blocked(self, used_node_ids: Collection[str], now_s: float) -> bool:
         """Return whether the cluster is at its limit with unusable nodes, none of which is about to be replaced."""
         if len(self.nodes) < self.get_cluster_settings().max_nodes:
@@ -231,7 +238,7 @@ class NodeManager:
                 self._next_request_at_s = time.time() + backoff_s
 
     async def _release_idle_agent(self, agent: NodeRecord) -> None:
-        """A new agent accepts workers, so a recovery would use it without the start-up delay."""
+        """A new agent accepts workers, so a recovery would use it without the start-up delay, or beyond max_nodes."""
         try:
             async with self._request_permits:
                 await request_release(agent.address, self._credentials, agent.node_id)
