@@ -28,6 +28,9 @@ def test_damaged_program_is_named_and_its_parameters_are_dropped_only_on_request
     Path("rates.txt").write_text("2")
     project.submit_job("--include=rates.txt", "-p", "region=eu")
     for path in Path(cluster.access.store_url).glob(f"programs/{project.name}@*"):
+        path.unlink()
+    project.submit_job("-p", "currency=eur", "-p", "region=us")
+    for path in Path(cluster.access.store_url).glob(f"programs/{project.name}@*"):
         path.write_bytes(path.read_bytes()[:-1] + b"?")
     assert f"programs/{project.name}@" in project.submit_job("-p", "currency=usd", expected_status=2)
     assert "rates.txt" in project.submit_job("--unset-parameter=*", "-p", "currency=usd")

@@ -134,13 +134,20 @@ def _load_stored_job(program: JobProgram) -> Iterator[Job]:
         yield load_job(program, directory)
 
 
-def _select_kept_parameters(previous: StoredSubmission, unset_names: list[str]) -> dict[str, str]:
+def _select_kept_parameters(
+    previous: StoredSubmission, unset_names: list[str], given_names: list[str]
+) -> dict[str, str]:
     if "*" in unset_names:
         return {}
     if previous.program is None:
+        if previous.parameter_names is None:
+            remedy = "pass --unset-parameter '*' and give every parameter again"
+        elif missing_names := sorted(set(previous.parameter_names).difference(unset_names, given_names)):
+            remedy = f"give these again: {', '.join(missing_names)}"
+        else:
+            return {}
         raise InvalidInputError(
-            f"{previous.program_error}. It held the job's parameters: restore the object, or pass "
-            "--unset-parameter '*' and give every parameter again"
+            f"{previous.program_error}. It held the job's parameters: restore the object, or {remedy}"
         )
     return {name: value for name, value in previous.program.parameters.items() if name not in unset_names}
 
@@ -150,7 +157,7 @@ def _package_submission(
 ) -> tuple[str, StoredSubmission]:
     included_paths, excluded_names = arguments.include, arguments.exclude
     if previous:
-        kept = _select_kept_parameters(previous, arguments.unset_parameter)
+        kept = _select_kept_parameters(previous, arguments.unset_parameter, list(program.parameters))
         program = replace(program, parameters=kept | program.parameters)
         included_paths = included_paths or previous.included_paths
         excluded_names = excluded_names or previous.excluded_names

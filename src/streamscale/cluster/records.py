@@ -87,6 +87,7 @@ class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     rolled_back_to: int | None = None
     has_restored_state: bool = False
     dropped_state: tuple[str, ...] = (UNDECLARED_FIELDS,)  # a copy of JobProgram.dropped_state, with its default
+    parameter_names: tuple[str, ...] | None = None  # in case the program is lost; None before release 0.5
     # The --include and --exclude options, which the next submission keeps.
     included_paths: tuple[str, ...] = ()
     excluded_names: tuple[str, ...] = ()
@@ -136,6 +137,8 @@ class JobRecord(msgspec.Struct, frozen=True):
     # Read only by controllers.
     origin: VersionOrigin = VersionOrigin()
     versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first
+    # The bounds and schedules of operators that rollbacks have removed, for a rollback that restores them.
+    removed_settings: JobSettings | None = None
     static_slots: float | None = None  # what the job would hold without autoscaling; None estimates it
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None

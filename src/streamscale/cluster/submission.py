@@ -37,6 +37,7 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 class StoredSubmission(msgspec.Struct, kw_only=True):
     program: JobProgram | None  # None if its object is missing or corrupt
     program_error: str = ""  # then names the object
+    parameter_names: tuple[str, ...] | None = None  # None before release 0.5
     version: int = 0
     graph: JobGraph
     included_paths: tuple[str, ...]

@@ -10,6 +10,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster import api
@@ -95,6 +96,7 @@ class Upgrades:
             origin = VersionOrigin(
                 time.time(),
                 dropped_state=dropped_state,
+                parameter_names=tuple(request.program.parameters),
                 included_paths=request.included_paths,
                 excluded_names=request.excluded_names,
                 removed_operators=change.removed_operators,
@@ -147,7 +149,7 @@ class Upgrades:
                     record = replace(
                         record, restore=RestoreRequest(entry.entry_id, target.version), reset_versions=resets
                     )
-                record = replace(record, settings=restrict_settings(record.settings, target.graph), initial_demand=None)
+                record = replace(_roll_back_settings(record, target.graph), initial_demand=None)
                 return apply_code(record, reference, target.graph, origin, change.reset_operators)
 
             await self._deploy_code(base, content, transform_record, token)
@@ -172,7 +174,7 @@ class Upgrades:
         summary = job.summary if (job := self._table.jobs.get(base.name)) else None
         losses = find_output_losses(logged.committed, summary, target.graph, time.time())
         accept_data_losses(base.name, losses, request.dropped_state)
-        restricted = replace(base, settings=restrict_settings(base.settings, target.graph))
+        restricted = _roll_back_settings(base, target.graph)
         self.validate_bounds(base, apply_code(restricted, target.program, target.graph, target.origin))
         names = target.graph.operators_by_name.keys()
         preview = api.RollbackPreview(
@@ -222,6 +224,7 @@ class Upgrades:
         return StoredSubmission(
             program=program,
             program_error=program_error,
+            parameter_names=code.origin.parameter_names,
             version=code.version,
             graph=code.graph,
             included_paths=code.origin.included_paths,
@@ -325,6 +328,22 @@ def _find_version(record: JobRecord, versions: tuple[CodeVersion, ...], version:
             return code
     available = ", ".join(str(code.version) for code in record.versions) or "none"
     raise NotFoundError(f"job {record.name!r} has no earlier version {version}; it has {available}")
+
+
+def _roll_back_settings(record: JobRecord, graph: JobGraph) -> JobRecord:
+    """Set aside the settings of the operators that graph lacks, and restore those of the ones that it adds."""
+    current, removed = record.settings, _select_absent_settings(record.removed_settings or JobSettings(), record.graph)
+    merged = replace(current, bounds=removed.bounds | current.bounds, schedules=current.schedules + removed.schedules)
+    return replace(
+        record, settings=restrict_settings(merged, graph), removed_settings=_select_absent_settings(merged, graph)
+    )
+
+
+def _select_absent_settings(settings: JobSettings, graph: JobGraph) -> JobSettings:
+    return JobSettings(
+        bounds={name: bounds for name, bounds in settings.bounds.items() if name not in graph.operators_by_name},
+        schedules=tuple(schedule for schedule in settings.schedules if schedule.source not in graph.sources),
+    )
 
 
 def _is_repeated_drop(record: JobRecord, path: str) -> bool:
