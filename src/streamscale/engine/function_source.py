@@ -63,10 +63,14 @@ def get_member(value: object, name: object) -> object:
 
 def is_job_code(value: object) -> bool:
     """Return whether value, or its class, is defined outside the standard library and installed packages."""
-    module_name = getattr(value, "__name__" if isinstance(value, ModuleType) else "__module__", None) or "builtins"
-    path = getattr(sys.modules.get(module_name), "__file__", None) or ""
-    is_installed = path.startswith((*site.getsitepackages(), site.getusersitepackages()))
-    return not is_installed and module_name.partition(".")[0] not in ("streamscale", *sys.stdlib_module_names)
+    name = getattr(value, "__name__" if isinstance(value, ModuleType) else "__module__", None)
+    package = name.partition(".")[0] if isinstance(name, str) and name else "builtins"
+    if package in ("streamscale", *sys.stdlib_module_names):
+        return False
+    # Compiled code can name a module that is not in sys.modules.
+    directories = [*site.getsitepackages(), site.getusersitepackages()]
+    path = getattr(sys.modules.get(str(name)) or sys.modules.get(package), "__file__", None)
+    return not (path.startswith(tuple(directories)) if path else PathFinder.find_spec(package, directories))
 
 
 @lru_cache(maxsize=16)

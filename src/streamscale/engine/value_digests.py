@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from enum import Enum
 from functools import partial
@@ -43,7 +44,13 @@ class ValueDescriber:
             return _IMPORT_DIRECTORY_PATTERN.sub("", repr(value))
         if id(value) not in self._digests:
             self._digests[id(value)] = (value, "cycle")
-            self._digests[id(value)] = (value, compute_digest(self._describe_parts(value)))
+            try:
+                parts = self._describe_parts(value)
+            except Exception as error:  # Its own methods can raise anything, as those of a client before its setup do.
+                if isinstance(value, FunctionType) or isinstance(error, RecursionError):
+                    raise
+                parts = self.describe_value(type(value))
+            self._digests[id(value)] = (value, compute_digest(parts))
         return self._digests[id(value)][1]
 
     def _describe_parts(self, value: object) -> object:
@@ -64,7 +71,7 @@ class ValueDescriber:
                 return sorted(map(describe, value))
             case Mapping():
                 rows = sorted((describe(key), describe(item)) for key, item in value.items())
-                return rows, describe(getattr(value, "default_factory", None))
+                return rows, describe(value.default_factory if isinstance(value, defaultdict) else None)
             case partial():
                 return describe((value.func, value.args, value.keywords))
             case MethodType() | BuiltinMethodType():
@@ -78,7 +85,7 @@ class ValueDescriber:
         return self._describe_object(value)
 
     def _describe_object(self, value: object) -> object:
-        describe, module = self.describe_value, type(value).__module__.partition(".")[0]
+        describe, module = self.describe_value, str(type(value).__module__).partition(".")[0]
         if isinstance(value, type | ModuleType) and is_job_code(value):
             members = {name: each for name, each in vars(value).items() if callable(each) or not name.endswith("_")}
             return describe([members, *(getattr(value, name, None) for name in _DECLARATION_ATTRIBUTES)])
