@@ -7,4 +7,5 @@
 - **Fix:** The path has a branch rank at the operator where the stream splits, after that operator's emission rank. The first
   operator at which two paths differ decides their order everywhere below. Only edges that meet again have a rank.
 - **Test:** `tests/engine/worker/test_total_order.py`.
-- **Cost:** If two unions list the same branches in opposite orders, the copies of one record have the first union's order in both.
+  The sequential models of the worker tests and of `bench` had the old rule, and now have this one.
+- **Cost:** Results of different windows with one time no longer follow the order of the union's inputs. If two unions list the same branches in opposite orders, the copies of one record have the first union's order in both.

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from streamscale.engine.branch_ranks import compute_branch_ranks
 from streamscale.graph.key_groups import Hashes, mix_integers
 from streamscale.graph.watermark import FIRING_HASH_BITS, Watermark, Watermarks, compute_firing_order
 from streamscale.scenario.keys import Integers
@@ -41,6 +42,10 @@ class Records(NamedTuple):
     def take(self, selection: NDArray[Any]) -> "Records":
         return Records._make(column[selection] for column in self)
 
+
+# Orders records of equal rank, from the most upstream operator. By (operator, 0), whether they are its window results;
+# by (operator, 1) and (operator, 2), their index in its output and their branch rank. An absent column is 0.
+_Paths = dict[tuple[str, int], Integers]
 
 NO_RECORDS = Records._make([np.zeros(0, np.int64)] * 3 + [np.zeros(0, np.uint64)] * 3)
 
@@ -102,6 +107,7 @@ class SequentialRun:
     def __init__(self, job: ScenarioJob, logs: dict[str, AppendLog]) -> None:
         self._job = job
         self._logs = logs
+        self._branch_ranks = compute_branch_ranks(job.graph)
         self._logics = {name: OperatorLogic(job, name) for name in job.operators}
         self._states: dict[str, _KeyStates] = defaultdict(_KeyStates)
         self._windows: dict[str, dict[int, _KeyStates]] = defaultdict(dict)
@@ -114,22 +120,46 @@ class SequentialRun:
         # watermarks[i] are those before epoch i.
         watermarks = [self._watermarks, *(epoch.watermarks for epoch in epochs)]
         self._watermarks = watermarks[-1]
-        outputs = self._read_sources(epochs)
+        outputs, paths = self._read_sources(epochs), defaultdict[str, _Paths](dict)
         for name, table in self._job.operators.items():
             logic = self._logics[name]
-            records = concatenate_records([outputs[edge.upstream] for edge in table.inputs])
-            if len(table.inputs) > 1:
-                records = records.take(np.argsort(records.ranks, kind="stable"))
+            records, paths[name] = self._merge_inputs(name, outputs, paths)
             records = records._replace(keys=logic.get_keys(records.keys, records.ids))
             if table.kind == "keyed" and len(records.keys):
                 records = records._replace(values=self._states[name].apply_records(logic, records))
             if table.kind == "window":
                 records = self._run_window(logic, records, [each.get(name, Watermark()) for each in watermarks])
+                paths[name] = {(name, 0): np.ones(len(records.ids), np.int64)}
             elif table.kind != "sink":
                 indexes, ids = logic.select_outputs(records.ids, records.times_ms)
                 records = (records if indexes is None else records.take(indexes))._replace(ids=ids)
+                if indexes is not None:
+                    paths[name] = {level: column[indexes] for level, column in paths[name].items()}
             outputs[name] = records
         return {name: outputs[name] for name, table in self._job.operators.items() if table.kind == "sink"}
+
+    def _merge_inputs(self, name: str, outputs: dict[str, Records], paths: dict[str, _Paths]) -> tuple[Records, _Paths]:
+        """Return the operator's input, sorted by rank and then by path."""
+        parts = []
+        for index, edge in enumerate(self._job.operators[name].inputs):
+            part, path = outputs[edge.upstream], dict(paths[edge.upstream])
+            if (name, index) in self._branch_ranks:
+                path[edge.upstream, 1] = np.arange(len(part.ids))
+                path[edge.upstream, 2] = np.full(len(part.ids), self._branch_ranks[name, index])
+            parts.append((part, path))
+        if len(parts) == 1:
+            return parts[0]
+        names = list(self._job.graph.operators_by_name)
+        levels = sorted(
+            {level for _, path in parts for level in path}, key=lambda each: (names.index(each[0]), each[1])
+        )
+        columns = {
+            level: np.concatenate([path.get(level, np.zeros(len(part.ids), np.int64)) for part, path in parts])
+            for level in levels
+        }
+        records = concatenate_records([part for part, _ in parts])
+        order = np.lexsort([*reversed(columns.values()), records.ranks])
+        return records.take(order), {level: column[order] for level, column in columns.items()}
 
     def _read_sources(self, epochs: Sequence[Epoch]) -> dict[str, Records]:
         outputs = {}
