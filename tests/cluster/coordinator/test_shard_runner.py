@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager
 from unittest import mock
 
 from streamscale.checkpoint.layout import EntryKey, ShardObjects
+from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import JobCommit
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.coordinator import shard_runner
@@ -34,7 +35,7 @@ class RunningShard:
 @asynccontextmanager
 async def run_shard(store):
     shard = RunningShard(store)
-    task = asyncio.create_task(shard.runner.run())
+    task = shard.task = asyncio.create_task(shard.runner.run())
     try:
         await asyncio.to_thread(wait_until, lambda: shard.core.add_shard.called)
         yield shard
@@ -96,3 +97,11 @@ async def test_full_disk_stalls_the_log_until_there_is_space(object_store, tmp_p
     assert shard.acknowledged_attempts == read_attempts(object_store) == list(range(1, 21))
     assert shard.core.store_errors == {}
     wait_until(lambda: not list(tmp_path.glob("store/.staging/*")))
+
+
+async def test_idle_runner_stops_after_another_claim(object_store):
+    async with run_shard(object_store) as shard:
+        assert not shard.runner.is_fenced()
+        ManifestLog.claim_term(ShardObjects(object_store, "shard"))
+        await asyncio.wait_for(shard.task, 30)
+        assert shard.runner.is_fenced()

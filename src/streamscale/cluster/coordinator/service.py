@@ -126,14 +126,24 @@ class _Service:
         """If this coordinator cannot write or reaches no agent, the peer is no worse off and keeps its shards."""
         if not failed_peer.shards or not self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()):
             return False
+        shards = failed_peer.select_adopted_shards(self._config.coordinator_id, live_peer_ids)
         try:
-            await asyncio.wait_for(asyncio.to_thread(probe_write, self._environment.store), _STORE_PROBE_TIMEOUT_S)
+            async with asyncio.timeout(_STORE_PROBE_TIMEOUT_S):
+                await asyncio.to_thread(probe_write, self._environment.store)
+                await self._stop_fenced_shards(shards)
         except (StoreUnavailableError, TimeoutError):
             return False
         logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
-        shards = failed_peer.select_adopted_shards(self._config.coordinator_id, live_peer_ids)
         self._leases.adopt_shards(failed_peer.coordinator_id, shards)
         return True
+
+    async def _stop_fenced_shards(self, shards: list[str]) -> None:
+        """A runner that the failed peer had fenced must be replaced, even if it has not noticed yet."""
+        for shard in shards:
+            if running := self._runners.get(shard):
+                is_fenced = await asyncio.to_thread(running[0].is_fenced)
+                if is_fenced and self._runners.get(shard) is running:
+                    self._leases.stop_shard(shard)
 
     def _set_shards(self, shards: set[str]) -> None:
         for shard in self._runners.keys() - shards:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
@@ -32,6 +33,7 @@ MAX_FOLD_DELAY_S = 600.0
 _PADDING_INTERVAL_S = 0.02
 MAX_CONCURRENT_ENTRY_COUNT = 8
 _HEAD_INTERVAL_S = 0.5
+_TERM_CHECK_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 0.2
 _SLOW_RETRY_DELAY_S = 2.0
 
@@ -63,14 +65,19 @@ class ShardRunner:
         self._core = environment.core
         self._shard = shard
         self._objects = ShardObjects(environment.store, shard)
-        # Folds and heads each have a thread, so that no write waits for one of another kind or of another shard.
-        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_ENTRY_COUNT + 2, f"shard-{shard}")
+        # Folds, heads and term checks each have a thread, so that no request waits for another kind or another shard.
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_ENTRY_COUNT + 3, f"shard-{shard}")
         self._writes: asyncio.Queue[_Write] = asyncio.Queue()
         self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_ENTRY_COUNT)
         self._has_folds = asyncio.Event()
         self._has_new_head = asyncio.Event()
         self._has_outdated_records = asyncio.Event()
         self._padded_sequence = 0  # entries up to this one are written even if they are empty
+        self._term_number: int | None = None
+
+    def is_fenced(self) -> bool:
+        """Return whether a later term than this runner's was claimed. It blocks on the store."""
+        return self._term_number is not None and self._objects.is_superseded(self._term_number)
 
     async def run(self) -> None:
         """Coordinate the shard until another coordinator fences this one."""
@@ -81,6 +88,7 @@ class ShardRunner:
                 tasks.create_task(self._acknowledge_entries(log, builder))
                 tasks.create_task(self._write_folds(log))
                 tasks.create_task(self._write_heads(log))
+                tasks.create_task(self._verify_idle_term(log))
                 tasks.create_task(self._correct_records(builder))
                 await self._start_entries(log, builder, tasks)
         except* FencedError as errors:
@@ -105,6 +113,7 @@ class ShardRunner:
         self._core.log_errors.pop(self._shard, None)
         await self._write_entry(log, first_entry := log.create_entry([]))
         log.apply_entry(first_entry)
+        self._term_number = first_entry.term.number
         for name in self._core.find_stale_records(log.state):
             if not log.state.jobs[name].is_deleted:
                 await self._environment.records.refresh_record(name)
@@ -214,6 +223,15 @@ class ShardRunner:
                 self._has_new_head.set()
                 await asyncio.sleep(_SLOW_RETRY_DELAY_S)
             await asyncio.sleep(_HEAD_INTERVAL_S)
+
+    async def _verify_idle_term(self, log: ManifestLog) -> None:
+        """Each entry verifies the term, but an idle job writes none, nor does one whose agents obey a successor."""
+        while True:
+            sequence = log.state.sequence
+            await asyncio.sleep(_TERM_CHECK_INTERVAL_S)
+            if log.state.sequence == sequence:
+                with suppress(StoreError):
+                    await asyncio.get_running_loop().run_in_executor(self._executor, log.verify_term)
 
     async def _correct_records(self, builder: EntryBuilder) -> None:
         while await self._has_outdated_records.wait():
