@@ -13,15 +13,20 @@ from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import JobCommit
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.coordinator import shard_runner
+from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.job_records import JobRecords
 from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
+from streamscale.cluster.metadata.base import Entry, MetadataUnavailableError
+from streamscale.cluster.records import JOB_PREFIX, encode_record
 from streamscale.storage import directory
+from tests.cluster.controller.test_tracked_job import RECORD
 from tests.support.waiting import wait_until
 
 
 class RunningShard:
     def __init__(self, store):
         self.acknowledged_attempts = []
-        self.core = mock.MagicMock(job_names={"shard": ["job"]}, store_errors={})
+        self.core = mock.MagicMock(job_names={"shard": ["job"]}, store_errors={}, records={})
         self.core.instructions.commits = defaultdict(list)
         self.core.handle_entry = lambda entry: self.acknowledged_attempts.extend(each.attempt for each in entry.commits)
         environment = ShardEnvironment("coordinator", self.core, store, mock.MagicMock(), time.time, lambda: None)
@@ -105,3 +110,21 @@ async def test_idle_runner_stops_after_another_claim(object_store):
         ManifestLog.claim_term(ShardObjects(object_store, "shard"))
         await asyncio.wait_for(shard.task, 30)
         assert shard.runner.is_fenced()
+
+
+async def test_takeover_does_not_wait_for_the_record_of_an_absent_job(object_store):
+    log = ManifestLog.claim_term(ShardObjects(object_store, "shard"))
+    log.commit_entry(log.create_entry([JobCommit("job", 1, 0.0, record_revision=7)]))
+    outdated, current = (Entry(JOB_PREFIX + "job", encode_record(RECORD), revision) for revision in (6, 7))
+    metadata = mock.Mock(get=mock.AsyncMock(side_effect=MetadataUnavailableError("injected")))
+    revisions, has_started = [], asyncio.Event()
+    records = JobRecords(metadata, lambda _, revision: revisions.append(revision))
+    environment = ShardEnvironment("coordinator", CoordinatorCore(0), object_store, records, time.time, has_started.set)
+    task = asyncio.create_task(ShardRunner(environment, "shard").run())
+    try:
+        await asyncio.wait_for(has_started.wait(), 30)
+        await records.mirror._apply_changes(mock.Mock(entries={outdated.key: outdated}))
+        metadata.get = mock.AsyncMock(return_value=current)
+        assert await asyncio.to_thread(wait_until, lambda: revisions) == [7]
+    finally:
+        task.cancel()

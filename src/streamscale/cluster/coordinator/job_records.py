@@ -1,6 +1,7 @@
 """The coordinator's reads and writes of job records. An outage of the metadata store only delays them."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -24,13 +25,14 @@ class JobRecords:
         on_record: Callable[[JobRecord, int], None],
         on_removal: Callable[[str], None] = lambda _name: None,
     ) -> None:
-        self.mirror = PrefixMirror(metadata, JOB_PREFIX, self._handle_entry)
+        self.mirror = PrefixMirror(metadata, JOB_PREFIX, self._handle_change)
         # For each shard that this coordinator runs: sees a record first, and returns whether it may take effect.
         self.filters: dict[str, Callable[[JobRecord], bool]] = {}
         self._metadata = metadata
         self._on_record = on_record
         self._on_removal = on_removal
         self._records: dict[str, tuple[JobRecord, int]] = {}
+        self._withheld_counts = Counter[str]()  # by key: the calls of start_refresh that are in progress
 
     def list_records(self, shard: str) -> list[JobRecord]:
         return [record for record, _ in self._records.values() if record.shard == shard]
@@ -38,6 +40,18 @@ class JobRecords:
     async def refresh_record(self, name: str) -> None:
         if entry := await self._read_entry(name):
             self._handle_entry(entry.key, entry)
+
+    def start_refresh(self, name: str, tasks: asyncio.TaskGroup) -> None:
+        """Run refresh_record in tasks. Until it ends, withhold the mirror's entries, which may be outdated."""
+        key = JOB_PREFIX + name
+
+        def resume_updates(_task: asyncio.Task[None]) -> None:
+            self._withheld_counts[key] -= 1
+            if entry := self.mirror.entries.get(key):
+                self._handle_change(key, entry)
+
+        self._withheld_counts[key] += 1
+        tasks.create_task(self.refresh_record(name)).add_done_callback(resume_updates)
 
     async def clear_rescale(self, name: str, rescale: RescaleRecord) -> None:
         await self.update_record(name, lambda record: clear_request(record, rescale) or record)
@@ -65,6 +79,10 @@ class JobRecords:
                 return await self._metadata.get(JOB_PREFIX + name)
             except MetadataUnavailableError:
                 await asyncio.sleep(_RETRY_DELAY_S)
+
+    def _handle_change(self, key: str, entry: Entry | None) -> None:
+        if entry is None or not self._withheld_counts[key]:
+            self._handle_entry(key, entry)
 
     def _handle_entry(self, key: str, entry: Entry | None) -> None:
         name = key.removeprefix(JOB_PREFIX)

@@ -85,6 +85,8 @@ class ShardRunner:
             log = await self._take_over()
             builder = self._start_jobs(log)
             async with asyncio.TaskGroup() as tasks:
+                for name in self._find_stale_records(log) - self._core.records.keys():
+                    self._environment.records.start_refresh(name, tasks)
                 tasks.create_task(self._acknowledge_entries(log, builder))
                 tasks.create_task(self._write_folds(log))
                 tasks.create_task(self._write_heads(log))
@@ -114,9 +116,12 @@ class ShardRunner:
         await self._write_entry(log, first_entry := log.create_entry([]))
         log.apply_entry(first_entry)
         self._term_number = first_entry.term.number
-        for name in self._core.find_stale_records(log.state):
-            if not log.state.jobs[name].is_deleted:
+        # A job without a record does not start, so the shard's other jobs need not wait for the metadata store.
+        refreshed_names: set[str] = set()
+        while names := (self._find_stale_records(log) & self._core.records.keys()) - refreshed_names:
+            for name in names:
                 await self._environment.records.refresh_record(name)
+            refreshed_names |= names
         logger.info(
             "took over a shard",
             shard=self._shard,
@@ -125,6 +130,9 @@ class ShardRunner:
             coordinator=self._environment.coordinator_id,
         )
         return log
+
+    def _find_stale_records(self, log: ManifestLog) -> set[str]:
+        return {name for name in self._core.find_stale_records(log.state) if not log.state.jobs[name].is_deleted}
 
     def _start_jobs(self, log: ManifestLog) -> EntryBuilder:
         environment = self._environment
