@@ -20,7 +20,7 @@ def shorten_timeouts(monkeypatch):
 
 
 @asynccontextmanager
-async def run_member(tmp_path, name, peer_shards=(), members=None, lagging_shards=()):
+async def run_member(tmp_path, name, peer_shards=(), members=None, lagging_shards=(), isolation=None):
     """Yield the member's metadata store and the successive sets of shards that it runs."""
     metadata, history = open_metadata_store(f"sqlite://{tmp_path / 'metadata.db'}"), [set()]
     member = leases.ShardLeases(
@@ -30,6 +30,7 @@ async def run_member(tmp_path, name, peer_shards=(), members=None, lagging_shard
         lambda shards: history.append(set(shards)),
         peer_shards.__contains__,
         lagging_shards.__contains__,
+        lambda: isolation or dict.fromkeys(["first", "second", "failed"], False),
     )
     if members is not None:
         members.append(member)
@@ -100,3 +101,27 @@ async def test_adopted_shard_is_kept_when_its_old_lease_is_seen_only_later(tmp_p
         members[0].adopt_shards("failed", ["s0"])  # before its mirror has started
         await wait_until_async(lambda: "s3" in first[-1])
         assert all("s0" in shards for shards in first[1:])
+
+
+@pytest.mark.parametrize("peer_isolation", [{}, {"second": True}], ids=["unreachable", "isolated"])
+async def test_shards_are_released_only_to_a_working_peer(tmp_path, monkeypatch, peer_isolation):
+    monkeypatch.setattr(leases, "LEASE_TTL_S", 600.0)
+    isolation, members = {"first": False} | peer_isolation, []
+    async with run_member(tmp_path, "first", members=members, isolation=isolation) as (_, first):
+        await wait_until_async(lambda: first[-1] == SHARDS)
+        change_count = len(first)
+        async with run_member(tmp_path, "second") as (_, second):
+            await wait_until_async(members[0].list_peer_addresses)
+            await asyncio.sleep(10 * leases.REBALANCE_INTERVAL_S)
+            assert len(first) == change_count
+            isolation["second"] = False
+            await wait_until_async(lambda: len(second[-1]) == 2)
+
+
+async def test_isolated_coordinator_leaves_its_shards_to_a_peer_that_cannot_reach_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(leases, "LEASE_TTL_S", 600.0)
+    isolation = {"first": True, "second": False}
+    async with run_member(tmp_path, "first", isolation=isolation, lagging_shards=SHARDS) as (_, first):
+        await wait_until_async(lambda: first[-1] == SHARDS)
+        async with run_member(tmp_path, "second", isolation={"second": False}) as (_, second):
+            await wait_until_async(lambda: (first[-1], second[-1]) == (set(), SHARDS))

@@ -27,6 +27,8 @@ from streamscale.cluster.records import (
 LEASE_TTL_S = 3.0
 # A coordinator that already has its share leaves a free shard to the others for this long.
 CLAIM_DELAY_S = 1.0
+# An isolated coordinator leaves it for this long, unless all others are isolated too, as in a cluster without nodes.
+ISOLATED_CLAIM_DELAY_S = 5.0
 # Moving a shard rolls its jobs back, so it happens at most this often, and only while membership is stable.
 REBALANCE_INTERVAL_S = 5.0
 # The move waits at most this long for the shard's jobs to catch up.
@@ -37,7 +39,10 @@ logger = structlog.get_logger()
 
 
 class ShardLeases:
-    """shards is a live view of all shards. on_change is called with the set of shards to run."""
+    """shards is a live view of all shards. on_change is called with the set of shards to run.
+
+    get_isolation returns PeerStatus.is_isolated by coordinator ID, for this coordinator and the peers that it reaches.
+    """
 
     def __init__(
         self,
@@ -47,6 +52,7 @@ class ShardLeases:
         on_change: Callable[[set[str]], None],
         is_run_by_peer: Callable[[str], bool],
         has_lagging_job: Callable[[str], bool],
+        get_isolation: Callable[[], dict[str, bool]],
     ) -> None:
         self._metadata = metadata
         self._coordinator_id = coordinator_id
@@ -55,6 +61,8 @@ class ShardLeases:
         self._on_change = on_change
         self._is_run_by_peer = is_run_by_peer
         self._has_lagging_job = has_lagging_job
+        self._get_isolation = get_isolation
+        self._isolation: dict[str, bool] = {}  # of the registered coordinators among them
         self._changed = asyncio.Event()
         self._coordinators = PrefixMirror(metadata, COORDINATOR_PREFIX, self._handle_membership_change)
         self._leases = PrefixMirror(metadata, SHARD_PREFIX, lambda _key, _entry: self._changed.set())
@@ -118,9 +126,10 @@ class ShardLeases:
             while not lease.lost.is_set():
                 self._changed.clear()
                 self._stop_lost_shards()
+                self._update_isolation()
                 with suppress(MetadataUnavailableError):
                     await self._claim_shards(lease, time.monotonic() >= claim_at_s)
-                    await self._release_excess_shard()
+                    await self._release_shards()
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_POLL_INTERVAL_S):
                         await self._changed.wait()
@@ -130,11 +139,30 @@ class ShardLeases:
             await lease.revoke()
 
     def _handle_membership_change(self, _key: str, _entry: Entry | None) -> None:
-        self._rebalance_at_s = max(self._rebalance_at_s, time.monotonic() + REBALANCE_INTERVAL_S)
+        self._postpone_rebalance()
         self._changed.set()
 
-    def _get_fair_share(self) -> int:
-        return math.ceil(len(self._shards) / max(1, len(self._coordinators.entries)))
+    def _update_isolation(self) -> None:
+        isolation = {
+            coordinator_id: is_isolated
+            for coordinator_id, is_isolated in self._get_isolation().items()
+            if COORDINATOR_PREFIX + coordinator_id in self._coordinators.entries
+        }
+        if isolation != self._isolation:
+            self._isolation = isolation
+            self._postpone_rebalance()
+
+    def _postpone_rebalance(self) -> None:
+        self._rebalance_at_s = max(self._rebalance_at_s, time.monotonic() + REBALANCE_INTERVAL_S)
+
+    def _get_fair_share(self, coordinator_count: int) -> int:
+        return math.ceil(len(self._shards) / max(1, coordinator_count))
+
+    def _may_claim_shard(self, free_s: float) -> bool:
+        registered_count = len(self._coordinators.entries)
+        if self._isolation.get(self._coordinator_id) and sum(self._isolation.values()) < registered_count:
+            return free_s > ISOLATED_CLAIM_DELAY_S
+        return len(self._running) < self._get_fair_share(registered_count) or free_s > CLAIM_DELAY_S
 
     def _is_replaceable(self, shard: str, entry: Entry) -> bool:
         """A key can name this coordinator after a restart, or after a write that timed out and applied."""
@@ -159,8 +187,7 @@ class ShardLeases:
                 should_claim = shard in self._running
             else:
                 free_s = time.monotonic() - self._free_since_s.setdefault(shard, time.monotonic())
-                is_eligible = len(self._running) < self._get_fair_share() or free_s > CLAIM_DELAY_S
-                should_claim = shard in self._running or (may_add_shards and is_eligible)
+                should_claim = shard in self._running or (may_add_shards and self._may_claim_shard(free_s))
             if not should_claim:
                 continue
             revision = await self._metadata.compare_and_swap(
@@ -173,13 +200,22 @@ class ShardLeases:
                 self._running.add(shard)
                 self._on_change(self._running)
 
-    async def _release_excess_shard(self) -> None:
-        if len(self._revisions) <= self._get_fair_share() or time.monotonic() < self._rebalance_at_s:
+    async def _release_shards(self) -> None:
+        """A registration shows only that a peer reaches the metadata store, so it is not enough to be given a shard."""
+        if time.monotonic() < self._rebalance_at_s:
             return
-        shard, revision = max(self._revisions.items())
-        if time.monotonic() < self._rebalance_at_s + MAX_REBALANCE_DELAY_S and self._has_lagging_job(shard):
-            return
-        self._rebalance_at_s = time.monotonic() + REBALANCE_INTERVAL_S
+        is_isolated = self._isolation.get(self._coordinator_id, False)
+        if is_isolated and not all(self._isolation.values()):
+            # A peer that reaches this coordinator would have adopted them by now.
+            for shard, revision in list(self._revisions.items()):
+                await self._release_shard(shard, revision)
+        elif len(self._revisions) > self._get_fair_share(list(self._isolation.values()).count(is_isolated)):
+            shard, revision = max(self._revisions.items())
+            if time.monotonic() >= self._rebalance_at_s + MAX_REBALANCE_DELAY_S or not self._has_lagging_job(shard):
+                await self._release_shard(shard, revision)
+
+    async def _release_shard(self, shard: str, revision: int) -> None:
+        self._postpone_rebalance()
         await self._metadata.delete(SHARD_PREFIX + shard, revision)
         logger.info("released a shard to another coordinator", shard=shard)
         self.stop_shard(shard)

@@ -37,6 +37,11 @@ class PeerMonitor:
     def is_run_by_peer(self, shard: str) -> bool:
         return any(shard in status.shards and not status.is_isolated for status in self._statuses.values())
 
+    def get_isolation(self, own_id: str) -> dict[str, bool]:
+        """Return PeerStatus.is_isolated by coordinator ID, for this coordinator and its connected peers."""
+        peers = {status.coordinator_id: status.is_isolated for status in self._statuses.values()}
+        return peers | {own_id: self.is_isolated}
+
     def list_standby_shards(self, own_id: str) -> set[str]:
         peer_ids = self._list_working_peers()
         return {

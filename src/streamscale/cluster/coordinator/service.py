@@ -84,6 +84,7 @@ class _Service:
             self._set_shards,
             self._peers.is_run_by_peer,
             lambda shard: self._core.has_lagging_job(shard, self._get_time_s()),
+            partial(self._peers.get_isolation, config.coordinator_id),
         )
         self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
         self._tasks = asyncio.TaskGroup()
@@ -228,6 +229,8 @@ class _Service:
                 self._tasks.create_task(self._probe_agent(node_id, self._connections.agent_addresses[node_id]))
             if tick % round(HEARTBEAT_INTERVAL_S * _TICKS_PER_S) == 0:
                 self._connections.send_keepalives()
+                if self._core.store_errors:  # They end with the shard's runner, even if writes still fail.
+                    self._store_monitor.test_writes()
                 self._store_monitor.run_tick(is_blocked=bool(self._core.job_names))
             self._send_status()
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
