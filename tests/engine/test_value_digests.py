@@ -32,3 +32,10 @@ def test_object_with_unusual_attributes_is_described(value):
 def test_entries_of_a_dictionary_with_attribute_access_are_compared():
     values = CodeAnalysis().values
     assert values.describe_value(Settings(field="user")) != values.describe_value(Settings(field="title"))
+
+
+def test_package_that_is_installed_outside_the_site_directories_is_not_job_code(tmp_path, monkeypatch):
+    (tmp_path / "targeted-1.0.dist-info").mkdir()
+    (tmp_path / "targeted.py").write_text("")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert not is_job_code(__import__("targeted"))

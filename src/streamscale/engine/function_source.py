@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import lru_cache
 from importlib.machinery import PathFinder
+from pathlib import Path
 from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
 
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
@@ -68,9 +69,16 @@ def is_job_code(value: object) -> bool:
     if package in ("streamscale", *sys.stdlib_module_names):
         return False
     # Compiled code can name a module that is not in sys.modules.
-    directories = [*site.getsitepackages(), site.getusersitepackages()]
-    path = getattr(sys.modules.get(str(name)) or sys.modules.get(package), "__file__", None)
-    return not (path.startswith(tuple(directories)) if path else PathFinder.find_spec(package, directories))
+    module = sys.modules.get(str(name)) or sys.modules.get(package)
+    path = getattr(module, "__file__", None) if module else getattr(PathFinder.find_spec(package), "origin", None)
+    return not (path or "").startswith(_list_installation_directories(tuple(sys.path)))
+
+
+@lru_cache(maxsize=4)
+def _list_installation_directories(search_path: tuple[str, ...]) -> tuple[str, ...]:
+    """Packages can also be installed elsewhere on the search path, as by `pip install --target`."""
+    others = (directory for directory in search_path if directory and any(Path(directory).glob("*.dist-info")))
+    return (*site.getsitepackages(), site.getusersitepackages(), *others)
 
 
 @lru_cache(maxsize=16)
