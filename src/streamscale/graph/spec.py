@@ -13,6 +13,8 @@ Partitioning = Literal["forward", "hash", "rebalance"]
 
 MAX_KEY_GROUP_COUNT = 32768
 MAX_SOURCE_COUNT = 31
+MAX_OPERATOR_COUNT = 2000  # of a submission
+_MAX_STORED_OPERATOR_COUNT = 50_000  # more than any job record can hold
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")
 
 
@@ -87,6 +89,8 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
     key_group_count: int
 
     def __post_init__(self) -> None:
+        if len(self.operators) > _MAX_STORED_OPERATOR_COUNT:
+            self.validate_operator_count()
         if not 1 <= self.key_group_count <= MAX_KEY_GROUP_COUNT:
             raise InvalidInputError(f"key_groups is {self.key_group_count}; expected 1 to {MAX_KEY_GROUP_COUNT}")
         if not 1 <= len(self.sources) <= MAX_SOURCE_COUNT:
@@ -97,6 +101,10 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
             preceding[operator.name] = operator
         for group in self.groups.values():
             _validate_group(group)
+
+    def validate_operator_count(self) -> None:
+        if len(self.operators) > MAX_OPERATOR_COUNT:
+            raise InvalidInputError(f"the job has {len(self.operators)} operators; the limit is {MAX_OPERATOR_COUNT}")
 
     @cached_property
     def operators_by_name(self) -> dict[str, OperatorSpec]:
@@ -113,13 +121,21 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def group_names(self) -> dict[str, str]:
         """The name of each operator's forward group."""
-        labels: dict[str, int] = {}
+        indexes = {operator.name: index for index, operator in enumerate(self.operators)}
+        parents = list(range(len(self.operators)))  # a disjoint-set forest, whose roots are the lowest indexes
+
+        def find_root(index: int) -> int:
+            while parents[index] != index:
+                parents[index] = parents[parents[index]]
+                index = parents[index]
+            return index
+
         for index, operator in enumerate(self.operators):
-            joined = {labels[edge.upstream] for edge in operator.inputs if edge.partitioning == "forward"}
-            first = min(joined, default=index)
-            labels = {name: first if label in joined else label for name, label in labels.items()}
-            labels[operator.name] = first
-        return {name: self.operators[label].name for name, label in labels.items()}
+            roots = {find_root(indexes[edge.upstream]) for edge in operator.inputs if edge.partitioning == "forward"}
+            first = min(roots, default=index)
+            for root in (*roots, index):
+                parents[root] = first
+        return {name: self.operators[find_root(index)].name for name, index in indexes.items()}
 
     @cached_property
     def groups(self) -> dict[str, ForwardGroup]:

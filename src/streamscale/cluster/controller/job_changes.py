@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.settings import JobSettings, get_group_bounds, validate_settings
 from streamscale.checkpoint.manifest import Bounds
+from streamscale.cluster.controller.saving import MAX_STATIC_SLOTS
 from streamscale.cluster.records import (
     CodeVersion,
     JobRecord,
@@ -17,6 +18,7 @@ from streamscale.cluster.records import (
     ProgramRef,
     VersionOrigin,
     apply_bounds,
+    encode_record,
     get_bounds,
 )
 from streamscale.cluster.submission import SubmitRequest
@@ -27,6 +29,8 @@ from streamscale.scheduler.demand import NodeCapacity
 
 CHECKPOINT_INTERVAL_RANGE_S = (0.01, 3600.0)
 MAX_VERSION_COUNT = 5  # earlier versions of the code that a record keeps
+# The rest of the metadata store's MAX_VALUE_BYTES is for the controller's rescale request.
+MAX_RECORD_BYTES = 1_000_000
 
 
 def get_changed_bounds(record: JobRecord) -> Bounds:
@@ -138,6 +142,25 @@ def _list_state_origins(previous: JobRecord, record: JobRecord, group: str) -> l
     ]
 
 
+def validate_record_size(previous: JobRecord | None, record: JobRecord) -> None:
+    """Refuse a user's change that exceeds MAX_RECORD_BYTES. A job that is already larger can still be managed."""
+
+    def count_bytes(version: JobRecord) -> int:
+        return len(encode_record(replace(version, rescale=None)))
+
+    try:
+        size_bytes = count_bytes(record)
+    except OverflowError as error:
+        raise InvalidInputError(f"job {record.name!r} has an integer that is out of range: {error}") from error
+    if size_bytes <= MAX_RECORD_BYTES or record.desired_state != "running":
+        return
+    if previous is None or count_bytes(previous) <= MAX_RECORD_BYTES or record.variables != previous.variables:
+        raise InvalidInputError(
+            f"the record of job {record.name!r}, with its variables, settings and graphs, "
+            f"has {size_bytes} bytes; the limit is {MAX_RECORD_BYTES}"
+        )
+
+
 def restrict_settings(settings: JobSettings, graph: JobGraph) -> JobSettings:
     """Return settings without the entries for operators that graph lacks."""
     bounds = {name: bounds for name, bounds in settings.bounds.items() if name in graph.operators_by_name}
@@ -149,7 +172,8 @@ def patch_settings(settings: JobSettings, patch: dict[str, Any], graph: JobGraph
     """Apply a JSON merge patch (RFC 7396), and validate the result against graph."""
     try:
         patched = msgspec.convert(_merge_patch(msgspec.to_builtins(settings), patch), JobSettings)
-    except msgspec.ValidationError as error:
+        encode_record(patched)  # raises OverflowError for an integer of over 64 bits
+    except (msgspec.ValidationError, OverflowError, RecursionError) as error:
         raise InvalidInputError(f"invalid settings: {error}") from error
     if graph:
         validate_settings(graph, patched)
@@ -188,6 +212,9 @@ def _validate_options(request: SubmitRequest) -> None:
         raise InvalidInputError(f"checkpoint_interval_s is {interval_s}; expected {lower_s:g} to {upper_s:g}")
     if (request.output_retention_s or 0) < 0:
         raise InvalidInputError(f"output_retention_s is {request.output_retention_s}; expected >= 0")
+    if not 0 <= (request.static_slots or 0) <= MAX_STATIC_SLOTS:
+        raise InvalidInputError(f"static_slots is {request.static_slots}; expected 0 to {MAX_STATIC_SLOTS:.0f}")
+    request.graph.validate_operator_count()
     if demand := request.initial_demand:
         if not satisfies_bounds(request.graph, {name: group.parallelism for name, group in demand.items()}):
             raise InvalidInputError("initial_demand must give each forward group a parallelism within its bounds")

@@ -11,6 +11,7 @@ from streamscale.cluster.api import HistoryEntry
 from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.election import Term
+from streamscale.cluster.controller.job_changes import validate_record_size
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.logged_records import record_change
@@ -92,6 +93,7 @@ class JobTable:
             record = transform(job.record if job else None)
             if job and record == job.record:
                 return False
+            validate_record_size(job.record if job else None, record)
             drops_rescale = bool(job and job.record.manual_parallelism and not record.manual_parallelism)
             record, has_written = record_change(record, token.change_id if token else None), True
             if await self.compare_and_swap(job.revision if job else ABSENT_REVISION, record):

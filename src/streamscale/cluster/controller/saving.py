@@ -15,6 +15,7 @@ from streamscale.cluster.controller.timeline import Timeline
 # A level that is not sustained for this fraction of a job's history, within this range, is an incident.
 INCIDENT_FRACTION = 0.05
 INCIDENT_RANGE_S = (60.0, 600.0)
+MAX_STATIC_SLOTS = 1e6
 
 
 class StaticAllocation(msgspec.Struct, frozen=True):
@@ -66,10 +67,11 @@ def measure_saving(
     times_s, slot_changes = [point.t_s for point in points], [0.0] * (len(points) + 1)
     running_slots = {True: 0.0, False: 0.0}  # by StaticAllocation.is_stated
     for allocation in allocations:
+        slots = min(max(allocation.slots, 0.0), MAX_STATIC_SLOTS)  # Releases before 0.5 stored any value.
         for start_s, end_s in allocation.spans_s:
-            slot_changes[bisect.bisect_left(times_s, start_s)] += allocation.slots
-            slot_changes[bisect.bisect_right(times_s, end_s)] -= allocation.slots
-            running_slots[allocation.is_stated] += allocation.slots * (end_s == math.inf)
+            slot_changes[bisect.bisect_left(times_s, start_s)] += slots
+            slot_changes[bisect.bisect_right(times_s, end_s)] -= slots
+            running_slots[allocation.is_stated] += slots * (end_s == math.inf)
     if not (sample_count := sum(point.sample_count for point in points)):
         return SavingBasis()
     node_sum = static_sum = 0.0
