@@ -490,3 +490,22 @@ async def test_manual_rescale_against_another_client_is_refused_with_the_cause(a
     assert job.history[0].action == "refuse"
     assert cause in job.history[0].reason
     assert cluster.bounds[cluster.vertices[1].id][1] == 4
+
+
+@pytest.mark.parametrize(("bounds", "rate", "expected"), [((1, 2), 1000, 2), ((1, 99), 100, 1), ((7, 8), 1000, 7)])
+async def test_job_with_fewer_slots_than_it_requested_is_autoscaled(attach_job, bounds, rate, expected):
+    cluster = build_cluster(parallelism=7, rate=rate, slot_count=7)
+    cluster.bounds[cluster.vertices[1].id] = (1, 12)
+    settings = JobSettings(bounds={"work": Bounds(*bounds)})
+    async with attach_job(cluster, settings=settings, rescale_timeout_s=30, time_scale=240) as job:
+        report = await job.run_for(300)
+    assert (report.detail.status.state, cluster.bounds[cluster.vertices[1].id][1]) == ("running", expected)
+
+
+@pytest.mark.parametrize("owner_id", [JOB_ID, "b" * 32])
+async def test_scale_up_takes_only_the_idle_slots_of_the_job_itself(attach_job, owner_id):
+    cluster = build_cluster(slot_count=4)
+    cluster.idle_slot_job_ids = [owner_id] * 2
+    async with attach_job(cluster) as job:
+        await job.run_for(60, until=cluster.count_puts)
+    assert cluster.bounds[cluster.vertices[1].id][1] == (4 if owner_id == JOB_ID else 2)

@@ -75,6 +75,12 @@ class JobAdvisor:
     def get_min_parallelism(self) -> Parallelism:
         return {name: bounds[0] for name, bounds in get_group_bounds(self.topology.graph, self.settings).items()}
 
+    def exceeds_max_parallelism(self, upper_bounds: Mapping[str, int]) -> bool:
+        """Return whether Flink's upper_bounds, by vertex ID, allow more than the settings do."""
+        graph, bounds = self.topology.graph, get_group_bounds(self.topology.graph, self.settings)
+        vertices = self.topology.vertices
+        return any(upper_bounds[vertex.id] > bounds[graph.group_names[name]][1] for name, vertex in vertices.items())
+
     def observe_snapshot(
         self,
         snapshot: JobSnapshot,
@@ -104,20 +110,17 @@ class JobAdvisor:
                 self.backlog = sum(operator.backlog for operator in metrics.operators.values())
 
     def make_decision(
-        self,
-        snapshot: JobSnapshot,
-        free_slot_count: float,
-        is_rescaling: bool,
-        manual_parallelism: Parallelism | None,
-        now_s: float,
-    ) -> Decision:
+        self, snapshot: JobSnapshot, is_rescaling: bool, manual_parallelism: Parallelism | None, now_s: float
+    ) -> tuple[Decision, bool]:
+        """Return the arguments decision and is_mandatory of fit_to_limits."""
         topology, current = self.topology, self.topology.get_parallelism()
         decision = self.autoscaler.make_decision(now_s, current, is_rescaling or not snapshot.is_running)
         if is_rescaling:
-            return decision
+            return decision, False
         if not snapshot.is_running:
             reason = f"Rescales are deferred: not all subtasks run (the job is {snapshot.details.state})."
-            return replace(decision, action="defer", deferral="incomplete_metrics", reason=reason, is_measured=False)
+            decision = replace(decision, action="defer", deferral="incomplete_metrics", reason=reason)
+            return replace(decision, is_measured=False), False
         bounds = get_group_bounds(topology.graph, self.settings)
         is_mandatory = any(not lower <= current[name] <= upper for name, (lower, upper) in bounds.items())
         if manual_parallelism or topology.has_forward_mismatch():
@@ -129,7 +132,12 @@ class JobAdvisor:
             target = {name: min(max(requested[name], lower), upper) for name, (lower, upper) in bounds.items()}
             reason = "A manual rescale." if manual_parallelism else "Forward-linked vertices differ in parallelism."
             decision, is_mandatory = _override_decision(decision, target, reason), True
-        return fit_decision(decision, topology, self._build_limits(snapshot, free_slot_count), is_mandatory)
+        return decision, is_mandatory
+
+    def fit_to_limits(
+        self, snapshot: JobSnapshot, free_slot_count: float, decision: Decision, is_mandatory: bool
+    ) -> Decision:
+        return fit_decision(decision, self.topology, self._build_limits(snapshot, free_slot_count), is_mandatory)
 
     def _build_limits(self, snapshot: JobSnapshot, free_slot_count: float) -> Limits:
         slot_count = self.topology.count_held_slots() + free_slot_count

@@ -3,6 +3,7 @@
 import math
 import operator
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -13,10 +14,10 @@ from streamscale.flink.advisor import JobAdvisor
 from streamscale.flink.options import FlinkOptions
 from streamscale.flink.overrides import parse_operator_generation
 from streamscale.flink.report import JobReport, build_job_detail
-from streamscale.flink.rescaler import Rescaler, is_settled
+from streamscale.flink.rescaler import Rescaler, get_upper_bounds, is_settled
 from streamscale.flink.responses import CheckpointConfig, ClusterOverview, ConfigEntry, JobSummary
-from streamscale.flink.rest import FlinkClient
-from streamscale.flink.slots import SlotLedger
+from streamscale.flink.rest import FlinkClient, FlinkRequestError
+from streamscale.flink.slots import SlotLedger, count_allocated_slots
 from streamscale.flink.snapshot import JobSnapshot, fetch_restart_pause_s, fetch_snapshot
 from streamscale.flink.store import JobStore, name_job
 from streamscale.flink.topology import Topology, build_topology, find_forward_edges
@@ -90,7 +91,13 @@ class JobController:
         is_blocked = advisor.diagnosis.is_read_only if manual_parallelism else advisor.diagnosis.is_advisory
         can_write = is_enabled and not is_blocked
         free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
-        decision = advisor.make_decision(snapshot, free_slot_count, is_rescaling, manual_parallelism, now_s)
+        proposal = advisor.make_decision(snapshot, is_rescaling, manual_parallelism, now_s)
+        decision = advisor.fit_to_limits(snapshot, free_slot_count, *proposal)
+        if can_write and decision.refusal == "cluster_capacity":
+            idle_slot_count = await self._count_idle_slots(overview, topology)
+            # Another job may have claimed free slots during that call.
+            free_slot_count = idle_slot_count + self._slots.count_free_slots(overview)
+            decision = advisor.fit_to_limits(snapshot, free_slot_count, *proposal)
         is_manual_change = not (manual_parallelism or {}).items() <= topology.get_parallelism().items()
         if is_manual_change and (is_blocked or decision.action == "hold"):
             decision = replace(decision, action="refuse", reason=" ".join([decision.reason, *messages]))
@@ -103,6 +110,8 @@ class JobController:
         await self._execute_decision(snapshot, advisor, decision, explanation)
         if can_write and not advisor.is_advisory and not self._rescaler.pending and is_settled(snapshot):
             await self._raise_lower_bounds(snapshot, advisor, now_s)
+        elif can_write and not advisor.is_advisory and not self._rescaler.pending and decision.action != "rescale":
+            await self._limit_upper_bounds(snapshot, advisor, now_s)
         if now_s >= self._save_time_s:
             self._save_time_s = now_s + SAVE_INTERVAL_S
             self._store.saved.autoscaler_state = advisor.autoscaler.export_state()
@@ -127,6 +136,14 @@ class JobController:
             messages=messages,
             history=self._store.take_new_entries(),
         )
+
+    async def _count_idle_slots(self, overview: ClusterOverview, topology: Topology) -> int:
+        """Count the slots that are allocated to the job, and so not free, but run none of its subtasks."""
+        held_count = topology.count_held_slots()
+        if overview.slot_count - overview.free_slot_count > held_count:
+            with suppress(FlinkRequestError):  # The job can still take the free slots.
+                return max(0, await count_allocated_slots(self._client, self._summary.job_id) - held_count)
+        return 0
 
     async def _load_config(self, snapshot: JobSnapshot) -> dict[str, str]:
         """Read the configuration once for each execution: an upgrade can keep the job's ID."""
@@ -204,4 +221,21 @@ class JobController:
         is_restart_free = not advisor.topology.has_forward_mismatch()
         if is_too_low and is_restart_free and await self._rescaler.replace_requirements(snapshot, expected):
             reason = "Raised Flink's lower bounds, so that a slot shortage cannot break a forward edge or a bound."
+            self._store.append_history(create_entry(now_s, "configure", reason))
+
+    async def _limit_upper_bounds(self, snapshot: JobSnapshot, advisor: JobAdvisor, now_s: float) -> None:
+        """Flink takes a job that is short of slots to its upper bounds as soon as slots appear."""
+        topology = advisor.topology
+        expected = topology.build_requirements(topology.get_parallelism(), advisor.get_min_parallelism())
+        if (
+            snapshot.is_running
+            and not topology.has_forward_mismatch()
+            and advisor.exceeds_max_parallelism(get_upper_bounds(snapshot.requirements))
+            and not advisor.exceeds_max_parallelism(get_upper_bounds(expected))
+            and not self._store.saved.overrides
+            and await self._rescaler.replace_requirements(snapshot, expected)
+        ):
+            self._store.saved.upper_bounds = get_upper_bounds(expected)
+            self._store.write_state()
+            reason = "Lowered Flink's upper bounds, so that new slots cannot take the job beyond its bounds."
             self._store.append_history(create_entry(now_s, "configure", reason))

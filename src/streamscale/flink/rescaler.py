@@ -31,6 +31,7 @@ class Rescaler:
         self._timeout_s = timeout_s
         self._path = f"/jobs/{job_id}/resource-requirements"
         self._checkpoint_time_s = -math.inf
+        self._unmet_upper_bounds: dict[str, int] = {}  # adopted ones, below which the job stayed until the deadline
         self.retry_time_s = -math.inf  # after a failure, no new rescale is requested before this time
 
     def track_overrides(self, snapshot: JobSnapshot, operator_generation: str) -> dict[str, int]:
@@ -78,10 +79,12 @@ class Rescaler:
 
     def adopt_rescale(self, snapshot: JobSnapshot, topology: Topology, now_s: float) -> None:
         """Start to follow requirements that this process did not write, if the job does not run at them."""
-        if self.pending is None and snapshot.requirements and not is_settled(snapshot):
+        upper_bounds = get_upper_bounds(snapshot.requirements)
+        if is_settled(snapshot):
+            self._unmet_upper_bounds = {}
+        elif self.pending is None and upper_bounds and upper_bounds != self._unmet_upper_bounds:
             reason = "Another client changed the resource requirements, or slots are short of them."
             entry = create_entry(now_s, "rescale", reason)
-            upper_bounds = get_upper_bounds(snapshot.requirements)
             for name, vertex in topology.vertices.items():
                 if upper_bounds[vertex.id] != vertex.parallelism:
                     entry.changes[topology.graph.group_names[name]] = (vertex.parallelism, upper_bounds[vertex.id])
@@ -102,7 +105,9 @@ class Rescaler:
         elif get_upper_bounds(snapshot.requirements) != pending.upper_bounds:
             self._abort_rescale(pending.entry, "the request did not reach Flink, or another client replaced it")
         elif pending.is_adopted:
-            return
+            if duration_s > self._timeout_s and snapshot.is_running and _is_optional(pending, topology, minimums):
+                self._unmet_upper_bounds = pending.upper_bounds
+                self._abort_rescale(pending.entry, f"Flink found no slots for it within {self._timeout_s:g} s")
         elif duration_s <= self._timeout_s or not self._has_passed_checkpoints(snapshot, pending):
             await self._trigger_checkpoint(snapshot, duration_s, now_s)
         else:
@@ -140,6 +145,15 @@ class Rescaler:
 def is_settled(snapshot: JobSnapshot) -> bool:
     """Return whether the job is deployed at the upper bounds of its resource requirements."""
     return snapshot.has_graph and get_upper_bounds(snapshot.requirements) == _get_running_parallelism(snapshot)
+
+
+def _is_optional(pending: PendingRescale, topology: Topology, minimums: Parallelism) -> bool:
+    """Return whether pending only adds subtasks that neither an override nor a lower bound requires."""
+    for name, vertex in topology.vertices.items():
+        upper_bound, minimum = pending.upper_bounds[vertex.id], minimums[topology.graph.group_names[name]]
+        if vertex.parallelism > upper_bound or vertex.parallelism < upper_bound == minimum:
+            return False
+    return True
 
 
 def _get_running_parallelism(snapshot: JobSnapshot) -> dict[str, int]:

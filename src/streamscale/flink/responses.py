@@ -18,6 +18,22 @@ class ClusterOverview(msgspec.Struct):
         return max(1, math.ceil(self.slot_count / max(1, self.taskmanager_count)))
 
 
+class TaskManager(msgspec.Struct):
+    id: str
+
+
+class TaskManagerList(msgspec.Struct):
+    taskmanagers: list[TaskManager]
+
+
+class AllocatedSlot(msgspec.Struct, rename="camel"):
+    job_id: str
+
+
+class TaskManagerDetails(msgspec.Struct, rename="camel"):
+    allocated_slots: list[AllocatedSlot] = []
+
+
 class JobSummary(msgspec.Struct):
     job_id: str = field(name="jid")
     name: str

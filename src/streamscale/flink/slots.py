@@ -1,6 +1,18 @@
 """Shares one cluster's free slots among the jobs that scale up at the same time."""
 
-from streamscale.flink.responses import ClusterOverview
+import asyncio
+from urllib.parse import quote
+
+from streamscale.flink.responses import ClusterOverview, TaskManagerDetails, TaskManagerList
+from streamscale.flink.rest import FlinkClient
+
+
+async def count_allocated_slots(client: FlinkClient, job_id: str) -> int:
+    """Count the job's slots, including those that it keeps after a scale-down until Flink's slot.idle.timeout."""
+    listing = await client.get("/taskmanagers", TaskManagerList)
+    paths = [f"/taskmanagers/{quote(taskmanager.id, safe='')}" for taskmanager in listing.taskmanagers]
+    all_details = await asyncio.gather(*(client.get_optional(path, TaskManagerDetails) for path in paths))
+    return sum(slot.job_id == job_id for details in all_details if details for slot in details.allocated_slots)
 
 
 class SlotLedger:
