@@ -509,3 +509,13 @@ async def test_scale_up_takes_only_the_idle_slots_of_the_job_itself(attach_job, 
     async with attach_job(cluster) as job:
         await job.run_for(60, until=cluster.count_puts)
     assert cluster.bounds[cluster.vertices[1].id][1] == (4 if owner_id == JOB_ID else 2)
+
+
+async def test_job_that_waits_for_slots_becomes_stalled(attach_job):
+    cluster = build_cluster(parallelism=4)
+    async with attach_job(cluster) as job:
+        await job.run_for(20)
+        cluster.state = "CREATED"
+        assert (await job.run_for(10)).detail.status.state == "starting"
+        status = (await job.run_for(40)).detail.status
+    assert (status.state, "CREATED" in status.reason) == ("stalled", True)

@@ -48,3 +48,15 @@ async def test_job_is_not_rescaled_before_its_stored_settings_arrive(publish_job
         controller.report_external_job.side_effect = None
         await wait_until_async(lambda: cluster.restarts)
     assert cluster.restarts == [[1, 6]]
+
+
+@pytest.mark.parametrize(("flink_state", "expected"), [("CANCELED", "cancelled"), ("FAILED", "failing")])
+async def test_end_of_a_job_is_published(publish_job, flink_state, expected):
+    cluster, controller = build_cluster(), Mock()
+    send_report = controller.report_external_job
+    send_report.return_value = ExternalJobControls(settings=JobSettings())
+    async with publish_job(cluster, controller):
+        await wait_until_async(lambda: send_report.called)
+        cluster.state = flink_state
+        await wait_until_async(lambda: send_report.call_args.args[0].detail.status.state == expected)
+    assert send_report.call_args.args[0].detail.status.subtask_count == 0

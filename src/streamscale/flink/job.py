@@ -23,6 +23,8 @@ from streamscale.flink.store import JobStore, name_job
 from streamscale.flink.topology import Topology, build_topology, find_forward_edges
 
 SAVE_INTERVAL_S = 60.0
+# A job is stalled if Flink does not deploy it for this long. A restore may take rescale_timeout_s.
+DEPLOYMENT_TIMEOUT_S = 30.0
 
 
 class JobController:
@@ -54,6 +56,7 @@ class JobController:
         self._restart_pause_s = 0.0
         self._recorded_decision: object = None
         self._save_time_s = 0.0
+        self._stopped_at_s: float | None = None  # since when not all subtasks run
 
     def apply_controls(self, controls: ExternalJobControls) -> None:
         self._settings, self._has_settings = controls.settings, True
@@ -117,11 +120,11 @@ class JobController:
             self._store.saved.autoscaler_state = advisor.autoscaler.export_state()
             self._store.write_state()
 
-        state_name = "rescaling" if is_rescaling else "running" if snapshot.is_running else "recovering"
+        state_name, state_reason = self._track_state(snapshot, is_rescaling, now_s)
         recommended = decision.get_recommended_parallelism()
         return replace(
             report,
-            detail=build_job_detail(self._name, state_name, advisor, decision, explanation, messages),
+            detail=build_job_detail(self._name, state_name, state_reason, advisor, decision, explanation, messages),
             is_conclusive=decision.is_measured and snapshot.is_running,
             slot_count=topology.count_held_slots(),
             recommended_slot_count=topology.count_slots(recommended),
@@ -136,6 +139,14 @@ class JobController:
             messages=messages,
             history=self._store.take_new_entries(),
         )
+
+    def _track_state(self, snapshot: JobSnapshot, is_rescaling: bool, now_s: float) -> tuple[str, str]:
+        """Return the state and the reason of the job's JobStatus."""
+        self._stopped_at_s = None if snapshot.is_running else self._stopped_at_s or now_s
+        outage_s = now_s - (self._stopped_at_s or now_s)
+        if outage_s > (self._options.rescale_timeout_s if snapshot.has_graph else DEPLOYMENT_TIMEOUT_S):
+            return "stalled", f"Subtasks have been missing for {outage_s:.0f} s; the job is {snapshot.details.state}."
+        return "rescaling" if is_rescaling else "running" if snapshot.is_running else "starting", ""
 
     async def _count_idle_slots(self, overview: ClusterOverview, topology: Topology) -> int:
         """Count the slots that are allocated to the job, and so not free, but run none of its subtasks."""

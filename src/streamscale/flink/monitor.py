@@ -68,6 +68,8 @@ class ClusterMonitor:
         self._listener = listener
         self._controller = controller
         self._slots = SlotLedger(options.max_slot_count)
+        self._links: dict[str, ControllerLink] = {}  # by job ID
+        self._final_reports: set[asyncio.Task[None]] = set()
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -75,13 +77,18 @@ class ClusterMonitor:
         try:
             while True:
                 try:
-                    jobs = await self._list_jobs()
+                    listed = await self._list_jobs()
                 except FlinkRequestError as error:
                     self._listener.handle_error(self._client.url, None, str(error))
                 else:
+                    jobs = {job_id: job for job_id, job in listed.items() if job.state not in TERMINAL_JOB_STATES}
                     for job_id in tasks.keys() - jobs.keys():
                         tasks.pop(job_id).cancel()
                         self._slots.claims.pop(job_id, None)
+                        if (link := self._links.pop(job_id, None)) and job_id in listed:
+                            task = asyncio.create_task(link.publish_end(listed[job_id].state))
+                            self._final_reports.add(task)
+                            task.add_done_callback(self._final_reports.discard)
                     name_counts = Counter(job.name for job in jobs.values())
                     for job_id in jobs.keys() - tasks.keys():
                         is_name_shared = name_counts[jobs[job_id].name] > 1
@@ -89,19 +96,19 @@ class ClusterMonitor:
                     self._listener.handle_jobs(self._client.url, list(jobs))
                 await asyncio.sleep(self._options.interval_s)
         finally:
-            await _cancel_tasks(tasks.values())
+            await _cancel_tasks([*tasks.values(), *self._final_reports])
 
     async def _list_jobs(self) -> dict[str, JobSummary]:
         filters = self._options.job_filters
         return {
             job.job_id: job
             for job in (await self._client.get("/jobs/overview", JobList)).jobs
-            if job.state not in TERMINAL_JOB_STATES and (not filters or job.name in filters or job.job_id in filters)
+            if not filters or job.name in filters or job.job_id in filters
         }
 
     async def _control_job(self, summary: JobSummary, is_name_shared: bool) -> None:
         job = None
-        link = ControllerLink(self._controller) if self._controller else None
+        link = self._links.setdefault(summary.job_id, ControllerLink(self._controller)) if self._controller else None
         while True:
             next_cycle_s = time.monotonic() + self._options.interval_s
             try:

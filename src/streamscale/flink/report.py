@@ -26,6 +26,7 @@ class JobReport(msgspec.Struct, kw_only=True):
 def build_job_detail(
     name: str,
     state: str,
+    reason: str,
     advisor: JobAdvisor,
     decision: Decision,
     explanation: list[OperatorExplanation],
@@ -37,6 +38,7 @@ def build_job_detail(
         name=name,
         backend="flink",
         state=state,
+        reason=reason,
         subtask_count=sum(vertex.parallelism for vertex in topology.vertices.values()),
         reserved_slots=topology.count_held_slots(),
         source_rate=None if None in rates else sum(rate for rate in rates if rate),

@@ -12,6 +12,7 @@ import pytest
 from streamscale.cluster.api import MAX_REQUEST_BYTES
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.controller.endpoints import ENDPOINTS
+from streamscale.cluster.controller.external_jobs import ExternalJob
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.cluster.viewer_token import derive_viewer_credentials
 from streamscale.engine.protocol import JobProgram
@@ -152,3 +153,24 @@ def test_openapi_description_has_every_endpoint_and_schema(client):
     for endpoint in ENDPOINTS:
         assert description["paths"][endpoint.path][endpoint.method.lower()]["summary"]
     assert set(re.findall(r'#/components/schemas/([^"]+)', text)) == set(description["components"]["schemas"])
+
+
+def test_external_job_can_be_deleted_with_its_settings_once_it_has_ended(client):
+    client.report_external_job(build_report("ended"))
+    client.update_settings("ended", {"paused": True})
+    with pytest.raises(InvalidInputError, match="another backend"):
+        client.delete_job("ended")
+    client.report_external_job(build_report("ended", state="cancelled"))
+    client.delete_job("ended")
+    assert "ended" not in [status.name for status in client.list_jobs()]
+    assert not client.report_external_job(build_report("ended")).settings.paused
+
+
+def test_cancelled_external_job_needs_no_further_reports():
+    job = ExternalJob(build_report("ended", state="cancelled").detail, 0.0, None)
+    assert job.get_detail(3600.0).status.state == "cancelled"
+
+
+def test_external_report_cannot_inject_metric_labels(client):
+    with pytest.raises(InvalidInputError, match="operator name"):
+        client.report_external_job(build_report("labels", state_bytes={'a"} 1\n': 1}))

@@ -263,6 +263,10 @@ async def preview_rollback(leader: Leader, name: str, body: api.RollbackRequest)
 @register_endpoint("DELETE", "/jobs/{name}")
 async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None) -> api.JobDetail:
     """Stop a job, and delete its code, state, savepoints, committed output and history."""
+    external = leader.external.jobs.get(name)
+    if external and (detail := external.get_detail(time.time())).status.state in ("cancelled", "failing", "unknown"):
+        await leader.external.delete_job(name)
+        return detail
     if (await _read_record(leader, name)).desired_state != "deleted":
         await _update_job(
             leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None), token
@@ -344,6 +348,8 @@ async def report_external_job(leader: Leader, name: str, body: api.ExternalJobRe
         raise InvalidInputError(f"the report is for job {body.detail.status.name!r}; expected {name!r}")
     if name in leader.table.jobs:
         raise InvalidInputError(f"job name {name!r} is used by a streamscale job")
+    for operator in body.detail.status.state_bytes:
+        validate_name("operator name", operator)
     return await leader.external.accept_report(body)
 
 

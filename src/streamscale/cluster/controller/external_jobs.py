@@ -1,6 +1,7 @@
 """Jobs that another process autoscales, such as Flink jobs. It reports them, and picks up their controls."""
 
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from streamscale.cluster.api import (
 )
 from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.election import Term
-from streamscale.cluster.metadata.base import ABSENT_REVISION
+from streamscale.cluster.metadata.base import ABSENT_REVISION, MetadataUnavailableError
 from streamscale.cluster.records import decode_record
 
 SETTINGS_PREFIX = "controller/external-settings/"
@@ -32,7 +33,7 @@ class ExternalJob:
     manual_parallelism: Parallelism | None = None
 
     def get_detail(self, now_s: float) -> JobDetail:
-        if (silence_s := now_s - self.reported_at_s) <= REPORT_TIMEOUT_S:
+        if (silence_s := now_s - self.reported_at_s) <= REPORT_TIMEOUT_S or self.detail.status.state == "cancelled":
             return self.detail
         reason = f"No autoscaler has reported the job for {silence_s:.0f} s."
         status = replace(self.detail.status, source_rate=None, backlog=None, freshness_s=None)
@@ -64,6 +65,14 @@ class ExternalJobs:
         job = self.jobs[name]
         status = replace(job.detail.status, autoscaling=get_autoscaling_mode(settings))
         job.settings, job.detail = settings, replace(job.detail, settings=settings, status=status)
+
+    async def delete_job(self, name: str) -> None:
+        """Remove the job with its settings and history. A later report adds it again."""
+        while stored := await self._term.read_entry(SETTINGS_PREFIX + name):
+            with suppress(MetadataUnavailableError):
+                await self._term.metadata.delete(stored.key, stored.revision)
+        await self._archive.delete_record(name)
+        self.jobs.pop(name, None)
 
     def remove_expired_jobs(self, now_s: float) -> None:
         self.jobs = {name: job for name, job in self.jobs.items() if now_s - job.reported_at_s < REPORT_RETENTION_S}
