@@ -2,13 +2,15 @@
 
 import re
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from string import Template
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
+import numpy as np
 
 from streamscale.autoscaler.settings import DAY_S
 from streamscale.errors import InvalidInputError
@@ -23,6 +25,8 @@ from streamscale.scenario.curve_file import (
     read_curve,
 )
 
+Result = TypeVar("Result")
+
 DEFAULT_QUERY = (
     f"sum by (job_id, {', '.join(DEPLOYMENT_LABELS)}) (rate(flink_taskmanager_job_task_operator_numRecordsOut"
     '{job_name="$job_name",task_id="$vertex_id",operator_name=~"Source.*"}[$step]))'
@@ -32,6 +36,8 @@ MAX_POINT_COUNT = 10_000
 # Of history_s. A job with less history than the first is skipped, and one with less than the second gets a warning.
 _MIN_HISTORY_FRACTION = 0.01
 _COMPLETE_HISTORY_FRACTION = 0.9
+# An idle source whose peak is below this fraction of the others', such as a stream of rules, is left out of the replay.
+_NEGLIGIBLE_RATE_FRACTION = 0.001
 
 
 class Traffic(NamedTuple):
@@ -55,7 +61,8 @@ class PrometheusTraffic:
         warnings: list[str] = []
         rates = _get_source_rates(report)
         curves = {source: await self._load_curve(report, source, rate, warnings) for source, rate in rates.items()}
-        span_s = min(curve.period_s for curve in curves.values())
+        await self._validate_idle_sources(report, curves)
+        span_s = min(map(self._measure_coverage_s, curves.values()))
         shortfall = (
             f"Prometheus has only {format_span(span_s)} of the requested {format_span(self.history_s)} of history"
         )
@@ -65,21 +72,51 @@ class PrometheusTraffic:
             warnings.append(shortfall)
         return Traffic(curves, list(dict.fromkeys(warnings)), is_complete_history(span_s, self.history_s))
 
+    @property
+    def _query_step_s(self) -> float:
+        return max(self.step_s, self.history_s / MAX_POINT_COUNT)
+
+    def _measure_coverage_s(self, curve: Curve) -> float:
+        """Return the curve's period without the gaps in which Prometheus has no sample."""
+        return curve.period_s - float(np.maximum(np.diff(curve.times_s) - self._query_step_s, 0).sum())
+
+    async def _validate_idle_sources(self, report: JobReport, curves: dict[str, Curve]) -> None:
+        """Refuse a job with past traffic whose costs were not measured. curves has those of the measured sources."""
+        assert report.detail
+
+        def parse_peak_rate(response: bytes) -> float:
+            all_series = parse_prometheus_series(response)
+            samples = select_deployment(all_series, report.job_id, 0.0, self._query_step_s)[0] if all_series else []
+            return max([0.0, *(float(value) for _, value in samples)])
+
+        max_rate = _NEGLIGIBLE_RATE_FRACTION * sum(curve.peak_value for curve in curves.values())
+        for source in report.detail.graph.sources:
+            if source not in curves and (rate := await self._query_source(report, source, parse_peak_rate)) > max_rate:
+                raise InvalidInputError(
+                    f"source {source} read no record while it was observed, so the costs of its past traffic of up to "
+                    f"{rate:g} events/s are unknown; repeat the report while it has traffic"
+                )
+
     async def _load_curve(self, report: JobReport, source: str, rate: float, warnings: list[str]) -> Curve:
-        step_s, end_s = max(self.step_s, self.history_s / MAX_POINT_COUNT), time.time()
-        step = f"{round(1000 * step_s)}ms"
+        def parse_curve(response: bytes) -> Curve:
+            if self.query != DEFAULT_QUERY:
+                return parse_prometheus_curve(response)
+            all_series = parse_prometheus_series(response)
+            samples, warning = select_deployment(all_series, report.job_id, rate, self._query_step_s)
+            warnings.extend([warning] if warning else [])
+            return build_prometheus_curve(samples)
+
+        return await self._query_source(report, source, parse_curve)
+
+    async def _query_source(self, report: JobReport, source: str, parse_response: Callable[[bytes], Result]) -> Result:
+        step, end_s = f"{round(1000 * self._query_step_s)}ms", time.time()
         # Flink's Prometheus reporter replaces the same characters in label values.
         job_name = re.sub(r"[^a-zA-Z0-9:_]", "_", report.job_name)
         vertex_id = re.sub(r"\W", "_", report.vertex_ids[source])
         query = Template(self.query).safe_substitute(job_name=job_name, vertex_id=vertex_id, step=step)
         parameters = {"query": query, "start": f"{end_s - self.history_s:.3f}", "end": f"{end_s:.3f}", "step": step}
         try:
-            response = bytes(await self.client.get("/api/v1/query_range", msgspec.Raw, **parameters))
-            if self.query != DEFAULT_QUERY:
-                return parse_prometheus_curve(response)
-            samples, warning = select_deployment(parse_prometheus_series(response), report.job_id, rate, step_s)
-            warnings += [warning] if warning else []
-            return build_prometheus_curve(samples)
+            return parse_response(bytes(await self.client.get("/api/v1/query_range", msgspec.Raw, **parameters)))
         except (FlinkRequestError, ValueError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"Prometheus query {query}: {_describe_error(error)}") from error
 
