@@ -1,8 +1,10 @@
 """Changes to JSON Lines files whose records are either delivered or reported, and never skipped silently."""
 
+import itertools
 import os
 import random
 import shutil
+import tempfile
 import time
 
 import pytest
@@ -153,6 +155,27 @@ def test_copy_of_the_directory_without_times_reads_only_the_unread_generations(l
         compress_file(path, suffix)
     copy_without_times(log, seed)
     assert (read_all_ids(log), get_warnings(log)) == ([1, 2, 3, 4], "")
+
+
+@pytest.mark.parametrize("call_index", range(16))
+def test_decompressed_copy_is_not_identified_by_the_inode_that_it_reuses(log, monkeypatch, call_index):
+    create_file, call_indexes = tempfile.TemporaryFile, itertools.count()
+    freed_path = log.directory / "../freed"
+    log.path.rename(f"{log.path}.4")
+    log.append_ids(HEADER_ID)
+    assert read_all_ids(log) == [HEADER_ID]
+    os.link(log.path, freed_path)
+    for value in (1, 2, 3):
+        log.append_ids(value)
+        log.path.rename(f"{log.path}.{4 - value}")
+    for path in list(log.directory.iterdir()):
+        compress_file(path, "zst")
+    monkeypatch.setattr(
+        tempfile, "TemporaryFile", lambda: freed_path.open("w+b") if next(call_indexes) == call_index else create_file()
+    )
+    log.append_ids(4)
+    copy_without_times(log, 3)
+    assert read_all_ids(log) == [1, 2, 3, 4]
 
 
 def test_backup_copy_of_a_finished_file_is_not_read_from_a_copy_of_the_directory(log):

@@ -427,6 +427,8 @@ class InputDirectory:
 
         def attach_inode(file: FollowedFile) -> bool:
             links = select_available(file, by_inode.get(file.proof.inode, ()))
+            # The temporary file of a decompressed entry can have the inode of any file that was closed and deleted.
+            links = [entry for entry in links if file.is_open or not isinstance(entry, DecompressedEntry)]
             links.sort(key=lambda entry: (entry.name not in selected_names, entry.name != file.proof.name))
             return attach_first(file, links)
 
@@ -639,11 +641,12 @@ class InputDirectory:
         """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
         rank, counter = entry.stat().st_mtime_ns, get_counter(entry.name)
         previous = self.files.get(self._latest_partitions.get(get_series(name.file_name), ""))
-        if previous and previous.is_open and previous.proof.inode != previous.partition.inode and counter is not None:
+        if previous and previous.is_open and counter is not None:
             names = {
                 each.name for each in self.decompressed_entries.values() if each.stat().st_ino == previous.proof.inode
             }
-            is_located = previous.proof.name in names or previous.is_unchanged_at(self.path)
+            is_copy = previous.proof.inode != previous.partition.inode
+            is_located = previous.proof.name in names or (is_copy and previous.is_unchanged_at(self.path))
             if is_located and (previous_counter := get_counter(previous.proof.name)) is not None:
                 rank = abs(counter - previous_counter)
         return get_read_order(entry.name, name.file_name, rank)
