@@ -6,7 +6,7 @@ import pytest
 from streamscale.errors import InvalidInputError
 from streamscale.flink_report.traffic import DEFAULT_QUERY, PrometheusTraffic
 
-DAY_TIMES_S = range(0, 86401, 120)
+DAY_TIMES_S = range(1_700_000_000, 1_700_086_401, 120)
 
 
 async def load_traffic(observed_rates, samples):
@@ -25,7 +25,7 @@ async def load_traffic(observed_rates, samples):
 
 @pytest.mark.parametrize(("gap_s", "is_complete"), [(22 * 3600, False), (600, True)])
 async def test_gap_does_not_count_as_history(gap_s, is_complete):
-    samples = [(time_s, "100") for time_s in DAY_TIMES_S if not 0 < time_s - 3600 < gap_s]
+    samples = [(time_s, "100") for time_s in DAY_TIMES_S if not 0 < time_s - DAY_TIMES_S[30] < gap_s]
     traffic = await load_traffic({"steady": 100}, {"steady": samples})
     assert (traffic.is_complete, not traffic.warnings) == (is_complete, is_complete)
 
@@ -34,6 +34,6 @@ async def test_job_is_not_replayed_without_the_past_traffic_of_an_idle_source():
     rates = {"steady": 100, "daytime": 0, "absent": 0}
     samples = {name: [(time_s, str(rates[name])) for time_s in DAY_TIMES_S] for name in ("steady", "daytime")}
     assert list((await load_traffic(rates, samples)).curves) == ["steady"]
-    samples["daytime"][300] = (36000, "4000")
+    samples["daytime"][300] = (DAY_TIMES_S[300], "4000")
     with pytest.raises(InvalidInputError, match="source daytime read no record"):
         await load_traffic(rates, samples)
