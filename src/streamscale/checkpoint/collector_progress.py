@@ -64,17 +64,24 @@ class ProgressStore:
         progress.tracked_paths |= other.tracked_paths
         progress.listing_cursors |= other.listing_cursors
         for shard, other_marks in other.marks.items():
-            marks = progress.marks.setdefault(shard, {})
-            marks.update({job: max(mark, marks.get(job, mark)) for job, mark in other_marks.items()})
+            _merge_marks(progress.marks.setdefault(shard, {}), other_marks)
 
 
 def load_expiry_mark(store: ObjectStore, shard: str, job: str) -> ExpiryMark:
-    mark = ExpiryMark()
+    return load_expiry_marks(store, shard).get(job, ExpiryMark())
+
+
+def load_expiry_marks(store: ObjectStore, shard: str) -> dict[str, ExpiryMark]:
+    marks: dict[str, ExpiryMark] = {}
     for path, stored in _read_objects(store, ExpiryMarks).items():
         if isinstance(stored, StoredFormatError):
             raise StoredFormatError(f"object {path}, which records expired output, is damaged: {stored}")
-        mark = max(mark, stored.marks.get(shard, {}).get(job, mark))
-    return mark
+        _merge_marks(marks, stored.marks.get(shard, {}))
+    return marks
+
+
+def _merge_marks(marks: dict[str, ExpiryMark], other_marks: dict[str, ExpiryMark]) -> None:
+    marks.update({job: max(mark, marks.get(job, mark)) for job, mark in other_marks.items()})
 
 
 def _read_objects(store: ObjectStore, value_type: type[Stored]) -> dict[str, Stored | StoredFormatError]:

@@ -8,7 +8,7 @@ from functools import cached_property
 import xxhash
 
 from streamscale.checkpoint.chain import ChainReader, LogDivergedError
-from streamscale.checkpoint.collector_progress import ExpiryMark, load_expiry_mark
+from streamscale.checkpoint.collector_progress import ExpiryMark, load_expiry_mark, load_expiry_marks
 from streamscale.checkpoint.history import History, read_history
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import UNKNOWN_CHECKSUM, JobCommit, LogPosition
@@ -29,8 +29,9 @@ class OutputGapError(StoredFormatError):
 
 
 class OutputExpiredError(OutputGapError):
-    def __init__(self, epoch: int) -> None:
-        super().__init__(f"output retention has deleted the output up to epoch {epoch}")
+    def __init__(self, epoch: int, job: str | None = None) -> None:
+        owner = "" if job is None else f" of job {job!r}"
+        super().__init__(f"output retention has deleted the output{owner} up to epoch {epoch}")
 
 
 class JobDeletedError(StoredFormatError):
@@ -44,10 +45,18 @@ class CommitReader:
     """Follows the commits of one job, or of every job in a shard, from the start of the log.
 
     commit.checkpoint has each epoch's cuts and watermark, new partition names and the output parts.
-    commit.deployment and commit.rescale give the history of assignments, bounds and rescales.
+    commit.deployment and commit.rescale give the history of assignments, bounds and rescales. Those never expire,
+    so a reader that needs no output can pass reports_expiry=False.
     """
 
-    def __init__(self, store: ObjectStore, shard: str, job: str | None = None, after_sequence: int = 0) -> None:
+    def __init__(
+        self,
+        store: ObjectStore,
+        shard: str,
+        job: str | None = None,
+        after_sequence: int = 0,
+        reports_expiry: bool = True,
+    ) -> None:
         self.store = store
         # Whether the latest call left out entries that a takeover in progress may yet make final.
         self.awaits_takeover = False
@@ -55,7 +64,10 @@ class CommitReader:
         self._chain = ChainReader(self._objects)
         self._job = job
         self._position = LogPosition(after_sequence)
-        self._has_started = False  # output that expired before is not a gap
+        self._reports_expiry = reports_expiry
+        self._has_started = after_sequence > 0  # output that expired before is not a gap
+        self._started_jobs: set[str] = set()  # those of which output has been yielded
+        self._expired_sequences: dict[str, int] = {}  # by job: the end of its latest reported gap
 
     @property
     def sequence(self) -> int:
@@ -172,9 +184,15 @@ class CommitReader:
 
     def _check_expiry(self) -> None:
         """Call it after reading history objects: the collector stores a mark before it removes the output."""
-        if self._job is not None and self._has_started:
-            mark = self.load_expiry_mark()
-            if mark.output_sequence > self.sequence:
+        if not (self._reports_expiry and (self._has_started or self._started_jobs)):
+            return
+        for job, mark in load_expiry_marks(self.store, self._objects.shard).items():
+            is_followed = self._job in (None, job) and (self._has_started or job in self._started_jobs)
+            is_unread = mark.output_sequence > max(self.sequence, self._expired_sequences.get(job, 0))
+            if is_followed and is_unread and mark.output_sequence > self._initial_state.get_job(job).deleted_sequence:
+                if self._job is None:
+                    self._expired_sequences[job] = mark.sequence
+                    raise OutputExpiredError(mark.epoch, job)
                 self._skip_entries(mark.sequence)
                 raise OutputExpiredError(mark.epoch)
 
@@ -184,8 +202,9 @@ class CommitReader:
             raise LogDivergedError(self._objects.shard, self.sequence)
         commits = sorted((item for items in history.commits.values() for item in items), key=lambda item: item[0])
         for sequence, commit in commits:
-            if sequence > self.sequence:
-                self._has_started |= bool(commit.checkpoint and commit.checkpoint.outputs)
+            if sequence > max(self.sequence, self._expired_sequences.get(commit.job, 0)):
+                if commit.checkpoint and commit.checkpoint.outputs:
+                    self._started_jobs.add(commit.job)
                 yield commit
         self._position = LogPosition(last_sequence, history.term_number, history.get_checksum(0))
 

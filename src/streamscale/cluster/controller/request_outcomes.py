@@ -68,6 +68,6 @@ def _read_rescales(store: ObjectStore, record: JobRecord, entry: HistoryEntry) -
         if entry.entry_id in rescales or any(each.requested_at_s < entry.time_s for each in rescales.values()):
             break
         sequence, entry_count = max(0, state.sequence - entry_count), 4 * entry_count
-        commits = CommitReader(store, record.shard, record.name, sequence).read_commits()
+        commits = CommitReader(store, record.shard, record.name, sequence, reports_expiry=False).read_commits()
         rescales |= {commit.rescale.rescale_id: commit.rescale for commit in commits if commit.rescale}
     return rescales
