@@ -48,6 +48,7 @@ class Savepoint(msgspec.Struct, frozen=True):
     # The output that sinks had not published when a later version removed them. They get it if they return.
     unpublished: list[OutputRef] = []
     needs_initial_state: bool = False  # see CommittedJob
+    covered_until_s: float = 0.0  # 0 without a checkpoint, and before format version 5
 
     def has_data(self, operator: str) -> bool:
         return operator in self.offsets or any(segment.info.operator == operator for segment in self.segments)
@@ -130,6 +131,7 @@ class CommittedJob(msgspec.Struct):
             state_bytes=dict(self.state_bytes),
             output_counts=dict(self.output_counts),
             segments=segments,
+            covered_until_s=self.covered_until_s,
             needs_initial_state=self.needs_initial_state,
         )
         self.savepoints = [*self.savepoints, savepoint][-MAX_SAVEPOINT_COUNT:]
@@ -142,7 +144,8 @@ class CommittedJob(msgspec.Struct):
         self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
         self.partition_states = deepcopy(savepoint.partition_states)
         self.needs_initial_state = savepoint.needs_initial_state or savepoint.epoch == 0
-        self.state_bytes, self.covered_until_s = dict(savepoint.state_bytes), savepoint.time_s
+        self.state_bytes = dict(savepoint.state_bytes)
+        self.covered_until_s = min([savepoint.time_s, *filter(None, [savepoint.covered_until_s, self.covered_until_s])])
         self.invalidate_local_state()
 
     def reset_operators(self, names: set[str]) -> None:
