@@ -3,8 +3,8 @@
 from streamscale.scenario.format import ScenarioTable
 from streamscale.scenario.measurements import RunMeasurements
 
-# A simulation makes no requests. It assumes these rates per node second.
-SIMULATED_PUT_OR_LIST_RATE = 1.3
+# A simulation makes no requests. It assumes these rates per node second, with a state and an output bundle.
+SIMULATED_PUT_OR_LIST_RATE = 2.3
 SIMULATED_GET_RATE = 1.0
 
 

@@ -51,14 +51,12 @@ async def test_checkpoints_share_the_next_bundle_while_the_store_throttles(objec
     ("state_bytes", "output_bytes", "expected_kinds"),
     [
         (500_000, 100, ["state"]),
-        (100, 5000, ["output"]),
-        (500_000, 500_000, ["output"]),
+        (100, 5000, ["output", "state"]),
+        (500_000, 500_000, ["output", "state"]),
         (500_000, 5000, ["output", "state"]),
     ],
 )
-async def test_tick_writes_one_bundle_unless_its_output_would_retain_much_state(
-    tmp_path, state_bytes, output_bytes, expected_kinds
-):
+async def test_state_never_shares_a_bundle_with_output(tmp_path, state_bytes, output_bytes, expected_kinds):
     store, events = DirectoryStore(tmp_path).initialize(), []
     contents = [(bytes([index]) * state_bytes, bytes([index + 2]) * output_bytes) for index in range(2)]
     async with asyncio.TaskGroup() as tasks:

@@ -17,9 +17,6 @@ _MAX_BUNDLE_BYTES = 16 << 20
 _RETRY_DELAY_S = 0.25
 # So much output of one tick is stored in the manifest instead.
 MAX_INLINE_OUTPUT_BYTES = 4 << 10
-# State in a bundle with output takes up space for as long as that output is retained. It shares one if it is no
-# larger than the output, or than this.
-MAX_SHARED_STATE_BYTES = 64 << 10
 
 
 class _Upload(NamedTuple):
@@ -112,13 +109,9 @@ class Bundler:
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:
         states, outputs = _list_parts(uploads, is_output=False), _list_parts(uploads, is_output=True)
-        state_bytes, output_bytes = (sum(len(part.data) for part in parts) for parts in (states, outputs))
-        inlines_output = output_bytes <= MAX_INLINE_OUTPUT_BYTES
-        bundles: dict[BundleKind, list[BundlePart]] = {"state": states, "output": outputs}
-        if inlines_output:
-            bundles = {"state": states}
-        elif state_bytes <= max(MAX_SHARED_STATE_BYTES, output_bytes):
-            bundles = {"output": states + outputs}
+        inlines_output = sum(len(part.data) for part in outputs) <= MAX_INLINE_OUTPUT_BYTES
+        # State never shares a bundle with output, so that the loss of an output bundle cannot stop a job.
+        bundles: dict[BundleKind, list[BundlePart]] = {"state": states, "output": [] if inlines_output else outputs}
         results = await asyncio.gather(*(self._write_with_retries(*bundle, uploads) for bundle in bundles.items()))
         if None in results:
             return
