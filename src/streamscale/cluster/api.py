@@ -13,6 +13,8 @@ API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 32 * 2**20
 # A standby answers a request with this header itself, instead of forwarding it to the leader.
 NO_FORWARD_HEADER = "Streamscale-No-Forward"
+# On the response to a GET, if the leader cannot renew its lease. Another controller may then have newer records.
+UNCONFIRMED_HEADER = "Streamscale-Unconfirmed"
 CHANGE_TOKEN_HEADER = "Streamscale-Change-Token"
 UNHEALTHY_CONDITIONS = ("stalled", "failing", "unknown", "unhealthy")
 
@@ -269,6 +271,7 @@ class ExternalJobControls(msgspec.Struct, kw_only=True):
 class Health(msgspec.Struct):
     controller_id: str
     is_leader: bool
+    has_confirmed_lease: bool = False
 
 
 class ErrorResponse(msgspec.Struct):

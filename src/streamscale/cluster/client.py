@@ -45,6 +45,7 @@ class ClusterClient:
         self.credentials = credentials
         self._timeout_s = timeout_s
         self.leader_url = ""
+        self._accepts_unconfirmed = True  # see api.UNCONFIRMED_HEADER
 
     def get_cluster_status(self) -> api.ClusterStatus:
         return self._send_request("GET", "/cluster", api.ClusterStatus)
@@ -135,7 +136,11 @@ class ClusterClient:
         while True:
             token = self._send_request("POST", f"{path}/change-token", api.ChangeTokenResponse).change_token
             if verify_job:
-                verify_job()
+                self._accepts_unconfirmed = False
+                try:
+                    verify_job()
+                finally:
+                    self._accepts_unconfirmed = True
             with suppress(api.ChangeConflictError):
                 return self._send_request(method, path + path_suffix, response_type, request, token)
 
@@ -154,29 +159,38 @@ class ClusterClient:
             # A single URL may be a load balancer. With several, the client finds the leader itself.
             headers = self._headers | ({api.NO_FORWARD_HEADER: "1"} if len(urls) > 1 else {})
             headers |= {api.CHANGE_TOKEN_HEADER: change_token} if change_token else {}
+            unconfirmed: list[tuple[str, int, bytes]] = []
             for url in sorted(urls, key=lambda url: url != self.leader_url):
                 try:
-                    status, content = self._send_attempt(url, method, path, body, headers)
+                    status, content, is_unconfirmed = self._send_attempt(url, method, path, body, headers)
                 except ssl.SSLCertVerificationError as error:
                     raise InvalidInputError(f"the certificate of {url} is invalid: {error.verify_message}") from error
                 except (OSError, http.client.HTTPException) as error:
                     failures.append(f"{url}: {error}")
                     continue
-                if status == HTTPStatus.OK:
-                    self.leader_url = url
-                    return _decode_response(url, content, response_type)
-                if status < HTTPStatus.INTERNAL_SERVER_ERROR:
-                    error_type = _ERROR_TYPES.get(status, InvalidInputError)
-                    raise error_type(_decode_response(url, content, api.ErrorResponse).error)
-                failures.append(f"{url}: HTTP {status} {content.decode(errors='replace')[:200]}")
+                if status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                    failures.append(f"{url}: HTTP {status} {content.decode(errors='replace')[:200]}")
+                elif is_unconfirmed:
+                    unconfirmed.append((url, status, content))
+                    failures.append(f"{url}: it cannot renew its lease in the metadata store")
+                else:
+                    return self._accept_response(url, status, content, response_type)
+            if unconfirmed and self._accepts_unconfirmed:
+                return self._accept_response(*unconfirmed[0], response_type)
             if time.monotonic() >= deadline_s:
                 details = "; ".join(failures) or "no controller has started"
                 raise ClusterUnavailableError(f"no controller answered within {self._timeout_s:g} s ({details})")
             time.sleep(RETRY_INTERVAL_S)
 
+    def _accept_response(self, url: str, status: int, content: bytes, response_type: type[Response]) -> Response:
+        if status != HTTPStatus.OK:
+            raise _ERROR_TYPES.get(status, InvalidInputError)(_decode_response(url, content, api.ErrorResponse).error)
+        self.leader_url = url
+        return _decode_response(url, content, response_type)
+
     def _send_attempt(
         self, url: str, method: str, path: str, body: bytes | None, headers: dict[str, str]
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, bytes, bool]:
         parts = urlsplit(url)
         timeout_s = min(ATTEMPT_TIMEOUT_S, self._timeout_s)
         tls_context = self.credentials.get_client_context(parts.hostname or "")
@@ -191,7 +205,7 @@ class ClusterClient:
         try:
             connection.request(method, api.API_PREFIX + path, body, headers)
             response = connection.getresponse()
-            return response.status, response.read()
+            return response.status, response.read(), api.UNCONFIRMED_HEADER in response.headers
         finally:
             connection.close()
 

@@ -10,6 +10,7 @@ from streamscale.cluster.metadata.lease import Lease
 from streamscale.cluster.records import decode_record, encode_record
 
 LEADER_KEY = "controller/leader"
+STANDBY_PREFIX = "controller/standbys/"  # LeaderRecord, under the standby's lease
 LEASE_TTL_S = 4.0
 POLL_INTERVAL_S = 0.25
 # One cycle can plan thousands of writes. Sent at once, they time out together with the lease's renewal.
@@ -76,16 +77,43 @@ class Election:
         self.leader: LeaderRecord | None = None  # the last one seen
         self._metadata = metadata
         self.controller_id = controller_id
+        self._leader_lease: Lease | None = None
+        self._standby_lease: Lease | None = None
+
+    def has_confirmed_lease(self) -> bool:
+        """Return whether this controller is elected, and no other one can have been since."""
+        return self._leader_lease is not None and self._leader_lease.is_confirmed()
 
     async def acquire_leadership(self, url: str) -> Term:
         """Wait until this controller, whose API is at url, is the leader."""
+        try:
+            term = await self._wait_for_term(url)
+            self._leader_lease = term.lease
+            return term
+        finally:
+            if lease := self._standby_lease:
+                self._standby_lease = None
+                await lease.revoke()
+
+    async def _wait_for_term(self, url: str) -> Term:
         while True:
             with suppress(MetadataUnavailableError):
                 entry = await self._metadata.get(LEADER_KEY)
                 self.leader = decode_record(entry.value, LeaderRecord) if entry else None
                 if entry is None and (term := await self._create_leader_key(url)):
                     return term
+                if self._standby_lease is None or self._standby_lease.lost.is_set():
+                    await self._register_standby(url)
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _register_standby(self, url: str) -> None:
+        lease = self._standby_lease = await Lease.grant(self._metadata, LEASE_TTL_S)
+        value = encode_record(LeaderRecord(self.controller_id, url, lease.id))
+        try:
+            await self._metadata.put(STANDBY_PREFIX + self.controller_id, value, lease_id=lease.id)
+        except MetadataUnavailableError:
+            await lease.revoke()
+            raise
 
     async def _create_leader_key(self, url: str) -> Term | None:
         lease, revision = await Lease.grant(self._metadata, LEASE_TTL_S), None

@@ -55,6 +55,7 @@ class ApiServer:
 
     @web.middleware
     async def _guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        is_unconfirmed = self._get_leader() is not None and not self._election.has_confirmed_lease()
         try:
             self._authorize_request(request)
             response = await handler(request)
@@ -72,6 +73,8 @@ class ApiServer:
         if isinstance(response, web.Response) and isinstance(response.body, bytes):
             response.body = filter_json(response.body, self._has_cluster_token(request))
         response.headers.update(RESPONSE_HEADERS)
+        if is_unconfirmed and request.method == "GET":
+            response.headers[api.UNCONFIRMED_HEADER] = "1"
         if response.status == HTTPStatus.UNAUTHORIZED:
             response.headers["WWW-Authenticate"] = "Bearer"
         return response
@@ -152,7 +155,12 @@ class ApiServer:
                 ClientSession(headers=headers, timeout=ClientTimeout(total=FORWARD_TIMEOUT_S)) as session,
                 session.request(method, url, data=body, ssl=tls_context, allow_redirects=False) as response,
             ):
-                return web.Response(body=await response.read(), status=response.status, content_type="application/json")
+                reply = web.Response(
+                    body=await response.read(), status=response.status, content_type="application/json"
+                )
+                if api.UNCONFIRMED_HEADER in response.headers:
+                    reply.headers[api.UNCONFIRMED_HEADER] = "1"
+                return reply
         except (ClientError, TimeoutError) as error:
             raise web.HTTPServiceUnavailable(text=f"the leader at {leader_url} did not answer") from error
 
@@ -166,7 +174,8 @@ class ApiServer:
         return response
 
     async def _get_health(self, _: web.Request) -> web.Response:
-        return _create_json_response(api.Health(self._election.controller_id, self._get_leader() is not None))
+        election, is_leader = self._election, self._get_leader() is not None
+        return _create_json_response(api.Health(election.controller_id, is_leader, election.has_confirmed_lease()))
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
         self._require_leader()

@@ -12,6 +12,7 @@ from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller.election import Election
 from streamscale.cluster.controller.http_server import ApiServer
 from streamscale.cluster.controller.leader import Leader, start_leader
+from streamscale.cluster.controller.successor import wait_for_end_of_term
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.store_binding import bind_store
@@ -47,7 +48,7 @@ async def run_controller(config: ControllerConfig) -> None:
                     await bind_store(metadata, store)
                 async with start_leader(config, term, store, credentials) as leader:
                     logger.info("became the leader", job_count=len(leader.table.jobs))
-                    await term.lease.lost.wait()
+                    await wait_for_end_of_term(election, term, credentials)
             except* MetadataUnavailableError:
                 logger.warning("cannot load the cluster's records")
             finally:
