@@ -136,6 +136,7 @@ class NodeReport(msgspec.Struct, array_like=True):
 
     events: list[RelayedEvent | WorkersSet] = []
     status: NodeStatus | None = None  # only if it changed, at most once per HEARTBEAT_INTERVAL_S
+    time_s: float | None = None  # when it was sent, by the node's clock
 
 
 class AgentHello(msgspec.Struct, tag=True):

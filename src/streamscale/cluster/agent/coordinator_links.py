@@ -1,6 +1,7 @@
 """The agent's connections to all coordinators."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import closing
 
@@ -88,7 +89,7 @@ class CoordinatorLink:
             self._report_timer.cancel()
         events, self._events, self._report_timer = self._events, [], None
         self._next_report_s = self._loop.time() + _MIN_REPORT_INTERVAL_S
-        self._connection.send([msgspec.msgpack.encode(NodeReport(events, status))])
+        self._connection.send([msgspec.msgpack.encode(NodeReport(events, status, time.time()))])
 
     def _handle_frame(self, _connection: Connection, frame: bytearray) -> None:
         self._silence_s = 0.0

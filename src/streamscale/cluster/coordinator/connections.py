@@ -8,6 +8,7 @@ from functools import partial
 import msgspec
 import structlog
 
+from streamscale.cluster.clock_offset import ClockOffset
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.node_protocol import (
     PROTOCOL_VERSION,
@@ -17,8 +18,10 @@ from streamscale.cluster.node_protocol import (
     NodeReport,
     PeerHello,
     PeerStatus,
+    RelayedEvent,
     SummaryBatch,
 )
+from streamscale.engine.protocol import EpochDone
 from streamscale.transport.connection import Connection
 
 # A peer with this much unsent data, such as a paused controller, is disconnected.
@@ -53,7 +56,7 @@ class InboundConnections:
         elif isinstance(hello, AgentHello):
             self.drop_agent(hello.node_id, "the agent connected again")
             self._agents[hello.node_id], self.agent_addresses[hello.node_id] = connection, hello.address
-            connection.on_frame = partial(self._handle_report, hello.node_id)
+            connection.on_frame = partial(self._handle_report, hello.node_id, ClockOffset())
             connection.on_close = partial(self._handle_agent_close, hello.node_id)
             self._core.add_node(hello.node_id, hello.status, self._get_time_s())
             self._on_event()
@@ -95,15 +98,25 @@ class InboundConnections:
     def send_summaries(self, batch: SummaryBatch) -> None:
         _broadcast_message(self.subscribers, batch)
 
-    def _handle_report(self, node_id: str, _connection: Connection, frame: bytearray) -> None:
+    def _handle_report(self, node_id: str, clock: ClockOffset, _connection: Connection, frame: bytearray) -> None:
         report = _report_decoder.decode(frame)
-        self._core.handle_report(node_id, report, self._get_time_s())
+        now_s = self._get_time_s()
+        if report.time_s is not None:
+            _shift_arrival_times(report, clock.convert_time(report.time_s, now_s) - report.time_s)
+        self._core.handle_report(node_id, report, now_s)
         if report.events or report.status:
             self._on_event()
 
     def _handle_agent_close(self, node_id: str, connection: Connection) -> None:
         if self._agents.get(node_id) is connection:
             self.drop_agent(node_id, connection.close_reason)
+
+
+def _shift_arrival_times(report: NodeReport, offset_s: float) -> None:
+    """Convert them from the node's clock to the coordinator's. 0 means an unknown time, and stays."""
+    for relayed in report.events:
+        if isinstance(relayed, RelayedEvent) and isinstance(relayed.event, EpochDone) and relayed.event.unread_since_s:
+            relayed.event.unread_since_s += offset_s
 
 
 def _broadcast_message(connections: Iterable[Connection], message: msgspec.Struct) -> None:

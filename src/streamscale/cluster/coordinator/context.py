@@ -49,11 +49,14 @@ class JobContext:
         self.timer_waits = TimerWaits()
         self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
         self._restore_state_bytes()
-        self.freshness = FreshnessTracker(
+        covered_until_s = (
             self.committed.covered_until_s
             or self.committed.checkpoint_time_s
             or min(now_s, record.submitted_at_s or now_s)
         )
+        # A checkpoint from the future shows that the previous coordinator's clock is ahead by at least this much.
+        clock_skew_s = max(0.0, (self.committed.checkpoint_time_s or 0.0) - now_s)
+        self.freshness = FreshnessTracker(covered_until_s - clock_skew_s)
         self.events = RecentEvents()
         self._shard = shard
         self._inherited_attempt = self.attempt
