@@ -33,3 +33,14 @@ def test_drained_backlog_is_no_change_of_load_within_the_reversal_window(lag_s):
     (up_s, _), (down_s, parallelism) = job.run_for(1500).rescales
     assert down_s - up_s >= job.environment.timing.reversal_window_s
     assert parallelism == STEADY_PARALLELISM
+
+
+def test_each_undone_scale_down_lengthens_the_hold_until_the_rate_falls():
+    job = FluidJob(environment=Environment(), step_s=2)
+    for _ in range(75):
+        job.run_for(60).backlogs["events"] += 150_000
+    times_s = [time_s for time_s, _ in job.rescales]
+    holds_s = [down_s - up_s for up_s, down_s in zip(times_s[::2], times_s[1::2], strict=False)]
+    assert holds_s[1:] == pytest.approx([720, 2880], abs=60)
+    job.rates = {"events": 5000}
+    assert job.run_for(200).parallelism["sessions"] == 4

@@ -8,16 +8,20 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Parallelism
 from streamscale.autoscaler.demand import get_pause_cost_s
+from streamscale.autoscaler.drain import MAX_DRAIN_RATIO
 from streamscale.autoscaler.estimate import Estimate
-from streamscale.autoscaler.holds import compute_budget_s
+from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, compute_budget_s
 from streamscale.autoscaler.proposal import Proposal
 from streamscale.autoscaler.size import GroupSize, JobSize
-from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.timing import MIN_MEASURED_S, Timing
 
 MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a scale-down
 # Each recent scale-down that was undone within Timing.undo_window_s raises the cost of the next.
 UNDONE_COST_EXPONENT = 2.3
 REVERSAL_LOAD_RATIO = 1.2  # a group whose load has changed by this factor may change direction at once
+UNDONE_HOLD_RATIO = 4.0  # between the holds after a group's consecutive undone scale-downs
+# A scale-up for one of these does not show that the scale-down before it has failed.
+PLANNED_CONSTRAINTS = ("schedule", "window_burst", "daily_pattern", "external_limit", "min_parallelism")
 SCALE_UP_REASONS: dict[Constraint, str] = {
     "schedule": "A schedule requires more subtasks of {}.",
     "backlog": "The backlog would drain too slowly through {}.",
@@ -36,6 +40,9 @@ class GroupChange(msgspec.Struct, frozen=True, gc=False):
     time_s: float = 0.0
     load: float = 0.0
     drain_load: float = 0.0  # the part of load that was for a backlog
+    rate: float = 0.0  # the sum of the sources' arrival rates
+    undone_count: int = 0  # consecutive scale-downs that were undone by a backlog or at an unchanged rate
+    needed_time_s: float = 0.0  # at which the job last had that rate or a backlog, if undone_count is not 0
 
 
 class Damping(msgspec.Struct, frozen=True):
@@ -49,13 +56,16 @@ class Damping(msgspec.Struct, frozen=True):
 def damp_sizes(
     config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, current: Parallelism, now_s: float
 ) -> tuple[Proposal, Damping]:
-    damping, groups = _track_changes(damping, size, current, now_s, config.timing.undo_window_s), size.groups
+    rate = sum([source.trend.rate for source in estimate.sources.values()])
+    damping, groups = _track_changes(damping, size, current, now_s, rate, config.timing), size.groups
     budget_s = compute_budget_s(estimate.get_lead_s(config))
     blocked = {
         name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s, budget_s) for name in current
     }
     is_measured = all(estimate.groups[name].is_measured_at(count) for name, count in current.items())
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
+    if small and any(cost.is_overestimated(config.timing.smoothing_s) for cost in estimate.operators.values()):
+        is_measured = False
     if not (small and is_measured):
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
         small = [
@@ -97,7 +107,7 @@ def damp_sizes(
 
 
 def _track_changes(
-    damping: Damping, size: JobSize, current: Parallelism, now_s: float, undo_window_s: float
+    damping: Damping, size: JobSize, current: Parallelism, now_s: float, rate: float, timing: Timing
 ) -> Damping:
     changes, is_undone = {}, False
     for name, count in current.items():
@@ -107,10 +117,19 @@ def _track_changes(
             direction = 1 if count > change.parallelism else -1
             group = size.groups[name]
             # Subtasks that are added for skew while the load falls further do not show that it fell only briefly.
-            has_returned = now_s - change.time_s < undo_window_s and group.known_load >= change.load
+            has_returned = now_s - change.time_s < timing.undo_window_s and group.known_load >= change.load
             is_undone |= direction > 0 > change.direction and has_returned
             drain_load = group.drain_load * (direction > 0)
-            changes[name] = GroupChange(count, direction, now_s, group.known_load + drain_load, drain_load)
+            undone_count = change.undone_count
+            if direction > 0 > change.direction and group.constraint not in PLANNED_CONSTRAINTS:
+                is_proposed = max(damping.pending.get(name, 0), group.parallelism) > change.parallelism
+                has_failed = is_proposed and (size.is_catching_up or _is_similar(change.rate, rate))
+                is_recent = now_s - change.time_s < timing.reversal_window_s
+                undone_count = min(undone_count + 1, MAX_RECURRENCE_COUNT) if has_failed and is_recent else 0
+            load = group.known_load + drain_load
+            changes[name] = GroupChange(count, direction, now_s, load, drain_load, rate, undone_count, now_s)
+        elif change.undone_count and (size.is_catching_up or rate * REVERSAL_LOAD_RATIO > change.rate):
+            damping = replace(damping, changes=damping.changes | {name: replace(change, needed_time_s=now_s)})
     if not changes:
         return damping
     # Capacity for a window, a backlog or a spike is returned on purpose.
@@ -140,6 +159,11 @@ def _get_blocked_direction(
     """Return 1 if a scale-up would undo the group's last change too soon, -1 if a scale-down would, and otherwise 0."""
     # Subtasks that a scale-up has left over, as after a backlog, are held only until they have cost budget_s.
     age_s, surplus = now_s - change.time_s, change.parallelism / group.parallelism - 1
+    if change.direction > 0 and change.undone_count and now_s - change.needed_time_s < config.timing.confirmation_s:
+        # The estimated load has proved wrong at this rate, so no change of it ends the hold.
+        hold_s = config.timing.reversal_window_s * UNDONE_HOLD_RATIO ** (change.undone_count - 1)
+        if age_s * max(surplus / (MAX_DRAIN_RATIO - 1), 1.0) < min(hold_s, config.timing.memory_s):
+            return -1
     is_recent = age_s < config.timing.reversal_window_s and age_s * surplus < budget_s
     is_similar = _is_similar(change.load, group.known_load)
     return -change.direction if is_recent and is_similar and not _is_urgent(group, change.parallelism) else 0
