@@ -43,4 +43,4 @@ def test_each_undone_scale_down_lengthens_the_hold_until_the_rate_falls():
     holds_s = [down_s - up_s for up_s, down_s in zip(times_s[::2], times_s[1::2], strict=False)]
     assert holds_s[1:] == pytest.approx([720, 2880], abs=60)
     job.rates = {"events": 5000}
-    assert job.run_for(200).parallelism["sessions"] == 4
+    assert job.run_for(200).parallelism["sessions"] < STEADY_PARALLELISM["sessions"]

@@ -173,3 +173,14 @@ def test_overestimated_arrivals_without_a_lag_are_no_wait_for_fetches():
     for time_s in range(1, 60):
         job.gauges = {"events": {"records_arrived": 560 * time_s}}
         assert job.run_for(1).decision.groups["events"].load_slots < 0.2
+
+
+def test_recovered_sink_is_not_sized_with_its_earlier_cost():
+    job = create_job(parallelism={"events": 3, "sessions": 10, "store": 1})
+    job.costs_s["store"] = 20e-6
+    job.run_for(100).max_rates = {"store": 1000}
+    assert job.run_for(100).decision.groups["store"].constraint == "external_limit"
+    job.max_rates = {}
+    job.rescales.clear()
+    assert set(job.run_for(100).get_history("store")) == {1}
+    assert job.backlogs == {"events": 0}

@@ -1,11 +1,15 @@
 """Estimates one operator's cost per input record, fixed cost and output ratio."""
 
+import math
+
 import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.samples import Interval
+from streamscale.autoscaler.steps import CONFIRMING_INTERVAL_COUNT, StepDetector
 from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.warm_up import MIN_COST_RECORD_COUNT, WarmUp
 
 # While records take less of a subtask than this, an error of the prediction is attributed to the fixed cost.
 MIN_VARIABLE_LOAD = 0.03
@@ -14,8 +18,8 @@ MIN_RATE_CONTRAST = 1.5  # between two input rates that separate the two costs
 # An interval is an outlier if it misses the predicted busy time by both of these.
 COST_STEP_FRACTION = 0.25
 COST_STEP_BUSY_FRACTION = 0.1
-# Consecutive intervals that confirm a finding. A stall resembles several findings, and can span two intervals.
-CONFIRMING_INTERVAL_COUNT = 3
+COMMON_NOISE_FRACTION = 0.15  # the busy time of all subtasks varies by this much together, as on a busy machine
+COST_PRECISION = 0.1  # a smaller relative error of the cost causes no rescale
 # Below this fraction of its rate, a busy operator is paused, as by garbage collection, for at most this time.
 PAUSE_RATE_FRACTION = 0.02
 MAX_PAUSE_S = 10.0
@@ -31,7 +35,7 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     busy_fraction: float = 0.0  # smoothed; includes the work of firings
     parallelism: int = 0  # at which the values above were measured
     measured_s: float = 0.0  # since the parallelism or the cost last changed
-    outlier_count: int = 0  # consecutive; negative if they were less busy than predicted
+    cost_steps: StepDetector = StepDetector()  # of the busy seconds
     # Smoothed rates of the records received, and of those that the upstream operators emitted.
     received_rate: float = 1.0
     offered_rate: float = 1.0
@@ -40,22 +44,55 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     # (duration_s, busy seconds per subtask beyond the prediction) since key groups moved, while caches may be cold.
     warm_up: tuple[float, float] | None = None
     pause_s: float = 0.0  # for how long the operator has been busy with nearly no progress
+    known_warm_up: WarmUp = WarmUp()
+    record_count: float = 0.0  # of all measured intervals
+
+    def is_overestimated(self, smoothing_s: float) -> bool:
+        """Return whether cost_s is probably too high for a scale-up to rely on it."""
+        has_few_records = self.record_count < MIN_COST_RECORD_COUNT and self.measured_s < smoothing_s / 2
+        steps = self.cost_steps
+        is_falling = (
+            2 * steps.observed_sum < steps.predicted_sum and steps.outlier_count < 2 * CONFIRMING_INTERVAL_COUNT
+        )
+        return (has_few_records and self.load > MAX_FIXED_LOAD) or is_falling
+
+    def get_tail_work_s(self) -> float:
+        """Return the busy slots times the duration of the call that a busy subtask is typically in."""
+        load = self.load * self.parallelism
+        return load * max(self.cost_steps.dispersion - COMMON_NOISE_FRACTION**2 * load, 0.0)
+
+    def begin_execution(self) -> "OperatorCost":
+        """Expect cold caches. A rollback and a restart empty them, as a move of key groups does."""
+        warm_up = (0.0, 0.0) if self.cost_s else None
+        return replace(self, warm_up=warm_up, known_warm_up=self.known_warm_up.begin_execution())
 
     def add_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
+        busy_s = interval.busy_s - interval.firing_busy_s - self.fixed_load * interval.duration_s * parallelism
+        excess_s = busy_s - self.cost_s * interval.records_in
+        has_misses = excess_s > max(COST_STEP_FRACTION * busy_s, MIN_VARIABLE_LOAD * interval.duration_s)
+        known = self.known_warm_up.add_interval(config, interval, busy_s, has_misses)
+        if known.is_active:
+            return replace(self, known_warm_up=known)
+        cost = self._filter_interval(config, interval, parallelism, excess_s)
+        if excess_s <= COST_PRECISION * busy_s:  # otherwise cost_s can be low only because it is outdated
+            known = known.compare_cost(config, cost.cost_s, cost.cost_steps)
+        return replace(cost, known_warm_up=known)
+
+    def _filter_interval(
+        self, config: JobConfig, interval: Interval, parallelism: int, excess_s: float
+    ) -> "OperatorCost":
         """Keep the earlier cost through a pause, and after a move until a higher one lasts or exceeds the slack."""
         is_paused = (
             interval.records_in < PAUSE_RATE_FRACTION * self.input_rate * interval.duration_s
             and interval.busy_s - interval.firing_busy_s > MAX_FIXED_LOAD * interval.duration_s * parallelism
+            and not (interval.records_in and excess_s < self.cost_steps.get_tolerance(interval.busy_s))
         )
         if is_paused and self.pause_s + interval.duration_s <= MAX_PAUSE_S:
             return replace(self, pause_s=self.pause_s + interval.duration_s)
-        warm_up = (0.0, 0.0) if interval.starts_generation and self.cost_s else self.warm_up
-        if warm_up:
-            predicted_s = self.fixed_load * interval.duration_s * parallelism + self.cost_s * interval.records_in
-            excess_s = (interval.busy_s - interval.firing_busy_s - predicted_s) / parallelism
-            warm_up = (warm_up[0] + interval.duration_s, warm_up[1] + excess_s)
+        if warm_up := self.warm_up:
+            warm_up = (warm_up[0] + interval.duration_s, warm_up[1] + excess_s / parallelism)
             if (
-                excess_s > MIN_VARIABLE_LOAD * interval.duration_s
+                excess_s > MIN_VARIABLE_LOAD * interval.duration_s * parallelism
                 and warm_up[0] < config.timing.smoothing_s
                 and warm_up[1] < config.slack_s
             ):
@@ -67,22 +104,30 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         duration_s, elapsed_s = interval.duration_s, interval.duration_s * parallelism
         rate, load = interval.records_in / elapsed_s, max(interval.busy_s - interval.firing_busy_s, 0.0) / elapsed_s
         predicted = self.fixed_load + self.cost_s * rate
-        measured_s, outlier_count = self.measured_s if parallelism == self.parallelism else 0.0, 0
-        tolerance = max(COST_STEP_BUSY_FRACTION, COST_STEP_FRACTION * predicted)
-        if abs(load - predicted) > tolerance and measured_s >= MIN_MEASURED_S and self.cost_s:
-            direction = 1 if load > predicted else -1
-            outlier_count = direction + self.outlier_count * (direction * self.outlier_count > 0)
-            if abs(outlier_count) == CONFIRMING_INTERVAL_COUNT:
-                measured_s, outlier_count = 0.0, 0
+        # One interval replaces the cost only as far as it is precise. This much time averages the noise out.
+        averaging_s = self.cost_steps.dispersion / max(self.load * self.parallelism, 1.0) / COST_PRECISION**2
+        retained_s = smoothing_s if self.known_warm_up.cold_s else averaging_s  # the last misses do not replace it
+        measured_s = self.measured_s if parallelism == self.parallelism else min(self.measured_s, retained_s)
+        cost_s, fixed_load, steps = self.cost_s, self.fixed_load, self.cost_steps.discard_outliers()
+        if measured_s >= MIN_MEASURED_S and cost_s:
+            tolerance = max(COST_STEP_BUSY_FRACTION, COST_STEP_FRACTION * predicted)
+            steps = self.cost_steps.add_value(
+                load * elapsed_s, predicted * elapsed_s, self.load * elapsed_s, abs(load - predicted) > tolerance
+            )
+            if steps.has_step:
+                measured_s = min(averaging_s, steps.outlier_count / 2 * duration_s)
+                step_ratio = steps.observed_sum / steps.predicted_sum if rate else 1.0
+                cost_s, fixed_load = cost_s * step_ratio, fixed_load * min(step_ratio, 1.0)
+                predicted = fixed_load + cost_s * rate
             else:
-                load = min(load, predicted + tolerance)
+                load = min(load, predicted + max(tolerance, steps.get_tolerance(load * elapsed_s) / elapsed_s))
         weight = duration_s / (min(measured_s, smoothing_s) + duration_s)
-        variable_load = max(load - self.fixed_load, self.cost_s * rate)
+        variable_load = max(load - fixed_load, self.cost_s * rate)
         is_idle = load < MAX_FIXED_LOAD and (not rate or (self.cost_s > 0 and variable_load < MIN_VARIABLE_LOAD))
         smoothed_load = self.load + weight * (load - self.load)
-        fixed_load = max(min(self.fixed_load + weight * is_idle * (load - predicted), smoothed_load), 0.0)
+        fixed_load = max(min(fixed_load + weight * is_idle * (load - predicted), smoothed_load), 0.0)
         input_rate = self.input_rate + weight * (rate * parallelism - self.input_rate)
-        cost_s, output_ratio = self.cost_s, self.output_ratio
+        output_ratio = self.output_ratio
         if rate:
             # Intervals count by their records, so a nearly idle one says little.
             record_weight = weight * rate * parallelism / input_rate
@@ -92,7 +137,8 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
                 output_ratio += record_weight * (interval.records_out / interval.records_in - output_ratio)
         anchor = self.anchor if parallelism == self.parallelism else None
         if anchor is None or not anchor[0] / MIN_RATE_CONTRAST <= input_rate <= anchor[0] * MIN_RATE_CONTRAST:
-            if anchor and (line := _find_cost_line(anchor, (input_rate, smoothed_load))):
+            load_error = steps.get_tolerance(smoothed_load) / math.sqrt(parallelism * MIN_MEASURED_S)
+            if anchor and (line := _find_cost_line(anchor, (input_rate, smoothed_load), load_error)):
                 fixed_load, cost_s = line[0], line[1] * parallelism
             anchor = (input_rate, smoothed_load) if measured_s >= MIN_MEASURED_S else None
         return OperatorCost(
@@ -103,11 +149,12 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
             self.busy_fraction + weight * (interval.busy_s / elapsed_s - self.busy_fraction),
             parallelism,
             measured_s + duration_s,
-            outlier_count,
+            steps,
             self.received_rate,
             self.offered_rate,
             smoothed_load,
             anchor,
+            record_count=self.record_count + interval.records_in,
         )
 
     def add_edge_counts(self, interval: Interval, offered_count: float, smoothing_s: float) -> "OperatorCost":
@@ -121,9 +168,15 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         )
 
 
-def _find_cost_line(first: tuple[float, float], second: tuple[float, float]) -> tuple[float, float] | None:
+def _find_cost_line(
+    first: tuple[float, float], second: tuple[float, float], load_error: float
+) -> tuple[float, float] | None:
     """Return (intercept, slope) through two (input rate, load), unless noise or a change of the cost explains them."""
     slope = (second[1] - first[1]) / (second[0] - first[0])
     intercept = second[1] - slope * second[0]
-    is_plausible = slope > 0 and abs(second[1] - first[1]) > MIN_VARIABLE_LOAD and 0 <= intercept <= MAX_FIXED_LOAD
+    is_plausible = (
+        slope > 0
+        and abs(second[1] - first[1]) > max(MIN_VARIABLE_LOAD, load_error)
+        and 0 <= intercept <= MAX_FIXED_LOAD
+    )
     return (intercept, slope) if is_plausible else None

@@ -43,6 +43,7 @@ def plan_drain(
         return None
     # Added capacity idles for about one lead time, so a shorter drain would cost more than it shortens the lateness.
     planned_s = min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
+    planned_s = max(planned_s, *[cost.known_warm_up.get_drain_s() for cost in estimate.operators.values()])
     planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
     unread_share = 1 - STEADY_LAG_S / lag_s
     rates = {name: each.trend.rate + unread_share * each.backlog / planned_s for name, each in estimate.sources.items()}
@@ -68,6 +69,8 @@ def plan_drain(
 
 def _compute_late_share(config: JobConfig, estimate: Estimate, observation: Observation) -> float:
     """Return the share of the unread input that puts the job over its freshness target."""
+    if estimate.is_warming_up():
+        return 0.0  # more subtasks would be cold too
     trends = [source.trend for source in estimate.sources.values() if source.trend.samples]
     if any(trend.samples[0][2] > MAX_DRAIN_RATIO * trend.rate for trend in trends):
         return 0.0  # a rescale for this backlog would delay the one for a step that is not confirmed yet

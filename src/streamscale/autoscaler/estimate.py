@@ -56,6 +56,9 @@ class Estimate(msgspec.Struct, frozen=True):
     def get_lag_s(self) -> float:
         return max([source.lag_s for source in self.sources.values()])
 
+    def is_warming_up(self) -> bool:
+        return any(cost.known_warm_up.is_active and cost.known_warm_up.cold_s for cost in self.operators.values())
+
     def add_rescale(self, duration_s: float, pause_s: float) -> "Estimate":
         return replace(self, rescale_costs=(*self.rescale_costs, (duration_s, pause_s))[-RESCALE_COST_COUNT:])
 
@@ -88,6 +91,8 @@ def restore_estimate(config: JobConfig, saved: Estimate) -> Estimate:
 def update_estimate(config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom) -> Estimate:
     time_s, timing = observation.time_s, config.timing
     sources, operators, firings = dict(estimate.sources), dict(estimate.operators), dict(estimate.firings)
+    if observation.is_new_execution:
+        operators = {name: cost.begin_execution() for name, cost in operators.items()}
     is_complete = len(observation.intervals) == len(operators)
     for name, interval in observation.intervals.items():
         sample, parallelism = observation.latest[name], observation.parallelism[config.graph.group_names[name]]
@@ -137,7 +142,7 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
 def _update_backlog_busy_fraction(
     config: JobConfig, estimate: Estimate, observation: Observation, gauges: dict[str, Gauges]
 ) -> RunningMean:
-    if estimate.get_lag_s() <= config.slack_s:
+    if estimate.get_lag_s() <= config.slack_s or estimate.is_warming_up():
         return RunningMean()
     mean, busiest_group = estimate.backlog_busy_fraction, max(gauges, key=gauges.__getitem__)
     if (interval := observation.intervals.get(busiest_group)) is None or interval.starts_generation:
@@ -228,11 +233,16 @@ def _update_groups(
                 groups[name] = replace(previous, skew=skew)
             continue
         count, duration_s, busiest = observation.parallelism[name], interval.duration_s, gauges[name].busiest
+        measured_s = duration_s + previous.measured_s * (count == previous.parallelism)
+        if estimate.is_warming_up():
+            # Cold subtasks resemble skew, and they lower the throughput of every group as an external limit does.
+            skew = replace(previous.skew, overloaded_s=0.0)
+            groups[name] = replace(previous, parallelism=count, measured_s=measured_s, skew=skew)
+            continue
         mean = min(gauges[name].mean, 1.0)
         throughput = Throughput(count, interval.records_in / duration_s, max(busiest, mean), gauges[name].mean)
         detector = previous.detector.add_throughput(duration_s, throughput, name == limits.bottleneck)
         detector = detector.conclude_comparison(time_s, lead_s, config.timing)
-        measured_s = duration_s + previous.measured_s * (count == previous.parallelism)
         if detector.limit:
             # The subtasks that wait for the external system show neither contention nor skew.
             groups[name] = GroupEstimate(count, measured_s, detector=detector)
@@ -250,8 +260,7 @@ def _update_groups(
         else:
             saturation = saturation.add_busy_fraction(time_s, busiest)
         is_reassigned = observation.is_new_execution or interval.starts_generation or measured_s == duration_s
-        skew = previous.skew.add_gauges(
-            config, headroom, gauges[name], duration_s, is_reassigned, name == limits.bottleneck
-        )
+        sample = gauges[name].remove_noise(sum([cost.get_tail_work_s() for cost in costs]), count)
+        skew = previous.skew.add_gauges(config, headroom, sample, duration_s, is_reassigned, name == limits.bottleneck)
         groups[name] = GroupEstimate(count, measured_s, contention, skew, saturation, detector)
     return groups

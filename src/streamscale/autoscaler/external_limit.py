@@ -5,7 +5,7 @@ import math
 import msgspec
 from msgspec.structs import replace
 
-from streamscale.autoscaler.costs import CONFIRMING_INTERVAL_COUNT
+from streamscale.autoscaler.steps import CONFIRMING_INTERVAL_COUNT
 from streamscale.autoscaler.timing import Timing
 
 # The gain of a rescale is log(capacity ratio) / log(parallelism ratio): 1 for linear scaling, 0 at a limit.

@@ -5,9 +5,9 @@ import statistics
 import msgspec
 from msgspec.structs import replace
 
-from streamscale.autoscaler.costs import CONFIRMING_INTERVAL_COUNT
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.samples import Interval
+from streamscale.autoscaler.steps import CONFIRMING_INTERVAL_COUNT
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 

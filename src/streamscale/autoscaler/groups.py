@@ -29,6 +29,11 @@ class Gauges(NamedTuple):
     busiest: float
     hottest: float
 
+    def remove_noise(self, tail_work_s: float, parallelism: int) -> "Gauges":
+        """Lower busiest by the expected maximum of the subtasks' random slow calls, which no rebalance evens out."""
+        noise = math.sqrt(2 * math.log(parallelism) * tail_work_s / parallelism / CONFIRMATION_S)
+        return self._replace(busiest=max(self.busiest - noise, min(self.busiest, self.mean)))
+
 
 class Contention(msgspec.Struct, frozen=True, gc=False):
     """The cost per record is proportional to parallelism ** exponent."""

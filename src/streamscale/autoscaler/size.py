@@ -6,13 +6,17 @@ from streamscale.autoscaler.capacity import ROUNDING_TOLERANCE, GroupCapacity, b
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.demand import forecast_demand, get_request_lead_s
-from streamscale.autoscaler.drain import plan_drain
+from streamscale.autoscaler.drain import MAX_DRAIN_RATIO, plan_drain
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
 from streamscale.autoscaler.risk import Risk
 from streamscale.autoscaler.samples import Observation
 from streamscale.graph.fitting import count_subtasks_for_state
+
+# Calls of d seconds delay a subtask at utilization u by over t with a probability of exp(-2 * t * (1 - u) / u / d).
+# This is t * (1 - u) / u / d for the slack.
+TAIL_HEADROOM_RATIO = 6.0
 
 
 class GroupSize(msgspec.Struct, frozen=True):
@@ -70,6 +74,10 @@ def size_job(
         burst_load = burst_loads.get(name, 0.0)
         required_load, planned_load = max(required[name], burst_load), max(planned[name], burst_load)
         constraint = "window_burst" if burst_load > planned[name] else demand_constraint
+        operators = graph.groups[name].operators
+        tail_work_s = sum([estimate.operators[key].get_tail_work_s() for key in operators])
+        tail_slots = min(TAIL_HEADROOM_RATIO * tail_work_s / config.slack_s, (MAX_DRAIN_RATIO - 1) * current[name])
+        planned_load = max(planned_load, (current[name] + tail_slots) * target)
         count = steady_count = capacity.find_parallelism(planned_load)
         drain_load = 0.0
         if drain and drain.loads[name]:
@@ -89,7 +97,6 @@ def size_job(
             constraint = "min_parallelism"
         elif current[name] * capacity.estimate.hot_share > target:
             constraint = "hot_key"
-        operators = graph.groups[name].operators
         if any(source.lagging_partition is not None and key in operators for key, source in estimate.sources.items()):
             constraint = "partition_backlog"
         state_bytes = estimate.state_growth[name].predict_bytes(lead_s)
