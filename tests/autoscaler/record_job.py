@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import Environment
-from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.autoscaler.metrics import LARGE_KEY_GROUP_SLOTS, JobMetrics, OperatorMetrics
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 
@@ -133,6 +133,12 @@ class RecordJob:
         ]
         work.max_busy_fraction = min(max(busy_s.values(), default=0) / window_s, 1.0)
         work.max_key_group_busy_fraction = max(key_group_loads, default=0.0)
+        large_loads = [
+            load
+            for load, count in zip(key_group_loads, self._key_group_counts.values(), strict=True)
+            if load >= LARGE_KEY_GROUP_SLOTS and count >= 4
+        ]
+        work.large_key_group_count, work.large_key_group_slots = len(large_loads), sum(large_loads)
         operators = {"events": replace(source), "work": replace(work)}
         return JobMetrics(self.time_s, self._attempt, self._generation, operators, freshness_s=self.lags_s[-1] + 1)
 

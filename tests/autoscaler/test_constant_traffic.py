@@ -67,3 +67,11 @@ def test_models_that_new_subtasks_load_are_no_cost_and_no_external_limit(seed):
 @pytest.mark.parametrize("interval_s", [20, 30, 45])
 def test_periodic_batches_undo_one_scale_down(interval_s):
     assert_settled(RecordJob(75, lambda _: 0.0205, batch_interval_s=interval_s).run_for(600), max_reversal_count=2)
+
+
+@SEEDS
+@pytest.mark.parametrize("key_count", [4, 6])
+def test_keys_of_over_half_a_slot_get_a_subtask_each(key_count, seed):
+    job = RecordJob(20 * key_count, lambda _: 0.027, key_count, seed=seed).run_for(400)
+    assert_settled(job)
+    assert job.sizes[-1] == key_count

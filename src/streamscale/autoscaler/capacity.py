@@ -45,6 +45,10 @@ class GroupCapacity(msgspec.Struct, frozen=True):
     def predict_utilization(self, load: float, parallelism: int) -> float:
         """Return the mean busy fraction, raised where skew would overload the busiest subtask first."""
         estimate, headroom = self.estimate, self.headroom
+        large, max_ratio = estimate.large_key_groups, headroom.max_utilization / headroom.max_busiest_utilization
+        packed_load = math.ceil(large.key_group_count / parallelism) * min(
+            load * large.share, headroom.target_utilization
+        )
         # A key group that fills a subtask counts as one subtask, since no parallelism can split it.
         load -= max(load * estimate.hot_share - headroom.target_utilization, 0.0)
         utilization = self.predict_busy_slots(load, parallelism) / parallelism
@@ -55,7 +59,7 @@ class GroupCapacity(msgspec.Struct, frozen=True):
         skew = 1 + (min(estimate.skew.residual, MAX_SKEW) - 1) * size_ratio**2
         if self.partition_count:
             skew = max(skew, math.ceil(self.partition_count / parallelism) * parallelism / self.partition_count)
-        return utilization * max(skew * headroom.max_utilization / headroom.max_busiest_utilization, 1.0)
+        return max(utilization * max(skew * max_ratio, 1.0), packed_load * max_ratio * (not self.partition_count))
 
     def find_parallelism(self, load: float) -> int:
         """Return the fewest subtasks that stay within the target utilization. It exceeds maximum if that is too few."""

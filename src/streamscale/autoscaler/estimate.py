@@ -11,7 +11,7 @@ from streamscale.autoscaler.costs import OperatorCost
 from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
-from streamscale.autoscaler.groups import Gauges, GroupEstimate, Saturation
+from streamscale.autoscaler.groups import Gauges, GroupEstimate, LargeKeyGroups, Saturation
 from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.samples import MIN_INTERVAL_S, Interval, Observation
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
@@ -262,5 +262,19 @@ def _update_groups(
         is_reassigned = observation.is_new_execution or interval.starts_generation or measured_s == duration_s
         sample = gauges[name].remove_noise(sum([cost.get_tail_work_s() for cost in costs]), count)
         skew = previous.skew.add_gauges(config, headroom, sample, duration_s, is_reassigned, name == limits.bottleneck)
-        groups[name] = GroupEstimate(count, measured_s, contention, skew, saturation, detector)
+        large = previous.large_key_groups
+        if observation.latest[name].elapsed_s >= MIN_MEASURED_S * count:
+            large = _measure_large_key_groups(config, observation, name, skew.gauges)
+        groups[name] = GroupEstimate(count, measured_s, contention, skew, saturation, detector, large)
     return groups
+
+
+def _measure_large_key_groups(
+    config: JobConfig, observation: Observation, group: str, gauges: Gauges
+) -> LargeKeyGroups:
+    samples = [observation.latest[name] for name in config.graph.groups[group].operators]
+    count, slots = max([(each.large_key_group_count, each.large_key_group_slots) for each in samples])
+    if count < 2:
+        return LargeKeyGroups()
+    total_slots = max(gauges.mean * observation.parallelism[group], slots)
+    return LargeKeyGroups(count, min((slots - gauges.hottest) / (count - 1), slots / count) / total_slots)

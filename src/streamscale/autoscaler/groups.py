@@ -128,6 +128,13 @@ class Saturation(msgspec.Struct, frozen=True, gc=False):
         return Saturation(busy_fraction, max(self.expiry_time_s, time_s + lifetime_s), parallelism)
 
 
+class LargeKeyGroups(msgspec.Struct, frozen=True, gc=False):
+    """The key groups of at least LARGE_KEY_GROUP_SLOTS, without the busiest one's excess over the others."""
+
+    key_group_count: int = 0
+    share: float = 0.0  # of the forward group's load, in each
+
+
 class GroupEstimate(msgspec.Struct, frozen=True):
     parallelism: int = 0
     measured_s: float = 0.0  # at this parallelism
@@ -135,6 +142,7 @@ class GroupEstimate(msgspec.Struct, frozen=True):
     skew: Skew = Skew()
     saturation: Saturation = Saturation()
     detector: LimitDetector = LimitDetector()
+    large_key_groups: LargeKeyGroups = LargeKeyGroups()
 
     @property
     def hot_share(self) -> float:

@@ -4,6 +4,9 @@ import msgspec
 
 from streamscale.autoscaler.work import GroupWork
 
+# So few key groups of this busy fraction fit in a subtask that their number decides its load.
+LARGE_KEY_GROUP_SLOTS = 0.2
+
 
 class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     """One operator's metrics, from one worker or merged over several."""
@@ -33,6 +36,8 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     partition_count: int = 0  # sources
     due_count: int = 0  # windows and timers that are due and have not fired
     next_firing_count: int = 0  # the results that the earliest open window has so far
+    large_key_group_count: int = 0  # of the operator's forward group; see LARGE_KEY_GROUP_SLOTS
+    large_key_group_slots: float = 0.0  # the forward group's busy time in them
 
     # Gauges, the maximum over the covered subtasks, measured over the last few seconds.
     max_busy_fraction: float = 0.0
@@ -77,6 +82,8 @@ def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_
     total.call_s += part.call_s
     total.due_count += part.due_count
     total.next_firing_count += part.next_firing_count
+    total.large_key_group_count += part.large_key_group_count
+    total.large_key_group_slots += part.large_key_group_slots
     total.state_bytes += part.state_bytes
     total.backlog += part.backlog
     total.partition_count += part.partition_count

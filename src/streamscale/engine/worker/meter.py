@@ -7,7 +7,7 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from streamscale.autoscaler.metrics import OperatorMetrics
+from streamscale.autoscaler.metrics import LARGE_KEY_GROUP_SLOTS, OperatorMetrics
 from streamscale.autoscaler.work import GroupWork
 from streamscale.engine.batch import Array
 from streamscale.engine.operators.source import SourceReader
@@ -22,6 +22,7 @@ _BUSY_WINDOW_REPORT_COUNT = 5
 _RECENT_COUNT_DECAY = 0.95
 _MAX_SAMPLED_KEY_COUNT = 1024
 _MIN_HOT_KEY_BUSY_FRACTION = 0.2
+_MIN_LARGE_KEY_GROUP_RECORD_COUNT = 4  # fewer slow records share a key group by chance
 
 
 class Meter:
@@ -69,9 +70,11 @@ class Meter:
             largest_shares[group] = float(counts.max()) / max(float(counts.sum()), 1.0)
         loading_indexes = {index for index, store in stores.items() if store.is_loading}
         window_start_s, earlier_busy_s = self._busy_history[0]
+        group_slots = dict.fromkeys(self._recent_counts, 0.0)
         for index, counters in self.counters.items():
             group = self._plans[index].group
             busy_fraction = (counters.busy_s - earlier_busy_s[index]) / max(now_s - window_start_s, 1.0)
+            group_slots[group] += busy_fraction
             counters.elapsed_s = (now_s - self._started_at_s) * counters.subtask_count
             counters.max_busy_fraction = busy_fraction / counters.subtask_count
             counters.max_key_group_busy_fraction = busy_fraction * largest_shares[group]
@@ -79,6 +82,7 @@ class Meter:
             counters.hot_key = self._find_hot_key(group) if is_hot and group in self._sampled_keys else ""
             if index in stores and index not in loading_indexes:
                 counters.state_bytes = int(stores[index].get_key_group_bytes()[self._plans[index].owned].sum())
+        self._measure_large_key_groups(group_slots)
         self._busy_history.append((now_s, {index: counters.busy_s for index, counters in self.counters.items()}))
         return {
             self._plans[index].name: msgspec.structs.replace(each)
@@ -133,6 +137,14 @@ class Meter:
         counters.source_warning = reader.describe_warning()
         counters.max_partition_backlog, name = max(backlogs, default=(0, ""))
         counters.max_backlog_partition = name and reader.describe_partition(name)
+
+    def _measure_large_key_groups(self, group_slots: Mapping[str, float]) -> None:
+        for index, counters in self.counters.items():
+            group = self._plans[index].group
+            counts = self._recent_counts[group]
+            slots = counts * (group_slots[group] / max(float(counts.sum()), 1.0))
+            large_slots = slots[(slots >= LARGE_KEY_GROUP_SLOTS) & (counts >= _MIN_LARGE_KEY_GROUP_RECORD_COUNT)]
+            counters.large_key_group_count, counters.large_key_group_slots = len(large_slots), float(large_slots.sum())
 
     def _find_hot_key(self, group: str) -> str:
         sample = self._sampled_keys[group]

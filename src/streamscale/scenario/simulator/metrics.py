@@ -6,7 +6,7 @@ from collections import deque
 import msgspec
 import numpy as np
 
-from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.autoscaler.metrics import LARGE_KEY_GROUP_SLOTS, JobMetrics, OperatorMetrics
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.events import select_events
 from streamscale.scenario.format import METRICS_ACTIONS
@@ -80,6 +80,11 @@ class MetricsCollector:
                 max_key_group_busy_fraction=min(1.0, load * key_group_share),
                 hot_key=str(HOT_KEY) if 2 * hot_share > key_group_share else "",
             )
+            if load * key_group_share >= LARGE_KEY_GROUP_SLOTS:
+                slots = load * get_key_group_weights(job.table)[job.graph.group_names[spec.name]].get_shares(hot_share)
+                large_slots = slots[slots >= LARGE_KEY_GROUP_SLOTS]
+                metrics.large_key_group_count = len(large_slots)
+                metrics.large_key_group_slots = float(large_slots.sum())
             if spec.kind == "source":
                 metrics.backpressured_s, metrics.records_arrived = backpressured_s, int(records_arrived)
                 metrics.backlog = int(queued + in_flight_count)
