@@ -8,6 +8,7 @@ from streamscale.autoscaler.settings import Bounds, JobSettings, Period, Schedul
 from streamscale.control.time_compression import build_timing
 from streamscale.errors import InvalidInputError
 from tests.autoscaler.fluid_job import PIPELINE, STEADY_PARALLELISM, FluidJob
+from tests.autoscaler.record_job import GRAPH
 
 
 def test_new_target_utilization_resizes_the_job():
@@ -35,11 +36,11 @@ def test_new_bounds_apply_to_a_paused_job():
     ]
 
 
-@pytest.mark.parametrize("rate", [10_000, 30_000])
-def test_slot_quota_limits_the_reservation(rate):
+@pytest.mark.parametrize(("rate", "rescale_count"), [(10_000, 0), (30_000, 1)])
+def test_slot_quota_limits_the_reservation(rate, rescale_count):
     job = FluidJob(settings=JobSettings(slot_quota=12), rates={"events": rate}, noise=0.03).run_for(300)
     assert sum(group.reserved_slots for group in job.decision.groups.values()) <= 12
-    assert (job.decision.action, job.decision.refusal, len(job.rescales)) == ("refuse", "slot_quota", 1)
+    assert (job.decision.action, job.decision.refusal, len(job.rescales)) == ("refuse", "slot_quota", rescale_count)
 
 
 def test_schedule_has_capacity_ready_at_its_start():
@@ -133,3 +134,26 @@ def test_bounds_of_a_forward_group_intersect():
 )
 def test_repeated_period_overlap(from_s, to_s, expected):
     assert Period(start_s=10, end_s=20, repeat_s=100).overlaps(from_s, to_s) == expected
+
+
+@pytest.mark.parametrize("is_quota", [True, False], ids=["quota", "cluster"])
+@pytest.mark.parametrize(
+    ("source_load", "load", "slot_count", "initial_parallelism"),
+    [(0.02, 2.2, 3, 3), (0.02, 2.2, 3, 1), (0.02, 1.25, 2, 1), (0.02, 1.97, 3, 2), (0.45, 2.2, 3, 1)],
+)
+def test_backlog_drains_if_the_load_fits_the_slot_limit(source_load, load, slot_count, initial_parallelism, is_quota):
+    job = FluidJob(
+        GRAPH,
+        JobSettings(target_utilization=0.75, slot_quota=slot_count if is_quota else None),
+        Environment(),
+        parallelism={"events": 1, "work": initial_parallelism},
+        rates={"events": 1000},
+        costs_s={"events": source_load / 1000, "work": load / 1000},
+        noise=0.03,
+    )
+    job.slot_limit, job.backlogs = math.inf if is_quota else slot_count, {"events": 10_000}
+    for _ in range(120):
+        if (decision := job.run_for(1).decision).refusal:
+            assert sum(group.reserved_slots for group in decision.groups.values()) <= slot_count + 1e-9
+    assert job.backlogs == {"events": 0}
+    assert job.get_history("work") == [slot_count] * (initial_parallelism != slot_count)

@@ -178,8 +178,16 @@ def test_source_that_waits_for_fetches_is_sized_by_its_throughput():
     assert job.parallelism["events"] == 6
 
 
-def test_full_cluster_serves_the_bottleneck_first():
+def test_full_cluster_leaves_no_group_saturated_if_the_load_fits():
     job = FluidJob(parallelism={"events": 3, "sessions": 5, "store": 2})
+    job.slot_limit = 12
+    assert job.run_for(60).parallelism == STEADY_PARALLELISM
+    assert (job.decision.action, job.decision.refusal, job.backlogs) == ("refuse", "cluster_capacity", {"events": 0})
+    assert sum(group.reserved_slots for group in job.decision.groups.values()) <= 12
+
+
+def test_full_cluster_serves_the_bottleneck_first():
+    job = FluidJob(parallelism={"events": 3, "sessions": 5, "store": 2}, rates={"events": 15_500})
     job.slot_limit = 12
     job.run_for(60)
     assert job.parallelism == {"events": 3, "sessions": 7, "store": 2}

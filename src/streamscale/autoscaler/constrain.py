@@ -10,10 +10,12 @@ from streamscale.autoscaler.decision import (
     Parallelism,
     RefusalReason,
 )
+from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.proposal import Proposal
 from streamscale.autoscaler.size import JobSize
 from streamscale.graph.fitting import DISK_OVERLOAD_LIMIT, count_subtasks_for_state, iterate_bottleneck_first
 
+SLOT_TOLERANCE = 1e-9  # keeps a sum of scaled reservations within its limit despite rounding
 REFUSAL_DESCRIPTIONS = {
     "state_fit": "The state would not fit on fewer subtasks.",
     "slot_quota": "The job needs more slots than its quota.",
@@ -102,10 +104,10 @@ def limit_decision(
         is_within = sum(min(current[name], group.reserved_slots) for name, group in groups.items()) <= quota
         smallest = {name: max(group.capacity.minimum, group.state_parallelism) for name, group in size.groups.items()}
         refusal = "slot_quota"
-        groups = _fit_slots(groups, current if is_within else smallest, quota, refusal)
+        groups = _fit_slots(config, groups, current, current if is_within else smallest, quota, refusal)
     if _count_slots(groups) > slot_limit:
         refusal = "cluster_capacity"
-        groups = _fit_slots(groups, current, slot_limit, refusal)
+        groups = _fit_slots(config, groups, current, current, slot_limit, refusal)
     if refusal:
         has_change = decision.rebalance_groups or any(groups[name].parallelism != current[name] for name in groups)
         reason = (f"{decision.reason} " if decision.action == "rescale" else "") + REFUSAL_DESCRIPTIONS[refusal]
@@ -134,7 +136,27 @@ def _count_slots(groups: Groups) -> float:
     return sum([group.reserved_slots for group in groups.values()])
 
 
-def _fit_slots(groups: Groups, minimums: Parallelism, slot_limit: float, reason: RefusalReason) -> Groups:
+def _needs_shared_slot(groups: Groups, granted: Parallelism, name: str, slot_limit: float, current_count: int) -> bool:
+    """Return whether group name gets one more subtask although no whole slot is left for it.
+
+    Without it, a job whose load fits slot_limit would lag for good. So that noise causes no rescales, an existing
+    subtask stays while the steady load needs it.
+    """
+    group, count = groups[name], granted[name]
+    is_needed = group.load_slots > SATURATED_BUSY_FRACTION * count or count < min(
+        current_count, group.steady_parallelism
+    )
+    return is_needed and sum([min(granted[key], each.load_slots) for key, each in groups.items()]) < slot_limit
+
+
+def _fit_slots(
+    config: JobConfig,
+    groups: Groups,
+    current: Parallelism,
+    minimums: Parallelism,
+    slot_limit: float,
+    reason: RefusalReason,
+) -> Groups:
     """Reduce groups to slot_limit reserved slots, serving the bottleneck first."""
     requested = {name: group.parallelism for name, group in groups.items()}
     granted = {name: min(minimums[name], count) for name, count in requested.items()}
@@ -143,11 +165,14 @@ def _fit_slots(groups: Groups, minimums: Parallelism, slot_limit: float, reason:
     for name in iterate_bottleneck_first(dict(granted), requested, loads):
         # A whole slot, so that the result still fits after the load has grown.
         added_slots = 1.0 if groups[name].reserved_slots > granted[name] else 0.0
-        if total_slots + added_slots > slot_limit:
-            break
+        if total_slots + added_slots > slot_limit and not (
+            config.environment.can_share_slots and _needs_shared_slot(groups, granted, name, slot_limit, current[name])
+        ):
+            continue
         total_slots += added_slots
         granted[name] += 1
-    scale = min(max(slot_limit, 0.0) / total_slots, 1.0) if total_slots else 1.0
+    total_slots = sum(min(granted[name], group.reserved_slots) for name, group in groups.items())
+    scale = min(max(slot_limit - SLOT_TOLERANCE, 0.0) / total_slots, 1.0) if total_slots else 1.0
     fitted = {}
     for name, group in groups.items():
         count, is_reduced = granted[name], granted[name] < group.parallelism
