@@ -157,3 +157,14 @@ def test_backlog_drains_if_the_load_fits_the_slot_limit(source_load, load, slot_
             assert sum(group.reserved_slots for group in decision.groups.values()) <= slot_count + 1e-9
     assert job.backlogs == {"events": 0}
     assert job.get_history("work") == [slot_count] * (initial_parallelism != slot_count)
+
+
+def test_slow_sink_at_its_upper_bound_changes_no_other_group():
+    job = FluidJob(settings=JobSettings(bounds={"store": Bounds(3, 3)}), environment=Environment()).run_for(200)
+    job.costs_s["store"] *= 10
+    assert job.run_for(600).rescales == []
+    assert job.decision.groups["sessions"].reserved_slots == pytest.approx(7 / job.decision.headroom.target_utilization)
+    job.rates = {"events": 20_000}
+    assert job.run_for(300).rescales == []
+    job.rates = {"events": 4000}
+    assert job.run_for(300).get_history("sessions") == [4]

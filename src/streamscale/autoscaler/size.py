@@ -58,6 +58,9 @@ def size_job(
     }
     rates = {name: source.trend.rate for name, source in estimate.sources.items()}
     current = compute_reachable_loads(graph, estimate, rates, max_loads)
+    offered = (
+        compute_loads(graph, estimate, rates) if any(current[name] > max_loads[name] for name in current) else current
+    )
     known, required, planned = (
         current if each == rates else compute_reachable_loads(graph, estimate, each, max_loads)
         for each in (
@@ -79,6 +82,12 @@ def size_job(
         tail_slots = min(TAIL_HEADROOM_RATIO * tail_work_s / config.slack_s, (MAX_DRAIN_RATIO - 1) * current[name])
         planned_load = max(planned_load, (current[name] + tail_slots) * target)
         count = steady_count = capacity.find_parallelism(planned_load)
+        reserved_load = max(known[name], min(required[name], planned[name]), burst_load)
+        if offered[name] > current[name]:
+            # Another group throttles this one. More subtasks would be idle, but it keeps those that its arrivals need.
+            kept_count = min(capacity.find_parallelism(offered[name]), observation.parallelism.get(name, 1))
+            count = steady_count = max(count, kept_count)
+            reserved_load = max(reserved_load, min(offered[name], kept_count * target))
         drain_load = 0.0
         if drain and drain.loads[name]:
             # Catching up uses the headroom too, as far as the job has any.
@@ -86,7 +95,7 @@ def size_job(
             drain_load = max((arrival_load + drain.loads[name]) * target / drain.saturation - planned_load, 0.0)
             late_load = current[name] + drain.required_share * drain.loads[name]
             required_load = max(required_load, late_load * headroom.max_utilization / drain.saturation)
-            count = capacity.find_parallelism(planned_load + drain_load)
+            count = max(capacity.find_parallelism(planned_load + drain_load), steady_count)
             constraint = "backlog" if count > steady_count else constraint
         if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:
             # Its subtasks can be idle behind a lock, so its load does not show that a probe is needed.
@@ -107,7 +116,7 @@ def size_job(
             required_load,
             planned_load,
             drain_load,
-            max(known[name], min(required[name], planned[name]), burst_load),
+            reserved_load,
             min(max(count, capacity.minimum), capacity.maximum),
             min(max(steady_count, capacity.minimum), capacity.maximum),
             constraint,
