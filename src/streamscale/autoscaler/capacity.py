@@ -75,10 +75,13 @@ class GroupCapacity(msgspec.Struct, frozen=True):
             rounding_limit = min(limit * (1 + 0.5 / (parallelism - 1)), (limit + self.headroom.max_utilization) / 2)
             parallelism -= self.predict_utilization(load, parallelism - 1) <= rounding_limit
         if (saturation := self.estimate.saturation).busy_fraction < 1:
-            unsaturated = replace(self, estimate=replace(self.estimate, saturation=Saturation()))
             step = math.ceil(MAX_SATURATION_STEP * saturation.parallelism)
-            return min(parallelism, max(unsaturated.find_parallelism(load), saturation.parallelism + step))
+            return min(parallelism, max(self.find_unsaturated_parallelism(load), saturation.parallelism + step))
         return parallelism
+
+    def find_unsaturated_parallelism(self, load: float) -> int:
+        """Like find_parallelism, but without the waits that busy time omits, as on overcommitted nodes."""
+        return replace(self, estimate=replace(self.estimate, saturation=Saturation())).find_parallelism(load)
 
     def get_max_load(self) -> float:
         """Return the highest load that the bounds allow. An external limit may end, so it does not count."""

@@ -95,7 +95,8 @@ def size_job(
             drain_load = max((arrival_load + drain.loads[name]) * target / drain.saturation - planned_load, 0.0)
             late_load = current[name] + drain.required_share * drain.loads[name]
             required_load = max(required_load, late_load * headroom.max_utilization / drain.saturation)
-            count = max(capacity.find_parallelism(planned_load + drain_load), steady_count)
+            max_count = int(MAX_DRAIN_RATIO * max(capacity.find_unsaturated_parallelism(planned_load), 2))
+            count = max(min(capacity.find_parallelism(planned_load + drain_load), max_count), steady_count)
             constraint = "backlog" if count > steady_count else constraint
         if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:
             # Its subtasks can be idle behind a lock, so its load does not show that a probe is needed.
