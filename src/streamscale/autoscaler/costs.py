@@ -46,6 +46,7 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     pause_s: float = 0.0  # for how long the operator has been busy with nearly no progress
     known_warm_up: WarmUp = WarmUp()
     record_count: float = 0.0  # of all measured intervals
+    ratio_steps: StepDetector = StepDetector()  # of the output records
 
     def is_overestimated(self, smoothing_s: float) -> bool:
         """Return whether cost_s is probably too high for a scale-up to rely on it."""
@@ -97,10 +98,11 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
                 and warm_up[1] < config.slack_s
             ):
                 return replace(self, warm_up=warm_up)
-        cost = self._fit_interval(interval, parallelism, config.timing.smoothing_s)
+        cost = self._fit_interval(config, interval, parallelism)
         return replace(cost, pause_s=MAX_PAUSE_S) if is_paused else cost
 
-    def _fit_interval(self, interval: Interval, parallelism: int, smoothing_s: float) -> "OperatorCost":
+    def _fit_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
+        smoothing_s = config.timing.smoothing_s
         duration_s, elapsed_s = interval.duration_s, interval.duration_s * parallelism
         rate, load = interval.records_in / elapsed_s, max(interval.busy_s - interval.firing_busy_s, 0.0) / elapsed_s
         predicted = self.fixed_load + self.cost_s * rate
@@ -118,7 +120,7 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
                 measured_s = min(averaging_s, steps.outlier_count / 2 * duration_s)
                 step_ratio = steps.observed_sum / steps.predicted_sum if rate else 1.0
                 cost_s, fixed_load = cost_s * step_ratio, fixed_load * min(step_ratio, 1.0)
-                predicted = fixed_load + cost_s * rate
+                predicted, steps = fixed_load + cost_s * rate, steps.discard_outliers()
             else:
                 load = min(load, predicted + max(tolerance, steps.get_tolerance(load * elapsed_s) / elapsed_s))
         weight = duration_s / (min(measured_s, smoothing_s) + duration_s)
@@ -127,14 +129,14 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         smoothed_load = self.load + weight * (load - self.load)
         fixed_load = max(min(fixed_load + weight * is_idle * (load - predicted), smoothed_load), 0.0)
         input_rate = self.input_rate + weight * (rate * parallelism - self.input_rate)
-        output_ratio = self.output_ratio
+        output_ratio, ratio_steps = self.output_ratio, self.ratio_steps
         if rate:
             # Intervals count by their records, so a nearly idle one says little.
             record_weight = weight * rate * parallelism / input_rate
             if not (is_idle and fixed_load):
                 cost_s = max(cost_s + record_weight * (load - predicted) / rate, 0.0)
             if not interval.fired_count:
-                output_ratio += record_weight * (interval.records_out / interval.records_in - output_ratio)
+                output_ratio, ratio_steps = self._fit_output_ratio(config, interval, record_weight)
         anchor = self.anchor if parallelism == self.parallelism else None
         if anchor is None or not anchor[0] / MIN_RATE_CONTRAST <= input_rate <= anchor[0] * MIN_RATE_CONTRAST:
             load_error = steps.get_tolerance(smoothed_load) / math.sqrt(parallelism * MIN_MEASURED_S)
@@ -155,7 +157,21 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
             smoothed_load,
             anchor,
             record_count=self.record_count + interval.records_in,
+            ratio_steps=ratio_steps,
         )
+
+    def _fit_output_ratio(self, config: JobConfig, interval: Interval, weight: float) -> tuple[float, StepDetector]:
+        """Follow a rise at once if it outlasts the slack. A fall causes no lag, so it is only smoothed."""
+        count, predicted = interval.records_out, self.output_ratio * interval.records_in
+        steps, mean = self.ratio_steps, self.output_ratio * self.input_rate * interval.duration_s
+        if self.record_count:
+            steps = steps.add_value(count, predicted, mean, abs(count - predicted) > COST_STEP_FRACTION * predicted)
+        if steps.has_step and steps.outlier_count * interval.duration_s > config.slack_s:
+            # The first outlier can contain the step, so the last counts as far as it exceeds the noise.
+            pooled = predicted * steps.observed_sum / steps.predicted_sum if steps.predicted_sum else 0.0
+            predicted = max(predicted, min(pooled, count), count - steps.get_tolerance(count))
+            steps = steps.discard_outliers()
+        return (predicted + weight * (count - predicted)) / interval.records_in, steps
 
     def add_edge_counts(self, interval: Interval, offered_count: float, smoothing_s: float) -> "OperatorCost":
         if not offered_count:

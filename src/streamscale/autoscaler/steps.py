@@ -41,11 +41,9 @@ class StepDetector(msgspec.Struct, frozen=True, gc=False):
         # Noise has errors on both sides. A prediction that is only too high is outdated, as while caches fill.
         dispersion = 2 * max(observed - predicted, 0.0) ** 2 / (max(predicted, mean, observed / MAX_VALUE_RATIO) or 1.0)
         state = self
-        if self.outlier_count:
-            if self.has_step:
-                state = self.discard_outliers()
-            elif not is_outlier or (observed > predicted) != (self.observed_sum > self.predicted_sum):
-                state = self._add_noise(self.dispersion_sum, self.outlier_count)
+        is_continued = is_outlier and (observed > predicted) == (self.observed_sum > self.predicted_sum)
+        if self.outlier_count and not is_continued:
+            state = self._add_noise(self.dispersion_sum, self.outlier_count)
         if not is_outlier:
             return state._add_noise(dispersion, 1)
         return StepDetector(
