@@ -184,3 +184,38 @@ def test_recovered_sink_is_not_sized_with_its_earlier_cost():
     job.rescales.clear()
     assert set(job.run_for(100).get_history("store")) == {1}
     assert job.backlogs == {"events": 0}
+
+
+@pytest.mark.parametrize("core_share", [1.0, 0.75])
+def test_backlog_after_a_node_shortage_gets_at_most_three_times_the_steady_size(core_share):
+    job = create_job(settings=JobSettings(target_utilization=0.75)).run_for(200)
+    job.core_shares, job.backlogs = {"sessions": core_share}, {"events": 1_000_000}
+    job.update_settings(paused=True)
+    job.run_for(30).update_settings(paused=False)
+    job.core_shares = {}
+    assert 28 <= max(job.run_for(100).get_history("sessions")) <= 30
+
+
+def test_step_of_an_output_ratio_causes_one_scale_up():
+    job = create_job(selectivities={"parse": 0.05}, parallelism={"events": 3, "sessions": 1, "store": 1}, noise=0.03)
+    job.run_for(200).selectivities = {"parse": 1.0}
+    assert list_loads(job, 4)[-1] == pytest.approx(7, rel=0.1)
+    assert job.run_for(20).backlogs == {"events": 0}
+    assert job.get_history("sessions")[0] == max(job.get_history("sessions"))
+
+
+def test_output_that_is_counted_in_batches_is_no_step_of_the_ratio():
+    job = create_job().run_for(60)
+    for time_s in range(61, 300):
+        job.gauges = {"sessions": {"records_out": 5000 * (time_s - time_s % 5)}}
+        job.run_for(1)
+    assert job.rescales == []
+
+
+def test_records_that_the_source_rejects_are_no_demand_of_later_operators():
+    job = create_job()
+    for time_s in range(1, 30):
+        job.gauges = {"events": {"records_arrived": 50_000 * time_s, "dead_letter_count": 40_000 * time_s}}
+        job.run_for(1)
+    assert job.get_explanations()["sessions"].demand_rate == pytest.approx(10_000)
+    assert job.rescales == []

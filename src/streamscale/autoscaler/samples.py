@@ -86,10 +86,12 @@ def observe_sample(
 def subtract_counters(sample: OperatorMetrics, baseline: OperatorMetrics, load_factor: float = 1.0) -> Interval:
     """baseline covers the same subtasks as sample, or none if it stands for the start of the generation."""
     fired_count = sample.fired_count - baseline.fired_count
+    # A source's records_arrived includes the records that it rejects, but its records_in does not.
+    rejected_count = sample.dead_letter_count - baseline.dead_letter_count if sample.partition_count else 0
     return Interval(
         (sample.elapsed_s - baseline.elapsed_s) / sample.subtask_count,
         max(sample.busy_s - baseline.busy_s, 0.0) * load_factor,
-        sample.records_in - baseline.records_in,
+        sample.records_in - baseline.records_in + rejected_count,
         sample.records_out - baseline.records_out,
         max(sample.records_arrived - baseline.records_arrived, 0),
         sample.backpressured_s - baseline.backpressured_s,
