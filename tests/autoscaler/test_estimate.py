@@ -219,3 +219,12 @@ def test_records_that_the_source_rejects_are_no_demand_of_later_operators():
         job.run_for(1)
     assert job.get_explanations()["sessions"].demand_rate == pytest.approx(10_000)
     assert job.rescales == []
+
+
+def test_arrivals_during_a_switch_are_no_step_if_the_first_report_precedes_them():
+    job = create_job().run_for(4)
+    job.generation, job.time_s = 2, job.time_s + 2
+    job.reset_counters()
+    for arrived_count in (0, 40_000, 50_000, 60_000, 70_000):
+        job.gauges = {"events": {"records_arrived": arrived_count}}
+        assert list_loads(job, 1) == pytest.approx([7])

@@ -5,6 +5,7 @@ import msgspec
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import DeferralReason, Parallelism
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MIN_INTERVAL_S = 0.6
 _ZERO_COUNTERS = OperatorMetrics()
@@ -73,9 +74,11 @@ def observe_sample(
             if baseline is _ZERO_COUNTERS:  # what was due before a rescale has not become due since
                 baseline = OperatorMetrics(due_count=previous.latest[name].due_count)
             interval = subtract_counters(sample, baseline, metrics.load_factors.get(group, 1.0))
+            # The arrivals during a switch belong in the first interval, but a source can report before it counts them.
+            awaits_arrivals = interval.starts_generation and name in config.graph.sources and not sample.records_arrived
             if interval.duration_s < 0 or interval.records_in < 0:
                 baselines[name] = sample
-            elif interval.duration_s >= MIN_INTERVAL_S:
+            elif interval.duration_s >= (MIN_MEASURED_S if awaits_arrivals else MIN_INTERVAL_S):
                 baselines[name], intervals[name] = sample, interval
     is_new = execution != previous.execution
     return Observation(

@@ -28,7 +28,7 @@ class SourceEstimate(msgspec.Struct, frozen=True):
 
     def add_arrivals(self, config: JobConfig, time_s: float, interval: Interval) -> "SourceEstimate":
         # The first epoch of a generation counts arrivals from before the generation started.
-        if interval.starts_generation and interval.duration_s <= 2 * MIN_MEASURED_S:
+        if interval.starts_generation and interval.records_arrived and interval.duration_s <= 2 * MIN_MEASURED_S:
             return self
         duration_s, count = self.unsampled[0] + interval.duration_s, self.unsampled[1] + interval.records_arrived
         # A backlog absorbs variation within the slack, so a longer freshness target allows longer samples.
