@@ -46,7 +46,7 @@ class JobAutoscaler:
         self._config = build_config(graph, settings, environment)
         self._observation = create_observation(self._config)
         self._estimate = restore_estimate(self._config, saved.estimate)
-        self._damping = saved.damping
+        self._damping, self._job_version = saved.damping, saved.job_version
         self._risk = restore_risk(self._config, saved.risk)
         self._headroom = choose_headroom(self._config, self._risk.freshness)
         self._flink_policy = FlinkRulesPolicy(self._config)
@@ -64,6 +64,13 @@ class JobAutoscaler:
         if settings.policy != previous.settings.policy:
             self._flink_policy = FlinkRulesPolicy(self._config)
         self._flink_policy.update_config(self._config)
+
+    def update_job_version(self, version: int) -> None:
+        """Forget the external limits, warm-ups and undone scale-downs of another version of the job's code."""
+        if self._job_version not in (None, version):
+            self._estimate, self._steady_decision = self._estimate.discard_findings(), None
+            self._damping = replace(self._damping, changes={})
+        self._job_version = version
 
     def observe_metrics(self, metrics: JobMetrics, parallelism: Parallelism) -> None:
         """Add a sample taken at parallelism. Any interval works. metrics is kept, so do not modify it afterwards."""
@@ -165,7 +172,10 @@ class JobAutoscaler:
 
     def export_state(self) -> bytes:
         """Return what has been learned, as a few KB of versioned JSON."""
-        return msgspec.json.encode(SavedState(estimate=self._estimate, damping=self._damping, risk=self._risk))
+        state = SavedState(
+            estimate=self._estimate, damping=self._damping, risk=self._risk, job_version=self._job_version
+        )
+        return msgspec.json.encode(state)
 
     def _has_usable_metrics(self, now_s: float) -> bool:
         """Return whether the metrics are complete and recent, and every rate and cost has been measured once."""

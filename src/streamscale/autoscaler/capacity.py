@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.external_limit import CONFIRMATION_S
 from streamscale.autoscaler.groups import GroupEstimate, Saturation
 from streamscale.autoscaler.samples import Observation
 
@@ -106,7 +107,12 @@ def build_capacity(
     if 0 < partition_count < maximum:
         maximum, constraint = partition_count, "partition_count"
     if group.detector.limit and (limit := group.detector.limit.get_max_parallelism(now_s)) < maximum:
-        maximum, constraint = limit, "external_limit"
+        # A user's rescale beyond the limit is a probe, so it stays until it has been measured.
+        count = observation.parallelism.get(name, 0)
+        is_measured = count == group.parallelism and (
+            abs(group.detector.bottleneck_s) >= CONFIRMATION_S or group.measured_s >= 2 * CONFIRMATION_S
+        )
+        maximum, constraint = limit if is_measured else min(max(limit, count), maximum), "external_limit"
     fixed_load = min(fixed_load, headroom.target_utilization / 2)
     rounds_to_nearest = not (config.environment.can_share_slots or config.settings.target_utilization)
     return GroupCapacity(

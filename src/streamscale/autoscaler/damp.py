@@ -282,7 +282,8 @@ def _complete_proposal(config: JobConfig, size: JobSize, proposal: Proposal, cur
     skewed = []
     for name, group in size.groups.items():
         capacity, constraints[name] = group.capacity, group.constraint
-        if capacity.upper_constraint == "external_limit" and target[name] > capacity.maximum:
+        is_limited = capacity.upper_constraint == "external_limit" and capacity.estimate.parallelism == current[name]
+        if is_limited and target[name] > capacity.maximum:
             target[name], constraints[name] = capacity.maximum, "external_limit"
             reason = f"More subtasks did not raise the throughput of {name}."
         elif target[name] > group.parallelism:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.costs import OperatorCost
 from streamscale.autoscaler.decision import Headroom
-from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, Throughput
+from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, LimitDetector, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
 from streamscale.autoscaler.groups import Gauges, GroupEstimate, LargeKeyGroups, Saturation
 from streamscale.autoscaler.holds import RunningMean
@@ -19,6 +19,7 @@ from streamscale.autoscaler.shortfall import FetchWait, Shortfall
 from streamscale.autoscaler.sources import SourceEstimate
 from streamscale.autoscaler.state_growth import StateGrowth
 from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.warm_up import WarmUp
 from streamscale.graph.transfer import estimate_transfer_s
 
 RESCALE_COST_COUNT = 5
@@ -58,6 +59,12 @@ class Estimate(msgspec.Struct, frozen=True):
 
     def is_warming_up(self) -> bool:
         return any(cost.known_warm_up.is_active and cost.known_warm_up.cold_s for cost in self.operators.values())
+
+    def discard_findings(self) -> "Estimate":
+        """Drop the findings that measurements at the current size cannot refute."""
+        operators = {name: replace(cost, known_warm_up=WarmUp()) for name, cost in self.operators.items()}
+        groups = {name: replace(group, detector=LimitDetector()) for name, group in self.groups.items()}
+        return replace(self, operators=operators, groups=groups)
 
     def add_rescale(self, duration_s: float, pause_s: float) -> "Estimate":
         return replace(self, rescale_costs=(*self.rescale_costs, (duration_s, pause_s))[-RESCALE_COST_COUNT:])

@@ -23,6 +23,7 @@ class SavedState(_Header, frozen=True):
     estimate: Estimate = Estimate()
     damping: Damping = Damping()
     risk: Risk = Risk()
+    job_version: int | None = None  # of the code that estimate describes
 
 
 def decode_state(data: bytes) -> SavedState:

@@ -39,6 +39,7 @@ class ManagedJob:
     def __init__(self, view: JobView, environment: Environment, saved_state: bytes | None) -> None:
         self.view = view
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
+        self.autoscaler.update_job_version(view.version)
         self.work = WorkComparison(view.graph)
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.
@@ -149,6 +150,7 @@ class ManagedJob:
     def update_view(self, view: JobView, now_s: float) -> bool:
         """Return whether the job's footprints have changed."""
         previous, self.view = self.view, view
+        self.autoscaler.update_job_version(view.version)
         if view.settings != previous.settings:
             self.autoscaler.update_settings(view.settings)
             self._update_limits()

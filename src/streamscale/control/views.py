@@ -52,3 +52,4 @@ class JobView(msgspec.Struct, frozen=True):
     state_bytes: dict[str, int] = {}  # by forward group, as last committed
     shares: Shares = {}  # of placement
     pending_shares: Shares = {}  # of pending_placement
+    version: int = 0  # of the job's code

@@ -224,6 +224,7 @@ class TrackedJob:
             manual_parallelism=self.record.manual_parallelism,
             initial_demand=archived_demand or self.record.initial_demand,
             state_bytes=summary.state_bytes,
+            version=self.record.version,
         )
 
     def get_cached_status(self, now_s: float) -> JobStatus | None:
