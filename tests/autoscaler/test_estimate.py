@@ -1,6 +1,7 @@
 """Incidents and noise do not count as demand. Settings and timing are the defaults."""
 
 import math
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -228,3 +229,13 @@ def test_arrivals_during_a_switch_are_no_step_if_the_first_report_precedes_them(
     for arrived_count in (0, 40_000, 50_000, 60_000, 70_000):
         job.gauges = {"events": {"records_arrived": arrived_count}}
         assert list_loads(job, 1) == pytest.approx([7])
+
+
+@pytest.mark.parametrize(("factor", "ramp_s"), [(4, 20), (8, 20), (8, 30)])
+def test_cost_that_rises_during_two_scale_ups_causes_no_scale_down(factor, ramp_s):
+    job = create_job(environment=Environment(rescale_duration_s=1), noise=0.03).run_for(100)
+    for time_s in range(100):
+        job.costs_s["sessions"] = 700e-6 * (1 + (factor - 1) * min(time_s / ramp_s, 1))
+        job.run_for(1)
+    history = job.get_history("sessions")
+    assert all(later >= min(earlier, 7 * factor) for earlier, later in pairwise(history)), history

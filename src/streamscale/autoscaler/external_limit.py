@@ -14,6 +14,9 @@ MIN_GAIN = 0.4
 PROBE_RATIO = 1.5
 CONFIRMATION_S = 5.0
 SATURATED_BUSY_FRACTION = 0.9
+# A rate that stays this fraction below its own mean for this long shows a rising cost: a limit is constant.
+MIN_FALL_FRACTION = 0.02
+MIN_FALL_S = 0.65 * CONFIRMATION_S
 
 
 def limit_evidence_s(duration_s: float) -> float:
@@ -39,6 +42,7 @@ class Throughput(msgspec.Struct, frozen=True, gc=False):
     rate: float = 0.0
     busiest_fraction: float = 0.0
     mean_fraction: float = 0.0
+    falling_s: float = 0.0  # of consecutive samples below rate; it stays once it has reached MIN_FALL_S
 
     def add_sample(self, sample: "Throughput", weight: float) -> "Throughput":
         return Throughput(
@@ -87,6 +91,10 @@ class LimitDetector(msgspec.Struct, frozen=True):
         is_continued = sample.parallelism == self.current.parallelism and self.bottleneck_s * step_s > 0
         history_s = self.bottleneck_s * is_continued
         current = self.current.add_sample(sample, duration_s / (min(abs(history_s), CONFIRMATION_S) + duration_s))
+        if is_continued and (
+            self.current.falling_s >= MIN_FALL_S or sample.rate < (1 - MIN_FALL_FRACTION) * self.current.rate
+        ):
+            current = replace(current, falling_s=self.current.falling_s + abs(step_s))
         limit, reference, bottleneck_s = self.limit, self.reference, history_s + step_s
         if is_bottleneck and (reference is None or reference.parallelism == current.parallelism):
             reference = current
@@ -102,6 +110,11 @@ class LimitDetector(msgspec.Struct, frozen=True):
         limit, current, reference = self.limit, self.current, self.reference
         if reference is None or self.bottleneck_s < CONFIRMATION_S:
             return self
+        next_parallelism, deadline_s = (
+            math.ceil(PROBE_RATIO * current.parallelism),
+            time_s + 2 * (lead_s + CONFIRMATION_S),
+        )
+        has_fallen = max(current.falling_s, reference.falling_s) >= MIN_FALL_S
         if current.parallelism < reference.parallelism:
             if self.bottleneck_s < 2 * CONFIRMATION_S:
                 return self
@@ -110,14 +123,16 @@ class LimitDetector(msgspec.Struct, frozen=True):
                 limit = None
         elif current.parallelism >= PROBE_RATIO * reference.parallelism and not self.is_comparing:
             limit = None
+        elif limit and not limit.probe_interval_s and self.is_comparing and has_fallen:
+            limit = replace(limit, probe_parallelism=next_parallelism, probe_time_s=deadline_s)
         elif limit and (self.is_comparing or (not limit.probe_interval_s and time_s >= limit.probe_time_s)):
             interval_s = min(max(2 * limit.probe_interval_s, timing.probe_interval_s), timing.memory_s)
             probe_parallelism = math.ceil(PROBE_RATIO * limit.parallelism)
             limit = ExternalLimit(limit.rate, limit.parallelism, probe_parallelism, time_s + interval_s, interval_s)
         elif self.is_comparing:
-            probe_parallelism, rate = math.ceil(PROBE_RATIO * current.parallelism), max(current.rate, reference.rate)
-            probe_time_s = time_s + 2 * (lead_s + CONFIRMATION_S)
-            limit = ExternalLimit(rate, reference.parallelism, probe_parallelism, probe_time_s)
+            limit = ExternalLimit(
+                max(current.rate, reference.rate), reference.parallelism, next_parallelism, deadline_s
+            )
         else:
             return self
         return replace(self, limit=limit, reference=current)
