@@ -44,3 +44,14 @@ def test_each_undone_scale_down_lengthens_the_hold_until_the_rate_falls():
     assert holds_s[1:] == pytest.approx([720, 2880], abs=60)
     job.rates = {"events": 5000}
     assert job.run_for(200).parallelism["sessions"] < STEADY_PARALLELISM["sessions"]
+
+
+def test_pending_scale_up_does_not_shrink_with_a_fluctuating_backlog():
+    job, sizes = FluidJob(environment=Environment(node_startup_s=120), is_applying=False, step_s=10).run_for(200), []
+    for backlog in (200_000, 150_000, 200_000, 150_000):
+        job.gauges = {"events": {"backlog": backlog}}
+        sizes.append(job.run_for(10).decision.groups["sessions"].parallelism)
+    assert STEADY_PARALLELISM["sessions"] < sizes[0]
+    assert sizes == sorted(sizes)
+    job.gauges = {}
+    assert job.run_for(10).decision.action == "hold"

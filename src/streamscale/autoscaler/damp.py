@@ -78,6 +78,7 @@ def damp_sizes(
         reason = "The cost per record is being measured."
     elif small:
         pending = _plan_scale_up(size, damping.pending, current, blocked, is_measured)
+        pending = _retain_pending(size, damping.pending, pending)
         target = pending | (_shrink_oversized_groups(size, current) if is_measured else {})
         reason = _describe_scale_up(small[0], groups[small[0]], current[small[0]])
         is_urgent = size.is_catching_up or any(_is_urgent(groups[name], current[name]) for name in small)
@@ -212,6 +213,14 @@ def _plan_scale_up(
         if size.is_catching_up or (blocked[name] <= 0 and utilization > limit):
             target[name] = max(group.parallelism, count)
     return target
+
+
+def _retain_pending(size: JobSize, previous: Parallelism, planned: Parallelism) -> Parallelism:
+    """Keep previous while a backlog fluctuates, or the nodes for it would be released before they have started."""
+    if not (size.is_catching_up and previous.keys() == planned.keys()):
+        return planned
+    retained = {name: max(min(previous[name], size.groups[name].capacity.maximum), planned[name]) for name in planned}
+    return retained if _is_similar(sum(retained.values()), sum(planned.values())) else planned
 
 
 def _shrink_oversized_groups(size: JobSize, current: Parallelism) -> Parallelism:
