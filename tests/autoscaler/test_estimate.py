@@ -197,6 +197,12 @@ def test_backlog_after_a_node_shortage_gets_at_most_three_times_the_steady_size(
     assert 28 <= max(job.run_for(100).get_history("sessions")) <= 30
 
 
+def test_few_records_of_one_group_delay_no_scale_up_of_another():
+    job = create_job(rates={"events": 20_000}, selectivities={"sessions": 2e-5})
+    job.costs_s["store"], job.parallelism["store"] = 1.0, 1
+    assert job.run_for(8).parallelism["sessions"] >= 19
+
+
 def test_step_of_an_output_ratio_causes_one_scale_up():
     job = create_job(selectivities={"parse": 0.05}, parallelism={"events": 3, "sessions": 1, "store": 1}, noise=0.03)
     job.run_for(200).selectivities = {"parse": 1.0}

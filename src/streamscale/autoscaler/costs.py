@@ -65,7 +65,8 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     def begin_execution(self) -> "OperatorCost":
         """Expect cold caches. A rollback and a restart empty them, as a move of key groups does."""
         warm_up = (0.0, 0.0) if self.cost_s else None
-        return replace(self, warm_up=warm_up, known_warm_up=self.known_warm_up.begin_execution())
+        steps = self.cost_steps.discard_outliers() if self.known_warm_up.is_expected else self.cost_steps
+        return replace(self, warm_up=warm_up, known_warm_up=self.known_warm_up.begin_execution(), cost_steps=steps)
 
     def add_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
         busy_s = interval.busy_s - interval.firing_busy_s - self.fixed_load * interval.duration_s * parallelism

@@ -64,7 +64,8 @@ def damp_sizes(
     }
     is_measured = all(estimate.groups[name].is_measured_at(count) for name, count in current.items())
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
-    if small and any(cost.is_overestimated(config.timing.smoothing_s) for cost in estimate.operators.values()):
+    small_costs = [estimate.operators[key] for name in small for key in config.graph.groups[name].operators]
+    if any(cost.is_overestimated(config.timing.smoothing_s) for cost in small_costs):
         is_measured = False
     if not (small and is_measured):
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.

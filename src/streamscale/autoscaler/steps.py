@@ -4,7 +4,12 @@ import math
 
 import msgspec
 
-from streamscale.autoscaler.trend import MIN_LINE_SAMPLE_COUNT, NOISE_SAMPLE_COUNT, OUTLIER_DEVIATIONS
+from streamscale.autoscaler.trend import (
+    MIN_LINE_SAMPLE_COUNT,
+    MIN_RISE_SAMPLE_COUNT,
+    NOISE_SAMPLE_COUNT,
+    OUTLIER_DEVIATIONS,
+)
 
 # Consecutive intervals that confirm a finding. A stall resembles several findings, and can span two intervals.
 CONFIRMING_INTERVAL_COUNT = 3
@@ -24,7 +29,7 @@ class StepDetector(msgspec.Struct, frozen=True, gc=False):
     observed_sum: float = 0.0
     predicted_sum: float = 0.0
     dispersion_sum: float = 0.0
-    min_dispersion: float = 0.0  # assumed, since the first NOISE_SAMPLE_COUNT samples can lack the tail
+    min_dispersion: float = 0.0  # assumed, since the first samples can lack the tail
 
     @property
     def has_step(self) -> bool:
@@ -46,6 +51,8 @@ class StepDetector(msgspec.Struct, frozen=True, gc=False):
             state = self._add_noise(self.dispersion_sum, self.outlier_count)
         if not is_outlier:
             return state._add_noise(dispersion, 1)
+        # A false fall causes lag, and so does a late rise.
+        initial_count = 2 * MIN_RISE_SAMPLE_COUNT if observed > predicted else NOISE_SAMPLE_COUNT
         return StepDetector(
             state.dispersion,
             state.sample_count,
@@ -53,7 +60,7 @@ class StepDetector(msgspec.Struct, frozen=True, gc=False):
             state.observed_sum + observed,
             state.predicted_sum + predicted,
             state.dispersion_sum + dispersion,
-            min(INITIAL_DISPERSION, mean**2 / 2) * (1 - state.sample_count / NOISE_SAMPLE_COUNT),
+            min(INITIAL_DISPERSION, mean**2 / 2) * (1 - state.sample_count / initial_count),
         )
 
     def discard_outliers(self) -> "StepDetector":
