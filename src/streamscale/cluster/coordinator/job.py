@@ -30,6 +30,7 @@ from streamscale.cluster.coordinator.retries import STABLE_ATTEMPT_S, RetryPolic
 from streamscale.cluster.coordinator.states import (
     AttemptEnded,
     Event,
+    Placing,
     Prefetching,
     RecoveryPlanned,
     RescaleFailed,
@@ -169,6 +170,7 @@ class JobMachine:
             self._reservation_updater.update_if_due(state.attempt, now_s)
             return min(next_call_s, now_s + RESERVATION_UPDATE_INTERVAL_S)
         is_idle = isinstance(state, Waiting) and not context.deployment.assignment.placement
+        is_idle = is_idle and now_s >= self._retries.retry_at_s
         return math.inf if is_idle else min(next_call_s, now_s + POLL_INTERVAL_S)
 
     def build_summary(self, store_error: str, now_s: float) -> JobSummary:
@@ -268,9 +270,9 @@ class JobMachine:
             self._retries.record_failure(reason, False, now_s)
 
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
-        had_attempt = isinstance(self.state, WithAttempt)
+        had_attempt, was_placing = isinstance(self.state, WithAttempt), isinstance(self.state, Placing)
         self.context.timer_waits.record_failure()
-        if self._handle_lost_workers({slot}, failure.reason, now_s):
+        if self._handle_lost_workers({slot}, failure.reason, now_s) or was_placing:
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)
             is_external_kill = not (failure.is_persistent or failure.unreachable_address or failure.is_node_fault)
             # A kill by the kernel for lack of memory looks like any other from outside, except that it recurs.
@@ -339,6 +341,8 @@ class JobMachine:
             return None
         state = self.state
         if not (isinstance(state, Waiting) or (isinstance(state, Running) and state.attempt.is_ready_for_rescale())):
+            return None
+        if not context.deployment.assignment.placement and now_s < self._retries.retry_at_s:
             return None
         if planner is None or not planner.is_valid_for(request):
             planner = AssignmentPlanner(context, request)

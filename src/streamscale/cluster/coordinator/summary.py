@@ -60,7 +60,9 @@ def _describe_state(
     if store_error:
         return "stalled", store_error
     if not context.committed.deployment.assignment.placement:
-        return "pending" if context.record.desired_state == "running" else "cancelled", ""
+        if context.record.desired_state != "running":
+            return "cancelled", ""
+        return "failing" if retries.reason else "pending", retries.reason
     if retries.lost_nodes:
         return "stalled", f"no node has capacity for the subtasks of lost node {', '.join(retries.lost_nodes)}"
     if isinstance(state, WithAttempt) and (reason := state.attempt.describe_stall(now_s)):
