@@ -261,3 +261,18 @@ async def test_recovery_finds_only_as_many_idle_agents_as_max_nodes_allows(start
     async with start_pool(max_nodes=max_nodes) as manager:
         get_states(manager, "a")
     assert [call.args[2] for call in nodes.request_release.await_args_list] == expected_ids
+
+
+@pytest.mark.parametrize("has_exited", [True, False])
+async def test_node_whose_agent_never_registers_is_a_failed_request(tmp_path, has_exited):
+    provider = RecordingProvider()
+    provider.is_node_stopped = lambda node_id: has_exited
+    async with start_manager(tmp_path, provider) as manager:
+        now_s = time.time()
+        manager.request_nodes(1, (), now_s if has_exited else now_s - 3600)
+        await wait_until_async(lambda: provider.running)
+        manager.release_nodes(() if has_exited else list(manager.nodes))
+        await wait_until_async(lambda: not get_states(manager))
+        manager.request_nodes(1, (), now_s)
+        assert not manager.nodes
+        assert "agent" in manager.provisioning_error

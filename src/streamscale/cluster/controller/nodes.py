@@ -14,10 +14,11 @@ from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
 from streamscale.cluster.controller.agent_health import AgentHealth
 from streamscale.cluster.controller.allocations import Allocation, AllocationStore, HeldNode
 from streamscale.cluster.controller.election import Term
-from streamscale.cluster.metadata.base import Entry
+from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
 from streamscale.cluster.providers.base import NodeProvider, ProviderError
 from streamscale.cluster.records import NODE_PREFIX, NodeRecord, build_node_capacity, decode_record
+from streamscale.control.provisioning import is_request_overdue
 from streamscale.control.time_compression import build_timing
 from streamscale.control.views import ClusterSettings, NodeView
 from streamscale.errors import NotFoundError
@@ -144,7 +145,11 @@ class NodeManager:
 
     def release_nodes(self, node_ids: Collection[str]) -> None:
         for node_id in self.nodes.keys() & node_ids:
-            self.nodes[node_id].is_release_requested = True
+            node = self.nodes[node_id]
+            view = NodeView(node_id, self.get_capacity(node_id), False, node.allocation.requested_at_s)
+            if self._is_awaiting_agent(node) and is_request_overdue(view, self.get_cluster_settings(), time.time()):
+                self._record_start_failure(node, f"the agent of node {node_id} did not register in time")
+            node.is_release_requested = True
 
     def suspect_nodes(self, node_ids: Collection[str], now_s: float) -> None:
         """Treat nodes as lost before their registrations expire, so that replacements are requested at once."""
@@ -182,6 +187,8 @@ class NodeManager:
             if node_id in self._agents and now_s >= node.suspected_until_s:
                 node.lost_since_s = None
             elif self._provider.is_node_stopped(node_id):
+                if self._is_awaiting_agent(node):
+                    self._record_start_failure(node, f"node {node_id} stopped before its agent registered")
                 self._agents.pop(node_id, None)
                 node.is_release_requested = True
             elif node.allocation.state == "ready":
@@ -230,12 +237,21 @@ class NodeManager:
         try:
             await self._provider.start_node(node.allocation.node_id)
         except (ProviderError, OSError) as error:
-            logger.warning("node request failed", node_id=node.allocation.node_id, error=str(error))
-            node.is_release_requested, self.provisioning_error = True, str(error)
-            if time.time() >= self._next_request_at_s:  # the failures of one batch of requests count once
-                self._failure_count += 1
-                backoff_s = compute_backoff_s(self._failure_count, 2.0, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
-                self._next_request_at_s = time.time() + backoff_s
+            self._record_start_failure(node, str(error))
+
+    def _is_awaiting_agent(self, node: HeldNode) -> bool:
+        """Return whether node was requested, not adopted, and its agent has yet to register."""
+        is_requested = node.state == "starting" and node.revision != ABSENT_REVISION
+        return is_requested and node.allocation.node_id not in self._agents
+
+    def _record_start_failure(self, node: HeldNode, error: str) -> None:
+        error = self._provider.get_start_problem(node.allocation.node_id) or error
+        logger.warning("node request failed", node_id=node.allocation.node_id, error=error)
+        node.is_release_requested, self.provisioning_error = True, error
+        if time.time() >= self._next_request_at_s:  # the failures of one batch of requests count once
+            self._failure_count += 1
+            backoff_s = compute_backoff_s(self._failure_count, 2.0, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
+            self._next_request_at_s = time.time() + backoff_s
 
     async def _release_idle_agent(self, agent: NodeRecord) -> None:
         """A new agent accepts workers, so a recovery would use it without the start-up delay, or beyond max_nodes."""
