@@ -55,3 +55,12 @@ async def test_bounds_that_the_job_satisfies_take_effect_without_a_move(leader, 
     await leader.driver.run_cycle()
     request = leader.job.request
     assert (request.placement, request.shares, request.new_bounds) == (placement, shares, {"count": (1, 16)})
+
+
+async def test_request_that_does_not_fit_the_job_record_is_an_error_of_that_job_alone(object_store):
+    leader = ScriptedLeader(object_store)
+    settings, variables = JobSettings(bounds={"count": Bounds(1, 16)}), {"table": "x" * 1_399_900}
+    leader.job.set_record(replace(RECORD, settings=settings, variables=variables), 2)
+    leader.receive_summary()
+    await leader.driver.run_cycle()
+    assert (leader.job.request, leader.job.is_writing_request, leader.driver.error_count) == (None, False, 1)

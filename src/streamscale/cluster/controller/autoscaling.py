@@ -17,11 +17,13 @@ from streamscale.cluster.controller.nodes import NodeManager
 from streamscale.cluster.controller.request_outcomes import list_open_requests, resolve_request, restore_unsaved_entries
 from streamscale.cluster.controller.tracked_job import TrackedJob
 from streamscale.cluster.decision_history import describe_decision, describe_outcome, describe_request
-from streamscale.cluster.records import JobRecord, RescaleRequest, get_bounds
+from streamscale.cluster.metadata.base import MAX_VALUE_BYTES
+from streamscale.cluster.records import JobRecord, RescaleRequest, encode_record, get_bounds
 from streamscale.cluster.time_slices import iterate_in_time_slices
 from streamscale.control.actions import PlacementAction
 from streamscale.control.cycle import isolate_errors
 from streamscale.control.loop import ControlLoop
+from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import get_node_ids, get_parallelism
 from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
@@ -261,6 +263,10 @@ class AutoscalingDriver:
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
         record = replace(record, rescale=request, manual_parallelism=manual_parallelism)
+        if (size_bytes := len(encode_record(record))) > MAX_VALUE_BYTES:
+            raise InvalidInputError(
+                f"the job record with a rescale request has {size_bytes} bytes; the limit is {MAX_VALUE_BYTES}"
+            )
         job.set_request(request)
         self._archive.add_entry(job.name, entry)
         self._start_write(job, record)
