@@ -6,3 +6,4 @@
 - **Fix:** A column is mixed only if it also has dtype object, wherever that is asked. Logical functions get booleans. Comparing functions are repeated with floats if a value is not finite. `out` is written only after success. `take` refuses a selection that is neither booleans nor an integer array.
 - **Test:** `tests/engine/test_mixed_numbers.py` compares seeded columns with float columns and with Python values.
 - **Cost:** One conversion per comparing function on a mixed column. `take` no longer truncates float indexes.
+- **Retest:** an independent check (retest1 3 and 11) found that the fix broke the method `round`, and sorting of text that derives from such a column. Both are fixed and tested.

@@ -112,3 +112,24 @@ def test_masked_values_become_none():
 def test_dates_stay_dates_beside_times():
     columns = [np.array(["2026-01-02"], unit) for unit in ("datetime64[D]", "datetime64[s]")]
     assert concatenate_columns(columns).tolist() == [column.item() for column in columns]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        *("x.round(2)", "x.round()", "x.round(-1)", "np.round(x, 2)", "x.std()", "x.var()", "x.mean()", "x.cumsum()"),
+        *("np.diff(x)", "np.percentile(x, 90)", "np.average(x, weights=x)", "np.nanmean(x)", "np.nanstd(x)", "x @ x"),
+        *("np.divmod(x, 2)[1]", "np.histogram(x, 2)[0]", "np.digitize(x, [2, 13])", "np.isclose(x, 12)", "abs(-x)"),
+        *("x.reshape(2, 2).mean(axis=0)", "x.reshape(2, 2).std(axis=1)", "np.interp(x, [0, 20], [0, 1])"),
+        *("np.sqrt(x, out=x)", "np.rint(x, out=np.empty(4))", "np.log(x, out=x, where=x > 5)"),
+    ],
+)
+def test_numpy_expression_equals_that_of_a_float_column(expression):
+    values = [12, 12.456, 1, 3.5]
+    actual, expected = (eval(expression, {"np": np, "x": x}) for x in (build_column(values), np.array(values)))
+    np.testing.assert_allclose(np.asarray(actual, float), expected)
+
+
+def test_text_that_derives_from_a_mixed_column_can_be_sorted():
+    labels = np.array(["b", "a"], object) + build_column([12, 22.5]).astype(int).astype(str)
+    assert np.unique(labels).tolist() == ["a22", "b12"]

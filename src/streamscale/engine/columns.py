@@ -1,5 +1,6 @@
 """Builds and joins NumPy columns without converting any value to the type of its neighbours."""
 
+import math
 from collections.abc import Callable, Sequence
 from itertools import chain
 from typing import Any
@@ -52,6 +53,9 @@ class MixedNumbers(np.ndarray[Any, Any]):
     def argsort(self, *arguments: Any, **options: Any) -> Any:
         return np.argsort(self, *arguments, **options)
 
+    def round(self, *arguments: Any, **options: Any) -> Any:
+        return np.round(self, *arguments, **options)
+
     def sort(self, axis: Any = -1, *arguments: Any, **options: Any) -> None:
         self[...] = np.take_along_axis(self, self.argsort(axis, *arguments, **options), axis)
 
@@ -83,7 +87,8 @@ def _call_with_numbers(
         result = call_function(np.float64)
     else:
         if name in _COMPARING_FUNCTIONS:
-            needs_floats = not all(np.isfinite(np.asarray(column, np.float64)).all() for column in mixed_columns)
+            values = chain.from_iterable(column.flat for column in mixed_columns)  # They may be text by now.
+            needs_floats = any(isinstance(each, float) and not math.isfinite(each) for each in values)
         else:  # Python's power of a negative number is complex where NumPy's is NaN.
             needs_floats = name == "power" and complex in set(map(type, np.ravel(result).tolist()))
         if needs_floats:
