@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from streamscale.engine import repeated_objects
 from streamscale.engine.batch import Batch
 from streamscale.engine.encoding import decode_batch, encode_batch
 
@@ -32,3 +33,16 @@ def test_copies_of_a_record_share_no_object(multiply):
 def test_fractional_repeat_count_is_refused():
     with pytest.raises(ValueError, match="counts"):
         Batch.from_columns([0], 0).repeat([1.5])
+
+
+def test_repeated_records_are_copied_only_if_they_are_kept(monkeypatch):
+    copied_values = []
+    monkeypatch.setattr(repeated_objects, "copy_value", lambda value: copied_values.append(value) or value)
+    repeated = Batch.from_records([0], 0, [{"id": 7, "samples": [1, 2]}]).repeat(2).with_columns(sample=[1, 2])
+    assert repeated.select("id", "sample").to_records() == [{"id": 7, "sample": 1}, {"id": 7, "sample": 2}]
+    assert copied_values == []
+
+
+def test_field_of_a_repeated_record_is_copied():
+    first, second = Batch.from_records([0], 0, [{"tags": {}}]).repeat(2).select("tags").to_records()
+    assert first["tags"] is not second["tags"]

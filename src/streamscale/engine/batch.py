@@ -11,7 +11,7 @@ from streamscale.engine.columns import Array as Array
 from streamscale.engine.columns import build_column, concatenate_columns, convert_exactly, list_values
 from streamscale.engine.columns import build_object_array as build_object_array
 from streamscale.engine.lazy_column import LazyColumn
-from streamscale.engine.value_copies import copy_value
+from streamscale.engine.repeated_objects import RepeatedObjects, take_copies, take_distinct_rows
 
 Key = int | str
 # Returns a column when it is first read. The data that it copies must not change until then.
@@ -92,10 +92,12 @@ class Batch:
     def __getitem__(self, name: str) -> Array:
         """Return a column or, in a batch of dictionary records, the values of a field."""
         if name not in self.lazy_columns and RECORD_COLUMN in self.lazy_columns:
-            records = self[RECORD_COLUMN].tolist()
+            records = self.lazy_columns[RECORD_COLUMN]
+            if isinstance(records, RepeatedObjects) and not records.is_loaded and name != _RECORD_FIELD:
+                return take_copies(build_column([record[name] for record in records.column.tolist()]), records.indexes)
             if name == _RECORD_FIELD:
-                return build_column([each[name] if isinstance(each, Mapping) else each for each in records])
-            return build_column([record[name] for record in records])
+                return build_column([each[name] if isinstance(each, Mapping) else each for each in self[RECORD_COLUMN]])
+            return build_column([record[name] for record in self[RECORD_COLUMN].tolist()])
         if callable(column := self.lazy_columns[name]):
             column = self.lazy_columns[name] = column()
         return column
@@ -139,7 +141,9 @@ class Batch:
             self.keys.take(indexes),
             self.times_ms.take(indexes),
             {
-                name: column.take_rows(indexes) if isinstance(column, LazyColumn) else _take_copies(column, indexes)
+                name: column.take_rows(indexes)
+                if isinstance(column, LazyColumn)
+                else take_distinct_rows(column, indexes)
                 for name, column in self._share_columns(self.lazy_columns).items()
             },
             indexes if self.input_indexes is None else self.input_indexes.take(indexes),
@@ -177,16 +181,6 @@ class Batch:
             name: column if isinstance(column := self.lazy_columns.get(name), LazyColumn) else self[name]
             for name in names
         }
-
-
-def _take_copies(column: Array, indexes: Array) -> Array:
-    """Return the rows at indexes. The objects of a repeated row are copied, since a function may modify its record."""
-    rows = column.take(indexes, axis=0)
-    if column.dtype == object and len(indexes) > 1:
-        is_repeated = np.ones(len(indexes), bool)
-        is_repeated[np.unique(indexes % len(column), return_index=True)[1]] = False
-        rows[is_repeated] = np.frompyfunc(copy_value, 1, 1)(rows[is_repeated])
-    return rows
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> Batch:
