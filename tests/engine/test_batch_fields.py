@@ -46,3 +46,8 @@ def test_repeated_records_are_copied_only_if_they_are_kept(monkeypatch):
 def test_field_of_a_repeated_record_is_copied():
     first, second = Batch.from_records([0], 0, [{"tags": {}}]).repeat(2).select("tags").to_records()
     assert first["tags"] is not second["tags"]
+
+
+def test_record_names_the_records_themselves_if_they_have_no_fields():
+    batch = Batch.from_records([0], 0, [2**40])
+    assert batch.with_columns(record=batch["record"] ** 2).select("record").to_records() == [2**80]

@@ -91,12 +91,11 @@ class Batch:
 
     def __getitem__(self, name: str) -> Array:
         """Return a column or, in a batch of dictionary records, the values of a field."""
+        name = self._resolve_name(name)
         if name not in self.lazy_columns and RECORD_COLUMN in self.lazy_columns:
             records = self.lazy_columns[RECORD_COLUMN]
-            if isinstance(records, RepeatedObjects) and not records.is_loaded and name != _RECORD_FIELD:
+            if isinstance(records, RepeatedObjects) and not records.is_loaded:
                 return take_copies(build_column([record[name] for record in records.column.tolist()]), records.indexes)
-            if name == _RECORD_FIELD:
-                return build_column([each[name] if isinstance(each, Mapping) else each for each in self[RECORD_COLUMN]])
             return build_column([record[name] for record in self[RECORD_COLUMN].tolist()])
         if callable(column := self.lazy_columns[name]):
             column = self.lazy_columns[name] = column()
@@ -157,11 +156,11 @@ class Batch:
 
     def select(self, *names: str) -> "Batch":
         """Keep only the named columns."""
-        return Batch(self.keys, self.times_ms, self._share_columns(names), self.input_indexes)
+        return Batch(self.keys, self.times_ms, self._share_columns(map(self._resolve_name, names)), self.input_indexes)
 
     def with_columns(self, /, **columns: ArrayLike) -> "Batch":
         """Add or replace columns."""
-        added = {name: build_column(values) for name, values in columns.items()}
+        added = {self._resolve_name(name): build_column(values) for name, values in columns.items()}
         for name, column in added.items():
             if column.shape[:1] != (len(self),):
                 raise ValueError(f"column {name!r} has shape {column.shape}; expected {len(self)} rows")
@@ -170,6 +169,12 @@ class Batch:
     def with_records(self, records: Sequence[Any]) -> "Batch":
         """Replace all columns by one Python record per row."""
         return self.select().with_columns(**{RECORD_COLUMN: build_object_array(records)})
+
+    def _resolve_name(self, name: str) -> str:
+        """Return the column of a field. Records without fields are themselves the field "record"."""
+        if name != _RECORD_FIELD or name in self.lazy_columns or RECORD_COLUMN not in self.lazy_columns:
+            return name
+        return name if any(isinstance(each, Mapping) for each in self[RECORD_COLUMN]) else RECORD_COLUMN
 
     def _check_fan_out(self, record_count: int) -> None:
         if record_count > len(self) and (check := fan_out_check.get()):
