@@ -1,11 +1,13 @@
 """Equality does not show that a state value was kept: types, time zones and undeclared attributes count too."""
 
 import re
+from collections import deque
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, time, timedelta, timezone, tzinfo
 from enum import StrEnum
 from zoneinfo import ZoneInfo
 
+import msgspec
 import numpy as np
 import pytest
 from dateutil import tz
@@ -110,3 +112,20 @@ class Node:
 def test_cycle_that_post_init_rebuilds_is_kept():
     root = store_value(Node, Node([Node([])]))
     assert root.children[0].parent is root
+
+
+@dataclass
+class History:
+    kinds: list[str]
+
+    def __post_init__(self):
+        self.recent = deque(self.kinds, 3)
+
+
+def test_derived_attribute_may_share_objects_differently():
+    assert store_value(History, History(["small"] * 2)).recent == deque(["small"] * 2)
+
+
+def test_raw_field_is_kept():
+    value = [msgspec.Raw(msgspec.msgpack.encode({"id": 1}))]
+    assert store_value(list[msgspec.Raw], value) == value

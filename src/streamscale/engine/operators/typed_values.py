@@ -1,6 +1,5 @@
 """Rebuilds the classes of a state value from its untyped form, and applies or detects dropped fields."""
 
-import pickle
 from collections.abc import Collection, Iterable
 from copy import copy
 from datetime import datetime, time
@@ -18,6 +17,7 @@ from streamscale.engine.state.field_paths import DICTIONARY_POSITIONS, FieldPath
 from streamscale.engine.state.schema import CLASS_TYPES, format_tag, is_positional, list_union_members
 from streamscale.engine.tagged_values import SCALAR_TYPES, get_attributes
 from streamscale.engine.time_values import encode_time, is_zone_stored
+from streamscale.engine.value_copies import pickle_records
 
 _ANY = inspect.AnyType()
 
@@ -181,6 +181,6 @@ def _is_same_value(written: Any, restored: Any) -> bool:
         return encode_time(written) == encode_time(restored)
     # An undeclared attribute can have any type, whose `==` and repr need not show its content.
     try:
-        return written is restored or pickle.dumps(written) == pickle.dumps(restored)
-    except (pickle.PicklingError, AttributeError, TypeError):
+        return written is restored or pickle_records([written]) == pickle_records([restored])
+    except TypeError:
         return False

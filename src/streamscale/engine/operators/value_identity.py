@@ -20,7 +20,8 @@ def are_identical(written: list[Any], decoded: list[Any]) -> bool:
             return False
         for value_type in (distinct_types := set(types)) - SCALAR_TYPES:
             is_time = value_type in (datetime, time)
-            if (value_type in STANDARD_TYPES and not is_time) or issubclass(value_type, Enum | msgspec.UnsetType):
+            is_standard = value_type in STANDARD_TYPES or value_type in (msgspec.UnsetType, msgspec.Raw)
+            if (is_standard and not is_time) or issubclass(value_type, Enum):
                 continue
             first, second = ([each for each in values if type(each) is value_type] for values in (written, decoded))
             if is_time:
