@@ -6,3 +6,4 @@
 - **Fix:** They are pickled by field and member name. A missing class is replaced only by the single new class of its module that has the same fields; classes that already existed are stored with the record and excluded. `submit` cannot check this, since it does not know the classes of records.
 - **Test:** `tests/engine/operators/test_held_records.py`.
 - **Cost:** Each held instance also stores its field names. Records that 0.4 stored remain positional until they are released.
+- **Retest:** an independent check (retest1 13) found that an assigned `cached_property` was dropped. It is now kept.

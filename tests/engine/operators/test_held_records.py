@@ -81,3 +81,10 @@ def test_cycle_and_undeclared_attribute_are_kept(load_module):
 
 def test_pickle_of_release_0_4_is_released():
     assert list(release_records(KeyContext("a", [(0, pickle.dumps({"id": 1}))]))) == [{"id": 1}]
+
+
+def test_assigned_cached_property_is_kept(load_module):
+    code = "import functools\n@dataclasses.dataclass\nclass Order: price = functools.cached_property(lambda _: 100)"
+    order = load_module(code).Order()
+    order.price -= 10
+    assert [each.price for each in release_records(create_context(order))] == [90]

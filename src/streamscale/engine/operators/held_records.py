@@ -30,7 +30,8 @@ class _RecordPickler(pickle.Pickler):
             return (find_member, (description, value.name)) if value.name in description[2] else NotImplemented
         if dataclasses.is_dataclass(value):
             # Attributes follow the instance, so that they can refer to it.
-            return create_instance, (description, {}), get_attributes(value), None, None, set_attributes
+            attributes = (get_attributes(value) or {}) | getattr(value, "__dict__", {})
+            return create_instance, (description, {}), attributes, None, None, set_attributes
         fields = {name: getattr(value, name) for name in description[2]}
         return create_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
 
