@@ -10,7 +10,8 @@ new misses. A new attempt, as after a rollback or in restart mode, had no exempt
 
 **Fix.** A higher cost after a move can be permanent, as behind a lock, so waiting for its end would delay every job. `warm_up.py` instead
 learns which operators warm up: those whose cost has fallen by a third within 2 minutes of a start or move. While they miss, costs, skew and limits
-are not measured, and the backlog gets no subtasks unless it would outlast several warm-ups. A new attempt is as cold as a move. A first cost
+are not measured, and the backlog gets no subtasks unless it would outlast several warm-ups. A migration does not restart the first comparison:
+in one real run of each case it coincided with the end of the warm-up. A new attempt is as cold as a move. A first cost
 justifies a scale-up only after 30 records or 30 s.
 
 **Tests.** `test_cache_misses_after_a_rescale_cause_no_scale_up`, `test_models_that_the_first_calls_load_cause_no_scale_up`,

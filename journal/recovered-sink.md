@@ -6,7 +6,7 @@
 
 **Cause.** One fast interval ended the external limit, but the cost needed three to follow.
 
-**Fix.** No scale-up starts while an operator's latest intervals took under half of their predicted time, and that step is unconfirmed.
+**Fix.** A group's scale-up waits while its latest intervals took under half of their predicted time, and that step is unconfirmed.
 
 **Test.** `test_recovered_sink_is_not_sized_with_its_earlier_cost`.
 

@@ -203,6 +203,16 @@ def test_few_records_of_one_group_delay_no_scale_up_of_another():
     assert job.run_for(8).parallelism["sessions"] >= 19
 
 
+def test_warm_up_that_ends_with_a_migration_is_awaited_after_the_next():
+    job = create_job(settings=JobSettings(paused=True))
+    for cost_s, duration_s in ((3e-3, 10), (700e-6, 200), (3e-3, 10)):
+        job.update_settings(paused=job.time_s < 200)
+        job.costs_s["sessions"], job.generation = cost_s, job.generation + 1
+        job.reset_counters()
+        job.run_for(duration_s)
+    assert job.rescales == []
+
+
 def test_step_of_an_output_ratio_causes_one_scale_up():
     job = create_job(selectivities={"parse": 0.05}, parallelism={"events": 3, "sessions": 1, "store": 1}, noise=0.03)
     job.run_for(200).selectivities = {"parse": 1.0}

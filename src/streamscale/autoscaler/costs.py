@@ -62,11 +62,12 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         load = self.load * self.parallelism
         return load * max(self.cost_steps.dispersion - COMMON_NOISE_FRACTION**2 * load, 0.0)
 
-    def begin_execution(self) -> "OperatorCost":
+    def begin_execution(self, config: JobConfig, parallelism: int) -> "OperatorCost":
         """Expect cold caches. A rollback and a restart empty them, as a move of key groups does."""
         warm_up = (0.0, 0.0) if self.cost_s else None
+        known = self.known_warm_up.begin_execution(config, parallelism != self.parallelism)
         steps = self.cost_steps.discard_outliers() if self.known_warm_up.is_expected else self.cost_steps
-        return replace(self, warm_up=warm_up, known_warm_up=self.known_warm_up.begin_execution(), cost_steps=steps)
+        return replace(self, warm_up=warm_up, known_warm_up=known, cost_steps=steps)
 
     def add_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
         busy_s = interval.busy_s - interval.firing_busy_s - self.fixed_load * interval.duration_s * parallelism

@@ -99,7 +99,10 @@ def update_estimate(config: JobConfig, estimate: Estimate, observation: Observat
     time_s, timing = observation.time_s, config.timing
     sources, operators, firings = dict(estimate.sources), dict(estimate.operators), dict(estimate.firings)
     if observation.is_new_execution:
-        operators = {name: cost.begin_execution() for name, cost in operators.items()}
+        operators = {
+            name: cost.begin_execution(config, observation.parallelism[config.graph.group_names[name]])
+            for name, cost in operators.items()
+        }
     is_complete = len(observation.intervals) == len(operators)
     for name, interval in observation.intervals.items():
         sample, parallelism = observation.latest[name], observation.parallelism[config.graph.group_names[name]]

@@ -22,7 +22,7 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
     """A higher cost after a move can be permanent. Its end is awaited only if such a cost has ended before."""
 
     is_expected: bool = False
-    # The other fields describe the current attempt and generation.
+    # The other fields describe the time since the last start or move.
     age_s: float = 0.0
     cold_s: float = 0.0  # age_s after the last interval with misses
     warm_s: float = MIN_WARM_S  # since that interval
@@ -42,7 +42,9 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
         drain_s = DRAIN_WARM_UP_COUNT * self.cold_s
         return drain_s if self.age_s < self.cold_s + 2 * drain_s else 0.0
 
-    def begin_execution(self) -> "WarmUp":
+    def begin_execution(self, config: JobConfig, is_resized: bool) -> "WarmUp":
+        if not (self.is_expected or is_resized or self._is_overdue(config)):
+            return self  # a migration can coincide with the end of the first warm-up
         return WarmUp(self.is_expected, warm_s=0.0 if self.is_expected else MIN_WARM_S)
 
     def add_interval(self, config: JobConfig, interval: Interval, busy_s: float, has_misses: bool) -> "WarmUp":
