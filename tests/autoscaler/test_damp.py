@@ -55,3 +55,12 @@ def test_pending_scale_up_does_not_shrink_with_a_fluctuating_backlog():
     assert sizes == sorted(sizes)
     job.gauges = {}
     assert job.run_for(10).decision.action == "hold"
+
+
+def test_buffers_that_a_slow_sink_fills_shrink_no_other_group():
+    job = FluidJob(environment=Environment(has_partial_edges=True), max_rates={"store": 2000})
+    for time_s in range(1, 9):
+        counts = {"records_in": 10_000 * time_s, "records_out": 10_000 * time_s}
+        job.gauges = {"events": counts, "parse": counts}
+        job.run_for(1)
+    assert job.get_history("sessions")[0] >= STEADY_PARALLELISM["sessions"]

@@ -80,7 +80,12 @@ def damp_sizes(
     elif small:
         pending = _plan_scale_up(size, damping.pending, current, blocked, is_measured)
         pending = _retain_pending(size, damping.pending, pending)
-        target = pending | (_shrink_oversized_groups(size, current) if is_measured else {})
+        # While backpressure fills an edge's buffers, the edge seems to carry only a part of its input.
+        min_measured_s = config.timing.smoothing_s * config.environment.has_partial_edges
+        reduced = _shrink_oversized_groups(size, current) if is_measured else {}
+        target = pending | {
+            name: reduced[name] for name in reduced if estimate.groups[name].measured_s >= min_measured_s
+        }
         reason = _describe_scale_up(small[0], groups[small[0]], current[small[0]])
         is_urgent = size.is_catching_up or any(_is_urgent(groups[name], current[name]) for name in small)
     else:
