@@ -180,6 +180,8 @@ class PostgresSession:
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = _build_cursor_values(part)
+        # A custom sink can divide a part's key groups among several calls, and the first advances the part's row.
+        values["key_groups"] = values["key_groups"][1:] or values["key_groups"]
         published_check = self._compose_sql(_IS_PUBLISHED, part, **values)
         is_published, is_intact = self._select_row(
             "SELECT {}, {}", part, published_check, self._build_intact_check(part)
