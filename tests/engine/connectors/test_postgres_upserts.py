@@ -1,5 +1,7 @@
 """The statements of a PostgreSQL sink have the effect of one statement for each record, in source order."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from streamscale.connectors import PostgresSink
@@ -105,3 +107,27 @@ def test_partial_record_updates_the_row_with_an_equal_null_key(postgres_dsn):
     part = build_part(1, [{"id": 1, "region": None, "plan": "free", "total": 1}, {"id": 1, "region": None, "total": 2}])
     PostgresSink(postgres_dsn, "events", upsert_on=["id", "region"]).publish(part)
     assert run_sql(postgres_dsn, "TABLE events") == [(1, None, "free", 2)]
+
+
+@pytest.mark.parametrize("second_names", ["ba", "cd"], ids=["shared_rows", "disjoint_rows"])
+def test_concurrent_upserts_do_not_deadlock(postgres_dsn, second_names):
+    def publish_names(index, names):
+        records = [{"id": index, "name": name} for name in names]
+        PostgresSink(postgres_dsn, "events", upsert_on="name").publish(build_part(1, records, index))
+
+    # No transaction writes its second row before both have written their first, so they must start in parallel.
+    run_sql(
+        postgres_dsn,
+        """CREATE TABLE events (id int, name text PRIMARY KEY); CREATE SEQUENCE arrivals;
+        CREATE FUNCTION wait_for_peer() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF EXISTS (SELECT FROM events) THEN
+                PERFORM nextval('arrivals');
+                WHILE (SELECT last_value FROM arrivals) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP;
+            END IF;
+            RETURN NEW;
+        END $$;
+        CREATE TRIGGER wait_for_peer BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION wait_for_peer()""",
+    )
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(publish_names, (0, 1), ("ab", second_names)))
+    assert {name for _, name in run_sql(postgres_dsn, "TABLE events")} == {*"ab", *second_names}

@@ -2,6 +2,7 @@
 
 import secrets
 import sys
+import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -113,6 +114,14 @@ SELECT EXISTS (
     WHERE datname = current_database() AND relation = {name}::regclass AND mode = 'RowExclusiveLock'
 ) OR row_security_active({name}::regclass) OR EXISTS (SELECT FROM {table})
 """
+# Workers write rows in source order, so those that upsert the same rows would deadlock. They write in parallel until
+# one waits for a lock, and then one at a time. lock_timeout is below the server's default deadlock_timeout of 1 s.
+_LOCK_SHARED = """
+SELECT pg_advisory_xact_lock_shared(hashtext('streamscale'), {}::regclass::integer);
+SELECT set_config('lock_timeout', '100ms', true);
+"""
+_LOCK_EXCLUSIVE = "SELECT pg_advisory_xact_lock(hashtext('streamscale'), {}::regclass::integer);"
+_EXCLUSIVE_DURATION_S = 60.0
 
 
 def compute_destination_id(dsn: str, table: str) -> str:
@@ -156,6 +165,7 @@ class PostgresSession:
         options["client_encoding"] = "UTF8"
         self._table = Identifier(*table.split("."))
         self._require_restore_delay = require_restore_delay
+        self._exclusive_until_s = 0.0  # monotonic
         self._connection = psycopg.connect(autocommit=True, prepare_threshold=None, **options)
         try:
             self._locate_cursors(part)
@@ -193,7 +203,8 @@ class PostgresSession:
         elif is_intact:
             self._connection.add_notice_handler(handler := lambda _: part.report_progress())
             try:
-                self._insert_part(part, InsertBuilder(self._connection, table, conflict_columns, max_row_count))
+                write_part = self._upsert_part if conflict_columns else self._insert_part
+                write_part(part, InsertBuilder(self._connection, table, conflict_columns, max_row_count))
             finally:
                 self._connection.remove_notice_handler(handler)
         else:
@@ -246,10 +257,22 @@ class PostgresSession:
         if not self._fetch_rows(message)[0][0]:
             raise ConnectionError("the server has changed, or has lost published output")
 
-    def _insert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
+    def _upsert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
+        def insert_with_lock(query: str) -> None:
+            self._insert_part(part, builder, SQL(query).format(self._table.as_string()).as_bytes(self._connection))
+
+        if time.monotonic() >= self._exclusive_until_s:
+            with suppress(errors.LockNotAvailable, errors.DeadlockDetected):
+                insert_with_lock(_LOCK_SHARED)
+                return
+            self._exclusive_until_s = time.monotonic() + _EXCLUSIVE_DURATION_S
+        insert_with_lock(_LOCK_EXCLUSIVE)
+
+    def _insert_part(self, part: OutputPart, builder: InsertBuilder, lock_statements: bytes = b"") -> None:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
         advance_cursors = self._build_advance(part, _build_cursor_values(part), self._build_intact_check(part))
+        advance_cursors += lock_statements
         accepted_statements = []
 
         def try_rows(rows: slice) -> None:
