@@ -372,3 +372,13 @@ def test_damaged_history_stalls_a_repetition_until_it_is_restored_or_skipped(job
     assert ([len(each) for each in job.list_epochs()], len(job.dead_letters)) == (
         ([21] * 2, 0) if is_restored else ([17] * 2, 1)
     )
+
+
+def test_return_to_an_earlier_database_repeats_no_output_of_the_other(job):
+    job.create_replica()
+    dsns = [job.dsn, f"{job.dsn}_replica"]
+    for dsn, expected in zip(dsns * 2, ([1], [2], [1, 3], [2, 4]), strict=True):
+        job.dsn = dsn
+        job.restart_workers()
+        job.run_epochs(1)
+        assert job.list_epochs() == [expected] * WORKER_COUNT

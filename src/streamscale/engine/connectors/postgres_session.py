@@ -243,8 +243,9 @@ class PostgresSession:
         check = self._compose_sql(_HAS_PARTS, part, term_id=previous.term_id, epoch=previous.epoch, key_groups=rows)
         if previous.is_same_destination:
             return check
-        # A database at another address is a copy if it has earlier output of the sink, and otherwise a new destination.
-        return SQL("({} OR NOT {})").format(check, self._compose_sql(_HAS_EPOCH_BETWEEN, part, 1, part.epoch - 1))
+        # A database at another address is a copy of the previous destination only if it has some of that one's output.
+        is_copy = self._compose_sql(_HAS_EPOCH_BETWEEN, part, max(1, previous.first_epoch), part.epoch - 1)
+        return SQL("({} OR NOT {})").format(check, is_copy)
 
     def _build_advance(self, part: OutputPart, cursor_values: dict[str, Any], condition: Composable) -> bytes:
         return self._format_query(

@@ -393,7 +393,8 @@ class Publisher:
         term_ends = [*(term.first_epoch - 1 for term in lineage.terms), sys.maxsize]
         last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
         cursors = sink.list_cursors(part)
-        if any(0 < epoch < part.epoch for epoch in cursors.values()):
+        first_epoch = max(1, part.previous.first_epoch if part.previous else 0)
+        if any(first_epoch <= epoch < part.epoch for epoch in cursors.values()):
             self._continued_sinks.add(part.sink)
         if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
             self._rewind_sink(part, ahead, last_epochs)
