@@ -382,3 +382,19 @@ def test_return_to_an_earlier_database_repeats_no_output_of_the_other(job):
         job.restart_workers()
         job.run_epochs(1)
         assert job.list_epochs() == [expected] * WORKER_COUNT
+
+
+def test_subclass_can_omit_parts_and_still_detects_a_failover(job):
+    class OddEpochSink(PostgresSink):
+        def publish(self, part):
+            if part.epoch % 2:
+                super().publish(part)
+
+    for sinks, _ in job.workers:
+        sinks["output"] = OddEpochSink(job.dsn, "events")
+    job.run_epochs(3)
+    job.create_replica()
+    job.run_epochs(3)
+    job.promote_replica()
+    job.run_epochs(1)
+    assert job.list_epochs() == [[1, 3, 5, 7]] * WORKER_COUNT

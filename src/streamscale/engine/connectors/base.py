@@ -248,6 +248,10 @@ class Sink(ABC):
         """
         return ""
 
+    def record_publication(self, part: OutputPart) -> None:
+        """Called after each successful publish, so that a base class can record a part that its subclass omitted."""
+        return None
+
     def verify_previous_output(self, part: OutputPart) -> None:
         """Raise SinkBehindError if the destination lacks part.previous. Another thread calls it; part is empty."""
         return None

@@ -1,11 +1,13 @@
 """A sink that writes to a PostgreSQL table exactly once, and in order for each key."""
 
+import dataclasses
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
+from streamscale.engine.batch import Batch
 from streamscale.engine.connectors.base import OutputPart, Sink, SinkBehindError
 from streamscale.engine.connectors.extras import require_extra
 
@@ -36,12 +38,21 @@ class PostgresSink(Sink):
         self._lock = threading.Lock()
         self._is_read_only = False
         self._max_row_count = _MAX_ROW_COUNT
+        self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
         with self._use_session(part) as session:
             session.publish_part(part, self._table, self._conflict_columns, self._max_row_count)
         self._max_row_count = min(2 * self._max_row_count, _MAX_ROW_COUNT)
         self._cursors_lost_at_s = None
+        self._published_identity = _get_part_identity(part)
+
+    def record_publication(self, part: OutputPart) -> None:
+        if self._published_identity != _get_part_identity(part):
+            # The next epoch verifies the cursor of every part, also of one that a subclass did not pass to publish.
+            empty_part = dataclasses.replace(part, batch=Batch.from_records([], 0, []), key_groups=part.key_groups[:0])
+            PostgresSink.publish(self, empty_part)
+        self._published_identity = ()
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
         with self._use_session(part) as session:
@@ -100,3 +111,7 @@ class PostgresSink(Sink):
         session, self._session = self._session, None
         if session:
             session.close()
+
+
+def _get_part_identity(part: OutputPart) -> tuple[object, ...]:
+    return part.cluster_id, part.job_name, part.sink, part.term_id, part.epoch, part.part_index

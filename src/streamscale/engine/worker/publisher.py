@@ -225,6 +225,7 @@ class Publisher:
         try:
             if len(indexes) or destination_id:
                 _require_synchronous_call(sink.publish, part)
+                sink.record_publication(part)
         except RejectedRecordsError as error:
             if self._omit_earlier_rejections(part):
                 return self._publish_oldest_part()
