@@ -398,3 +398,17 @@ def test_subclass_can_omit_parts_and_still_detects_a_failover(job):
     job.promote_replica()
     job.run_epochs(1)
     assert job.list_epochs() == [[1, 3, 5, 7]] * WORKER_COUNT
+
+
+def test_failover_between_a_rejection_and_the_rest_of_its_part_repeats_no_dead_letter(job, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "99"})
+    run_sql(job.dsn, "ALTER TABLE events ADD CHECK (epoch <> 3)")
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    job.commit_epoch()
+    job.publish_next(job.publishers[0])
+    job.promote_replica()
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    assert (job.list_epochs(), len(job.dead_letters)) == ([[1, 2]] * WORKER_COUNT, WORKER_COUNT)

@@ -110,8 +110,8 @@ class Publisher:
         self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
         self._monitors: dict[str, DestinationMonitor] = {}  # by sink, since its latest part
         self._unavailable_epoch = 0  # the latest search has reported that output up to it may be gone
-        # The records of the oldest part that are left out, once the checkpoint with their dead letters is committed.
-        self._rejected_indexes: list[int] = []
+        # The records that are left out, once the checkpoint with their dead letters is committed.
+        self._rejected_indexes_by_part: dict[OutputInfo, list[int]] = {}
         self._dead_letters: list[DeadLetter] = []
         self._dead_letter_epoch = 0
         self._retry_at_s = 0.0
@@ -120,6 +120,11 @@ class Publisher:
     @cached_property
     def _cluster_id(self) -> str:
         return self._lineage.job_id or load_cluster_id(self._store)
+
+    @property
+    def _rejected_indexes(self) -> list[int]:
+        """Of the oldest part. A repetition can queue older ones before it is published."""
+        return self._rejected_indexes_by_part.setdefault(self._parts[0].info, [])
 
     def add_part(self, part: OutputRef) -> None:
         if part.info.sink in self._sinks:
@@ -184,7 +189,8 @@ class Publisher:
             self._retry_at_s = time.monotonic() + _FIRST_RETRY_DELAY_S
             self._request_checkpoint()
             return None
-        self.stall_reason, self._rejected_indexes = "", []
+        self.stall_reason = ""
+        self._rejected_indexes_by_part.pop(self._parts[0].info, None)
         self._repeated_infos.discard(self._parts[0].info)
         epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
         if self._parts and self._parts[0].info.epoch == epoch:
@@ -307,7 +313,7 @@ class Publisher:
         if search.exception():
             del self._rejection_searches[part.sink]
         indexes = search.result().get(format_part_name(part.epoch, part.part_index), set())
-        self._rejected_indexes += (added := indexes.difference(self._rejected_indexes))
+        self._rejected_indexes.extend(added := indexes.difference(self._rejected_indexes))
         return bool(added)
 
     def _start_search(self, part: OutputPart, error: SinkBehindError) -> None:
@@ -343,7 +349,7 @@ class Publisher:
         queued_infos = {part.info for part in self._parts}
         parts = [part for part in parts if part.info not in queued_infos]
         self._repeated_infos.update(part.info for part in parts)
-        self._parts, self._rejected_indexes = sorted(parts + self._parts, key=lambda part: part.info.epoch), []
+        self._parts = sorted(parts + self._parts, key=lambda part: part.info.epoch)
         if expired_epoch >= max(1, error.first_epoch):
             reason = f"{error}, and output retention has deleted it up to epoch {expired_epoch}"
             self._dead_letters.append(DeadLetter(reason, None, operator=sink))
@@ -360,7 +366,7 @@ class Publisher:
         if not (self._rejected_indexes or self._omit_earlier_rejections(self._build_part(info, None))):
             if not _allows_dead_letters(info.sink, info.epoch):
                 raise _RepairRequiredError(f"{reason}. To skip them, run {self._format_dead_letter_command(info.sink)}")
-            self._rejected_indexes = [0]
+            self._rejected_indexes.append(0)
             self._dead_letters.append(
                 DeadLetter(reason, None, format_part_name(info.epoch, info.part_index), 0, info.sink)
             )
