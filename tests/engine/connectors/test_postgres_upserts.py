@@ -131,3 +131,27 @@ def test_concurrent_upserts_do_not_deadlock(postgres_dsn, second_names):
     with ThreadPoolExecutor() as pool:
         list(pool.map(publish_names, (0, 1), ("ab", second_names)))
     assert {name for _, name in run_sql(postgres_dsn, "TABLE events")} == {*"ab", *second_names}
+
+
+def upsert_with_update_trigger(dsn, body):
+    """Write 500 records of row 1 and one of row 2."""
+    run_sql(
+        dsn,
+        f"""CREATE TABLE events (position serial, id int PRIMARY KEY, total int, updated_at timestamptz);
+        CREATE FUNCTION update_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END; $$;
+        CREATE TRIGGER update_row BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION update_row()""",
+    )
+    records = [{"id": 1 + total // 500, "total": total} for total in range(501)]
+    PostgresSink(dsn, "events", upsert_on="id").publish(build_part(1, records))
+    return run_sql(dsn, "SELECT total, updated_at IS NOT NULL FROM events ORDER BY position")
+
+
+@pytest.mark.parametrize("body", ["NEW.updated_at = now()", 'new."updated_at" := CURRENT_TIMESTAMP'])
+def test_upserts_are_merged_if_the_trigger_only_sets_a_timestamp(postgres_dsn, body):
+    assert upsert_with_update_trigger(postgres_dsn, body) == [(499, True), (500, False)]
+    assert run_sql(postgres_dsn, "SELECT last_value FROM events_position_seq") == [(3,)]
+
+
+def test_upserts_are_not_merged_if_the_trigger_also_reads_the_row(postgres_dsn):
+    body = "NEW.updated_at = now(); NEW.total = OLD.total + NEW.total"
+    assert upsert_with_update_trigger(postgres_dsn, body) == [(sum(range(500)), True), (500, False)]

@@ -37,11 +37,17 @@ SELECT attname,
 FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid JOIN pg_class ON pg_class.oid = attrelid
 WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped
 """
-# Whether it has a trigger, and whether the unique index has NULLS NOT DISTINCT. to_jsonb reads that flag without
-# failing on servers before version 15, which lack it.
+# Matches the source of a trigger function that only assigns the current time, or the symbol of the extension's one.
+_TIMESTAMP_FUNCTION_PATTERN = r"""(?ix) ^\s* (moddatetime | begin \s+ (
+    new\.(\w+|"\w+") \s* :?= \s* ((now|(clock|statement|transaction)_timestamp)\(\) | (current_|local)timestamp)
+    (\s+ at \s+ time \s+ zone \s+ '\w+')? \s*;\s*
+)+ return \s+ new \s*;\s* end \s* ;?) \s*$"""
+# For each trigger, whether it only sets timestamps; and whether the unique index has NULLS NOT DISTINCT. to_jsonb
+# reads that flag without failing on servers before version 15, which lack it.
 _SELECT_UPSERT_PROPERTIES = """
-SELECT EXISTS (
-    SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D'
+SELECT ARRAY(
+    SELECT tgqual IS NULL AND prosrc ~ {pattern} FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND (tgrelid = {table}::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree({table}::regclass)))
 ), EXISTS (
     SELECT FROM pg_index
@@ -55,12 +61,13 @@ SELECT EXISTS (
 _NULL_DISCRIMINATOR = 'CASE WHEN num_nulls({values}) > 0 THEN part."streamscale.index" END'
 # The server sends a notice at once, but the results of a message's statements only at its end.
 _SEND_NOTICE = b"DO $$ BEGIN RAISE INFO 'progress'; END $$;"
-_SELECT_HEAD = 'WITH part AS (SELECT {distinct} *, {position} AS "streamscale.position" FROM ROWS FROM '
+_SELECT_HEAD = 'WITH merged AS (SELECT {distinct} *, {position} AS "streamscale.position" FROM ROWS FROM '
 _SELECT_TAIL = """
 AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
 WHERE part."streamscale.key_group" IN (SELECT unnest(current_setting({setting})::integer[]))
-ORDER BY {order})
+ORDER BY {order}), part AS (SELECT * FROM merged WHERE {row_filter})
 """
+_IS_REPEATED_ROW = '"streamscale.position" < "streamscale.index"'
 _INSERT = 'INSERT INTO {table} {columns} SELECT {values} FROM part ORDER BY "streamscale.position" {conflict};'
 # An INSERT checks the proposed row's constraints before it looks for a conflict, and that row lacks omitted columns.
 _UPDATE_OR_INSERT = """
@@ -99,12 +106,15 @@ class InsertBuilder:
         self._constant_columns = frozenset(conflict_columns or self._columns).difference(
             name for name, column in self._columns.items() if column.has_default
         )
-        self._has_trigger = self._are_nulls_equal = False
+        self._has_trigger = self._needs_every_record = self._are_nulls_equal = False
         if conflict_columns:
-            query = SQL(_SELECT_UPSERT_PROPERTIES).format(table=self._table.as_string(), columns=conflict_columns)
-            self._has_trigger, self._are_nulls_equal = connection.execute(query).fetchall()[0]
+            query = SQL(_SELECT_UPSERT_PROPERTIES).format(
+                table=self._table.as_string(), columns=conflict_columns, pattern=_TIMESTAMP_FUNCTION_PATTERN
+            )
+            timestamp_flags, self._are_nulls_equal = connection.execute(query).fetchall()[0]
+            self._has_trigger, self._needs_every_record = bool(timestamp_flags), not all(timestamp_flags)
         self._verify_columns(self._constant_columns)
-        self._templates: dict[frozenset[str], tuple[bytes, bytes]] = {}
+        self._templates: dict[frozenset[str], list[tuple[bytes, bytes]]] = {}
 
     def build_statements(self, records: Sequence[Any], key_groups: Sequence[int], commit_id: str) -> bytes:
         """Return a statement for each run of records with the same columns. Raise ValueError for an invalid record."""
@@ -119,11 +129,14 @@ class InsertBuilder:
         statements, start = [], 0
         for columns, run in self._split_records(records):
             if columns not in self._templates:
-                self._templates[columns] = self._build_template(columns)
-            head, tail = self._templates[columns]
+                self._templates[columns] = [self._build_template(columns)]
+                if self._has_trigger and self._can_merge_upserts(columns):
+                    # A new row with several records must also fire the timestamp triggers for an update.
+                    self._templates[columns].append(self._build_template(columns, _IS_REPEATED_ROW))
             numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
             content = Literal(encode_records(run).decode()).as_bytes(self._connection)
-            statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
+            for head, tail in self._templates[columns]:
+                statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
             start += len(run)
         return b"".join(statements)
 
@@ -154,7 +167,8 @@ class InsertBuilder:
 
     def _can_merge_upserts(self, columns: frozenset[str]) -> bool:
         """Return whether one write of a row's last record has the effect of writing each of its records."""
-        return bool(self._conflict_columns) and columns.issuperset(self._conflict_columns) and not self._has_trigger
+        has_conflict_columns = bool(self._conflict_columns) and columns.issuperset(self._conflict_columns)
+        return has_conflict_columns and not self._needs_every_record
 
     def _is_partial_upsert(self, columns: frozenset[str]) -> bool:
         return bool(self._conflict_columns and columns) and not self._constrained_columns <= columns
@@ -175,7 +189,7 @@ class InsertBuilder:
                 f"names are case-sensitive and have at most 63 bytes: {', '.join(self._columns)}"
             )
 
-    def _build_template(self, column_set: frozenset[str]) -> tuple[bytes, bytes]:
+    def _build_template(self, column_set: frozenset[str], row_filter: str = "true") -> tuple[bytes, bytes]:
         """Return the text before and after the records."""
         self._verify_columns(column_set)
         columns = sorted(column_set)
@@ -211,6 +225,7 @@ class InsertBuilder:
             names=_join_names(columns or ["unused"]),
             setting=KEY_GROUPS_SETTING,
             order=order,
+            row_filter=SQL(row_filter),
             conflict=conflict,
         )
         return head.as_bytes(self._connection), tail.as_bytes(self._connection)
