@@ -5,4 +5,4 @@
 - **Fix.** A statement has at most 1,000 records, and fewer after a timeout. The part is still one message and one transaction. A notice
   between the statements tells the worker, and so its agent, that the server makes progress.
 - **Test.** `tests/engine/connectors/test_postgres_slow_table.py`.
-- **Cost.** Upserts of one row are merged only within a statement. Larger parts need PL/pgSQL, which every role may use by default.
+- **Cost.** Upserts of one row are merged only within a statement.

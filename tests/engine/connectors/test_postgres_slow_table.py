@@ -34,3 +34,11 @@ def test_large_part_is_written_in_statements_that_fit_the_timeout(postgres_dsn, 
     sink.publish(part)
     assert run_sql(postgres_dsn, "SELECT array_agg(number ORDER BY position) FROM events") == [([*range(2500)],)]
     assert part.report_progress.call_count >= 2
+
+
+def test_large_part_reports_progress_without_plpgsql(postgres_dsn):
+    run_sql(postgres_dsn, "DROP EXTENSION plpgsql; CREATE TABLE events (id int)")
+    part = build_part(1, [{"id": 1}] * 2500)
+    part.report_progress = mock.Mock()
+    PostgresSink(f"{postgres_dsn}?options=-cclient_min_messages%3Derror", "events").publish(part)
+    assert (run_sql(postgres_dsn, "SELECT count(*) FROM events"), part.report_progress.call_count) == ([(2500,)], 2)

@@ -60,7 +60,8 @@ SELECT ARRAY(
 # DISTINCT ON treats nulls as equal. This expression keeps their rows apart, for an index that does not.
 _NULL_DISCRIMINATOR = 'CASE WHEN num_nulls({values}) > 0 THEN part."streamscale.index" END'
 # The server sends a notice at once, but the results of a message's statements only at its end.
-_SEND_NOTICE = b"DO $$ BEGIN RAISE INFO 'progress'; END $$;"
+# An empty tsquery causes one. RAISE would need the privilege to use PL/pgSQL.
+_SEND_NOTICE = b"SET LOCAL client_min_messages = notice; SELECT ''::tsquery;"
 _SELECT_HEAD = 'WITH merged AS (SELECT {distinct} *, {position} AS "streamscale.position" FROM ROWS FROM '
 _SELECT_TAIL = """
 AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
