@@ -123,3 +123,11 @@ async def test_job_whose_record_was_removed_is_forgotten(tmp_path, object_store,
         await wait_until_async(lambda: not leader.table.jobs, timeout_s=20)
         await wait_until_async(lambda: ("programs/job" in list_stored_names(object_store)) != is_deleted)
         assert ((await submit_job(leader)).job_id != record.job_id) == is_deleted
+
+
+async def test_removed_record_that_the_watch_never_saw_is_found(tmp_path, object_store):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        leader.table.mirror.close()
+        await submit_job(leader)
+        await remove_record(term)
+        await wait_until_async(lambda: not leader.table.jobs, timeout_s=20)

@@ -28,9 +28,8 @@ class JobTable:
         self.jobs: dict[str, TrackedJob] = {}
         self.changed_names: set[str] = set()  # jobs of which the control loop has an outdated view
         self.priority_names: set[str] = set()  # see TrackedJob.has_priority
-        self._absent_names: set[str] = set()  # jobs whose records may have left the metadata store
         self.job_counts = Counter[str]()  # by shard
-        self.mirror = PrefixMirror(term.metadata, JOB_PREFIX, self._handle_change)
+        self.mirror = PrefixMirror(term.metadata, JOB_PREFIX, lambda _, entry: self._accept_entry(entry))
         self._term = term
         self._archive = archive
         self._removed_revisions: dict[str, int] = {}  # the last revision of each deleted job
@@ -61,15 +60,16 @@ class JobTable:
         job = self.jobs.get(name)
         self._accept_entry(entry := await self._term.read_entry(JOB_PREFIX + name))
         if entry is None and job and job.record.desired_state != "deleted":
-            self._absent_names.add(name)
             raise StoreError(f"the record of job {name!r} has just been removed from the metadata store")
         return self.jobs[name].record if name in self.jobs else None
 
     async def find_deleted_names(self) -> list[str]:
         """Return the jobs whose deletion a coordinator has completed, by removing their records."""
-        absent_names, self._absent_names = self._absent_names, set()
+        # The watch reports no deletion for a record that was created and removed between two of its polls.
         names = [
-            name for name, job in self.jobs.items() if job.record.desired_state == "deleted" or name in absent_names
+            name
+            for name, job in self.jobs.items()
+            if job.record.desired_state == "deleted" or JOB_PREFIX + name not in self.mirror.entries
         ]
         return [name for name in names if await self._term.read_entry(JOB_PREFIX + name) is None]
 
@@ -102,11 +102,6 @@ class JobTable:
                     reason = f"The manual rescale was dropped, because the job was {change} before it started."
                     self._archive.add_entry(name, create_entry(time.time(), "refuse", reason))
                 return True
-
-    def _handle_change(self, key: str, entry: Entry | None) -> None:
-        if entry is None:
-            self._absent_names.add(key.removeprefix(JOB_PREFIX))
-        self._accept_entry(entry)
 
     def _accept_entry(self, entry: Entry | None) -> None:
         """Entries come from the watch and from this leader's own requests, so an older one can arrive later."""
