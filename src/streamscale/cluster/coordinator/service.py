@@ -35,6 +35,7 @@ from streamscale.transport.endpoints import connect, listen
 
 _TICKS_PER_S = round(1 / CHECK_INTERVAL_S)
 _STORE_PROBE_TIMEOUT_S = 2.0
+_ABANDONED_CLAIM_TIMEOUT_S = 5.0
 
 logger = structlog.get_logger()
 
@@ -156,7 +157,19 @@ class _Service:
 
     async def _run_shard(self, shard: str, runner: ShardRunner) -> None:
         await runner.run()
+        self._tasks.create_task(self._recover_abandoned_claim(shard, runner))
         self._leases.stop_shard(shard)
+
+    async def _recover_abandoned_claim(self, shard: str, fenced: ShardRunner) -> None:
+        """Run shard again, also without the metadata store, if no coordinator uses the claim that fenced it."""
+        while True:
+            await asyncio.sleep(_ABANDONED_CLAIM_TIMEOUT_S)
+            with suppress(StoreError):
+                if await asyncio.to_thread(fenced.has_successor) or shard in self._runners:
+                    return
+                if not (self._peers.is_run_by_peer(shard) or self._peers.is_isolated):
+                    self._leases.adopt_shards(self._config.coordinator_id, [shard])
+                    return
 
     async def _drive_core(self) -> None:
         loop = asyncio.get_running_loop()

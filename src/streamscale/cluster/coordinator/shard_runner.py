@@ -14,7 +14,7 @@ from streamscale.checkpoint.chain import LogDamagedError
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import FencedError, ManifestLog
 from streamscale.checkpoint.log_head import write_head
-from streamscale.checkpoint.manifest import Manifest
+from streamscale.checkpoint.manifest import LogPosition, Manifest
 from streamscale.checkpoint.repair import REPAIR_HINT
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.coordinator.core import CoordinatorCore
@@ -78,6 +78,12 @@ class ShardRunner:
     def is_fenced(self) -> bool:
         """Return whether a later term than this runner's was claimed. It blocks on the store."""
         return self._term_number is not None and self._objects.is_superseded(self._term_number)
+
+    def has_successor(self) -> bool:
+        """Return whether a later term than this runner's may have entries. It blocks on the store."""
+        if (number := self._term_number) is None:
+            return True
+        return any(key.term_number > number for key in self._objects.list_entries(LogPosition(0, number)))
 
     async def run(self) -> None:
         """Coordinate the shard until another coordinator fences this one."""
