@@ -17,7 +17,7 @@ SUMMARY = JobSummary("job", 0, "running", 2, 1, OLD_PLACEMENT, freshness_s=1.0)
 
 
 def receive_summary(job, now_s, **changes):
-    encoded = msgspec.msgpack.encode(replace(SUMMARY, **changes))
+    encoded = msgspec.msgpack.encode(replace(SUMMARY, **{"time_s": now_s} | changes))
     return job.set_summary(msgspec.msgpack.decode(encoded, type=SummaryHeader), encoded, now_s)
 
 
@@ -153,3 +153,13 @@ def test_growing_lag_window_does_not_outdate_a_move_that_is_being_planned():
     assert not receive_summary(job, 2, last_rescale=replace(rescale, lag_window_s=1.0))
     assert job.summary.last_rescale.lag_window_s == 1.0
     assert receive_summary(job, 3, last_rescale=replace(rescale, rescale_id="next", outcome="refused"))
+
+
+def test_freshness_includes_the_delay_of_a_summary_but_not_the_offset_of_its_clock():
+    job = TrackedJob(RECORD, 1, 100)
+    receive_summary(job, 100, time_s=0)
+    assert job.build_status(0, "", 100).freshness_s == 1
+    receive_summary(job, 104, time_s=1)
+    assert job.get_cached_status(104).freshness_s == job.build_status(0, "", 104).freshness_s == 4
+    receive_summary(job, 104, time_s=4)
+    assert job.build_status(0, "", 104).freshness_s == 1

@@ -31,3 +31,15 @@ def test_checkpoint_counts_once_its_output_is_published():
     assert [record_checkpoint(tracker, epoch, unpublished_epoch=2) for epoch in (1, 2, 3, 4)] == [1] * 4
     tracker.record_publication(4)
     assert tracker.covered_until_s == 3
+
+
+def test_summary_is_outdated_once_a_lagging_job_is_within_its_target():
+    tracker = FreshnessTracker(0)
+    assert tracker.report_freshness_s(9) == 9
+    record_checkpoint(tracker, 3)
+    assert not tracker.is_report_outdated(5, 9.5)
+    record_checkpoint(tracker, 9)
+    assert tracker.is_report_outdated(5, 9.5)
+    tracker.report_freshness_s(9.5)
+    record_checkpoint(tracker, 10)
+    assert not tracker.is_report_outdated(5, 10.5)

@@ -9,6 +9,7 @@ from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.api import JobStatus, get_autoscaling_mode
+from streamscale.cluster.clock_offset import ClockOffset
 from streamscale.cluster.controller.arrival_rate import ArrivalRateMeter
 from streamscale.cluster.controller.job_changes import get_changed_bounds
 from streamscale.cluster.controller.status_reason import describe_input_warnings, describe_missing_output
@@ -35,6 +36,7 @@ class SummaryHeader(msgspec.Struct, gc=False):
     """The fields of a JobSummary that the leader reads every second. The others wait for the job's evaluation."""
 
     name: str
+    time_s: float
     state: str
     attempt: int
     generation: int
@@ -69,7 +71,8 @@ class TrackedJob:
         # A newer summary that differs from _summary only in its measurements.
         self._encoded_summary: bytes | None = None
         self._running_status: JobStatus | None = None  # the last result of build_status, while it is current
-        self._summary_received_at_s = now_s
+        self._summary_received_at_s = self._summary_sent_at_s = now_s
+        self._coordinator_clock = ClockOffset()
         self._request_cleared_at_s = math.inf
         self._deployed_at_s = now_s
         self._abandoned_node_ids: set[str] = set()
@@ -120,8 +123,9 @@ class TrackedJob:
         One that differs only in its measurements is not decoded until it is read.
         """
         known = self._header if header.attempt != UNKNOWN_ATTEMPT else None
-        if known and known == msgspec.structs.replace(header, freshness_s=known.freshness_s):
+        if known and known == msgspec.structs.replace(header, time_s=known.time_s, freshness_s=known.freshness_s):
             self._header, self._encoded_summary, self._summary_received_at_s = header, encoded, now_s
+            self._summary_sent_at_s = self._coordinator_clock.convert_time(header.time_s, now_s)
             if self._running_status:
                 self._running_status.freshness_s = header.freshness_s
             return False
@@ -138,6 +142,7 @@ class TrackedJob:
         if previous and (summary.attempt, summary.generation) < (previous.attempt, previous.generation):
             return False
         self._header, self._summary, self._summary_received_at_s = header, summary, now_s
+        self._summary_sent_at_s = self._coordinator_clock.convert_time(header.time_s, now_s)
         self._encoded_summary = self._running_status = None
         if rescale := summary.rescale or summary.last_rescale:
             self.last_request_number = max(self.last_request_number, rescale.request_number)
@@ -269,10 +274,10 @@ class TrackedJob:
         return self._add_summary_age(status, now_s)
 
     def _add_summary_age(self, status: JobStatus, now_s: float) -> JobStatus:
-        """Nothing may have been committed since the summary."""
+        """Nothing may have been committed since the summary, which a pause or a partition can have delayed."""
         if status.freshness_s is None:
             return status
-        return msgspec.structs.replace(status, freshness_s=status.freshness_s + now_s - self._summary_received_at_s)
+        return msgspec.structs.replace(status, freshness_s=status.freshness_s + now_s - self._summary_sent_at_s)
 
     def _get_state(self, now_s: float) -> tuple[str, str]:
         if self.record.desired_state == "deleted":

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 
+_SUMMARY_INTERVAL_S = 1.0
+
 
 class _Coverage(NamedTuple):
     epoch: int
@@ -15,7 +17,7 @@ class FreshnessTracker:
     """One per job. It outlives attempts, whose sources do not know when the input that they find has arrived."""
 
     def __init__(self, covered_until_s: float) -> None:
-        self._read_until_s = covered_until_s
+        self._read_until_s = self._reported_until_s = covered_until_s
         # The last checkpoint whose output is all published, and the later ones.
         self._checkpoints = deque([_Coverage(0, covered_until_s)])
         # The due_since_s that the attempt reports for the results that were due before it started.
@@ -28,6 +30,17 @@ class FreshnessTracker:
 
     def get_freshness_s(self, now_s: float) -> float:
         return max(0.0, now_s - self.covered_until_s)
+
+    def report_freshness_s(self, now_s: float) -> float:
+        """Like get_freshness_s, for a summary."""
+        self._reported_until_s = self.covered_until_s
+        return self.get_freshness_s(now_s)
+
+    def is_report_outdated(self, target_s: float, now_s: float) -> bool:
+        """Return whether the job has caught up so fast that the latest summary could wrongly exceed target_s."""
+        has_advanced = self._reported_until_s < self.covered_until_s
+        is_near_target = now_s + _SUMMARY_INTERVAL_S - self._reported_until_s > target_s
+        return has_advanced and is_near_target and self.get_freshness_s(now_s) <= target_s
 
     def record_checkpoint(self, draft: CheckpointDraft, is_first_of_attempt: bool) -> None:
         """Add a durable checkpoint. It counts once record_publication shows that its output is published."""

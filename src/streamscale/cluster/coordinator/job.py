@@ -151,6 +151,8 @@ class JobMachine:
                 context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
                 self._record_checkpoint(state.attempt, draft, now_s)
             context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
+            if context.freshness.is_report_outdated(context.record.settings.freshness_target_s, now_s):
+                context.instructions.changed_jobs.add(context.name)
             self._check_progress(state.attempt, now_s)
         if context.record.desired_state != "running":
             self._advance_cancellation(now_s)

@@ -41,7 +41,7 @@ def build_summary(
         state_bytes=context.measurements.state_bytes,
         committed_epoch=committed.epoch,
         last_commit_time_s=context.measurements.last_commit_time_s,
-        freshness_s=None if job_state == "cancelled" else context.freshness.get_freshness_s(now_s),
+        freshness_s=None if job_state == "cancelled" else context.freshness.report_freshness_s(now_s),
         lost_nodes=retries.lost_nodes,
         rescale=rescale and msgspec.structs.replace(rescale, outcome="in_flight"),
         last_rescale=last_rescale,
