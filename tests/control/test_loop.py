@@ -4,15 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Decision, GroupDecision
-from streamscale.autoscaler.metrics import JobMetrics
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings, Period
 from streamscale.autoscaler.work import GroupWork
 from streamscale.control.loop import ControlLoop
 from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.control.views import ClusterSettings, JobView, NodeView
-from streamscale.graph.assignment import get_node_ids
+from streamscale.graph.assignment import Slot, get_node_ids
 from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import GroupDemand, NodeCapacity, WeightedPlacement, compute_peak_worker_load
+from tests.support.reported_jobs import GRAPH as STATEFUL_GRAPH
 
 CAPACITY = NodeCapacity(slot_count=2, memory_bytes=2**32, disk_bytes=1000)
 GRAPH = JobGraph((OperatorSpec("events", "source"),), 64)
@@ -492,3 +493,24 @@ def test_only_changes_that_a_user_requires_may_overcommit_agents():
     cluster.set_decision("job", 6, 5.0)
     cluster.run_cycles(1)
     assert [action.allow_cpu_overcommit for action in cluster.rescales if action.cause == "policy"] == [False, True]
+
+
+@pytest.mark.parametrize(("disk_bytes", "expected_parallelism"), [(400, 3), (4000, 1)])
+def test_policy_fits_state_to_the_disks_that_hold_it(disk_bytes, expected_parallelism):
+    """A new leader creates its jobs before it knows any node, and its settings describe only the next node."""
+    loop = ControlLoop(ClusterSettings(replace(CAPACITY, disk_bytes=700), 10))
+    placement = dict.fromkeys(STATEFUL_GRAPH.groups, (Slot("a", 0),))
+    loop.update_job(JobView("job", STATEFUL_GRAPH, JobSettings(), placement), 0)
+    for now_s in range(1, 20):
+        loop.plan_cycle([NodeView("a", replace(CAPACITY, disk_bytes=disk_bytes), True)], now_s)
+        sample = OperatorMetrics(1, now_s, now_s / 100, records_in=now_s, records_out=now_s, records_arrived=now_s)
+        operators = {"events": sample, "count": replace(sample, state_bytes=1000), "output": sample}
+        loop.evaluate_job("job", JobMetrics(now_s, 1, 0, operators), now_s)
+    assert loop.jobs["job"].decision.groups["count"].parallelism == expected_parallelism
+
+
+def test_pending_job_fits_its_state_to_the_current_node_capacity():
+    loop = ControlLoop(ClusterSettings(replace(CAPACITY, disk_bytes=10**9), 10))
+    loop.update_job(JobView("job", STATEFUL_GRAPH, JobSettings(), state_bytes={"count": 2000}), 0)
+    loop.settings = ClusterSettings(CAPACITY, 10)
+    assert loop.plan_cycle([], 0).node_request_count == 3

@@ -65,6 +65,10 @@ class JobAutoscaler:
             self._flink_policy = FlinkRulesPolicy(self._config)
         self._flink_policy.update_config(self._config)
 
+    def update_environment(self, environment: Environment) -> None:
+        self._config = replace(self._config, environment=environment)
+        self.update_settings(self._config.settings)
+
     def update_job_version(self, version: int) -> None:
         """Forget the external limits, warm-ups and undone scale-downs of another version of the job's code."""
         if self._job_version not in (None, version):

@@ -44,7 +44,7 @@ class ManagedJob:
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.
         self.is_decision_current = False
-        self._disk_bytes = environment.disk_per_node_bytes
+        self._environment = environment
         self.demand = self._estimate_demand()
         self._update_limits()
         self.is_measured = False
@@ -172,6 +172,13 @@ class ManagedJob:
             self.demand = resize_demand(self.demand, view.placement)
         return True
 
+    def update_environment(self, environment: Environment) -> None:
+        if environment != self._environment:
+            self._environment, self.is_decision_current = environment, False
+            self.autoscaler.update_environment(environment)
+            if not self.view.placement:
+                self.demand = self._estimate_demand()
+
     def begin_move(self, action: PlacementAction, now_s: float) -> None:
         """Assume that an action is applied, until the next view says otherwise."""
         current, target = self.view.placement, action.placement
@@ -284,7 +291,9 @@ class ManagedJob:
         if not view.placement:
             for name, (minimum, maximum) in get_group_bounds(view.graph, view.settings).items():
                 count = known[name].parallelism if name in known else view.graph.groups[name].initial_parallelism
-                fitting_count = count_subtasks_for_state(state_bytes.get(name, 0), self._disk_bytes)
+                fitting_count = count_subtasks_for_state(
+                    state_bytes.get(name, 0), self._environment.disk_per_node_bytes
+                )
                 parallelism[name] = min(max(count or minimum, minimum, fitting_count), maximum)
         subtask_slots = 1.0 if max(parallelism.values()) > 1 else SMALL_JOB_SLOTS / len(parallelism)
         return {

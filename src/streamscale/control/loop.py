@@ -33,6 +33,7 @@ class ControlLoop:
         self.settings = settings
         # Callers may read a job's decision and use its autoscaler (explain_decision, export_state).
         self.jobs: dict[str, ManagedJob] = {}
+        self._node_capacity = settings.node_capacity  # that the jobs' environments were built with
         self._ledger = Ledger()
         self._surplus = SurplusObserver()
         self._resizer = Resizer()
@@ -176,12 +177,17 @@ class ControlLoop:
         return ManagedJob(view, environment, None)
 
     def _build_environment(self, view: JobView) -> Environment:
+        """State must fit the smallest disk that holds any of it, or that of the next node if the job is not placed."""
         settings, capacity = self.settings, self.settings.node_capacity
+        placement, nodes = view.placement or {}, self._ledger.nodes
+        groups = {view.graph.group_names[operator.name] for operator in view.graph.operators if operator.is_stateful}
+        node_ids = {slot.node_id for group in groups for slot in placement.get(group, ())}
+        disk_sizes = [nodes[node_id].capacity.disk_bytes for node_id in node_ids if node_id in nodes]
         environment = Environment(
             timing=settings.policy_timing,
             node_startup_s=settings.node_startup_s,
             slots_per_node=capacity.slot_count,
-            disk_per_node_bytes=capacity.disk_bytes,
+            disk_per_node_bytes=min(disk_sizes, default=capacity.disk_bytes),
         )
         if view.restarts_to_rescale:  # it pauses for the whole rescale
             return msgspec.structs.replace(environment, rescale_pause_s=environment.rescale_duration_s)
@@ -208,6 +214,9 @@ class ControlLoop:
         self.node_speeds.update_nodes(
             ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
         )
+        if self.settings.node_capacity != self._node_capacity:
+            self._node_capacity = self.settings.node_capacity
+            self._changed_jobs.update(self.jobs)
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
         self._update_footprints()
 
@@ -217,6 +226,7 @@ class ControlLoop:
         for name in sorted(self._changed_jobs):
             with isolate_errors(name, self._plan.errors):
                 job = self.jobs[name]
+                job.update_environment(self._build_environment(job.view))
                 footprints = job.get_footprints(ledger.speeds)
                 ledger.set_footprints(name, footprints)
                 if not footprints.keys() <= ledger.nodes.keys():
