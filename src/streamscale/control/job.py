@@ -212,7 +212,7 @@ class ManagedJob:
         self.is_decision_current = False
         if metrics is not None and metrics.generation == self.view.generation:
             self.autoscaler.observe_metrics(metrics, parallelism)
-        slot_limit = cluster.max_nodes * cluster.node_capacity.slot_count
+        slot_limit = cluster.max_slot_count or cluster.max_nodes * cluster.node_capacity.slot_count
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
         self._update_limits()

@@ -21,6 +21,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     is_growth_blocked: bool = False
     min_spare_slots: int = 0
     can_replace_nodes: bool = True  # False if a new node is unlikely to be better than a slow one
+    max_slot_count: int | None = None  # of the cluster at max_nodes, if its nodes can differ from node_capacity
 
 
 class NodeView(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from contextlib import asynccontextmanager
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -18,6 +18,7 @@ from streamscale.cluster.providers.pool import PoolProvider
 from streamscale.cluster.records import NODE_PREFIX, NodeRecord, encode_record
 from streamscale.control.loop import ControlLoop
 from streamscale.control.views import JobView
+from streamscale.graph.assignment import Slot
 from streamscale.scheduler.demand import GroupDemand, NodeCapacity
 from tests.support.reported_jobs import GRAPH
 from tests.support.waiting import wait_until_async
@@ -63,8 +64,10 @@ async def start_manager(directory, provider, max_nodes=3, startup_delay_s=0):
         manager.mirror.close()
 
 
-async def register_agent(provider, node_id):
-    await provider.metadata.put(NODE_PREFIX + node_id, encode_record(NodeRecord(node_id, "", NodeCapacity(2, 1, 1))))
+async def register_agent(provider, node_id, slot_count=2):
+    await provider.metadata.put(
+        NODE_PREFIX + node_id, encode_record(NodeRecord(node_id, "", NodeCapacity(slot_count, 1, 1)))
+    )
 
 
 def get_states(manager, used_node_ids=(), elapsed_s=0):
@@ -276,3 +279,17 @@ async def test_node_whose_agent_never_registers_is_a_failed_request(tmp_path, ha
         manager.request_nodes(1, (), now_s)
         assert not manager.nodes
         assert "agent" in manager.provisioning_error
+
+
+@pytest.mark.parametrize(("idle_slot_counts", "expected_limit"), [({"x": 1}, 7), ({"x": 1, "y": 4}, 10)])
+async def test_slot_limit_of_a_pool_counts_each_agent_at_its_own_size(tmp_path, idle_slot_counts, expected_limit):
+    async with start_manager(tmp_path, provider := PoolProvider(), max_nodes=2) as manager:
+        for node_id, slot_count in (idle_slot_counts | {"a": 6}).items():
+            await register_agent(provider, node_id, slot_count)
+        await wait_until_async(lambda: manager.get_capacity("a").slot_count == 6)
+        manager.nodes["a"] = allocations.HeldNode(allocations.Allocation("a", 0))
+        loop = ControlLoop(manager.get_cluster_settings())
+    loop.update_job(JobView("job", GRAPH, JobSettings(), dict.fromkeys(GRAPH.groups, (Slot("a", 0),))), 0)
+    autoscaler = loop.jobs["job"].autoscaler = Mock(wraps=loop.jobs["job"].autoscaler)
+    loop.evaluate_job("job", None, 0)
+    assert autoscaler.make_decision.call_args.args[-1] == expected_limit

@@ -1,7 +1,7 @@
 """Which registered agents have been slow or partly unreachable, and which a pool should choose next."""
 
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Mapping
 
 # A node is drained, and an idle agent is not requested, for this long after a coordinator reports its partial failure.
 PARTIAL_FAILURE_TIMEOUT_S = 15.0
@@ -35,7 +35,7 @@ class AgentHealth:
     def is_healthy(self, node_id: str) -> bool:
         return time.time() - self._unhealthy_at_s.get(node_id, 0.0) > UNHEALTHY_AGENT_TIMEOUT_S
 
-    def sort_by_preference(self, node_ids: Iterable[str]) -> list[str]:
-        """Return those without a partial failure. Those that were slow or failed come last, in that order."""
-        working_ids = (key for key in node_ids if not self.has_partial_failure(key))
-        return sorted(working_ids, key=lambda key: (self._unhealthy_at_s.get(key, 0.0), key))
+    def sort_by_preference(self, slot_counts: Mapping[str, int]) -> list[str]:
+        """Return the agents without a partial failure, largest first. Slow or failed ones come last, in that order."""
+        working_ids = (key for key in slot_counts if not self.has_partial_failure(key))
+        return sorted(working_ids, key=lambda key: (self._unhealthy_at_s.get(key, 0.0), -slot_counts[key], key))

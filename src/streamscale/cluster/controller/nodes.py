@@ -88,11 +88,14 @@ class NodeManager:
 
     def get_cluster_settings(self) -> ClusterSettings:
         config, next_node_id, max_nodes = self._config, None, self._config.max_nodes
-        can_replace_nodes = not self.provisioning_error
+        can_replace_nodes, max_slot_count = not self.provisioning_error, None
         if self._provider.is_pool and self._agents:
             idle_node_ids = self._list_idle_agents()
             next_node_id = next(iter(idle_node_ids or self._agents))
-            max_nodes = min(max_nodes, max(1, len(idle_node_ids) + len(self._agents.keys() & self.nodes.keys())))
+            held_node_ids = self._agents.keys() & self.nodes.keys()
+            max_nodes = min(max_nodes, max(1, len(idle_node_ids) + len(held_node_ids)))
+            node_ids = held_node_ids.union(idle_node_ids[: max(0, max_nodes - len(held_node_ids))])
+            max_slot_count = sum(self._agents[node_id].capacity.slot_count for node_id in node_ids)
             can_replace_nodes &= any(map(self.health.is_healthy, self._agents.keys() - self._used_node_ids))
         return ClusterSettings(
             self.get_capacity(next_node_id),
@@ -104,6 +107,7 @@ class NodeManager:
             self._is_growth_blocked,
             config.min_spare_slots,
             can_replace_nodes,
+            max_slot_count,
         )
 
     def get_views(self) -> list[NodeView]:
@@ -212,7 +216,8 @@ class NodeManager:
         self._is_growth_blocked = self._compute_is_growth_blocked(used_node_ids, now_s)
 
     def _list_idle_agents(self) -> list[str]:
-        return self.health.sort_by_preference(self._agents.keys() - self.nodes.keys())
+        node_ids = self._agents.keys() - self.nodes.keys()
+        return self.health.sort_by_preference({key: self._agents[key].capacity.slot_count for key in node_ids})
 
     def _list_withheld_agents(self) -> set[str]:
         """Return the agents that a coordinator must not take for a recovery while they are idle."""
