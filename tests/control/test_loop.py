@@ -514,3 +514,20 @@ def test_pending_job_fits_its_state_to_the_current_node_capacity():
     loop.update_job(JobView("job", STATEFUL_GRAPH, JobSettings(), state_bytes={"count": 2000}), 0)
     loop.settings = ClusterSettings(CAPACITY, 10)
     assert loop.plan_cycle([], 0).node_request_count == 3
+
+
+def test_scale_down_is_refused_if_large_key_groups_would_not_fit():
+    loop = ControlLoop(ClusterSettings(CAPACITY, 10))
+    placement = {"events": (Slot("a", 0),), "count": tuple(Slot(node_id, 0) for node_id in "abcd")}
+    loop.update_job(JobView("job", STATEFUL_GRAPH, JobSettings(), placement), 0)
+    for now_s in range(1, 2000, 4):
+        sample = OperatorMetrics(1, now_s, now_s / 100, records_in=now_s, records_out=now_s, records_arrived=now_s)
+        output = replace(sample, subtask_count=4, elapsed_s=4 * now_s)
+        operators = {
+            "events": sample,
+            "count": replace(output, state_bytes=2200, state_parallelism=4),
+            "output": output,
+        }
+        loop.evaluate_job("job", JobMetrics(now_s, 1, 0, operators), now_s)
+    decision = loop.jobs["job"].decision
+    assert (decision.groups["count"].parallelism, decision.refusal) == (4, "state_fit")

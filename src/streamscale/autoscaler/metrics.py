@@ -51,6 +51,9 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     # The minimum over the covered subtasks: event time from the input watermark to the earliest open window's end.
     next_firing_in_s: float | None = None
 
+    # Set by the coordinator for a forward group's first operator: the subtasks that its large key groups need to fit.
+    state_parallelism: int = 0
+
 
 class JobMetrics(msgspec.Struct):
     time_s: float

@@ -110,6 +110,7 @@ def size_job(
         if any(source.lagging_partition is not None and key in operators for key, source in estimate.sources.items()):
             constraint = "partition_backlog"
         state_bytes = estimate.state_growth[name].predict_bytes(lead_s)
+        fitting_count = count_subtasks_for_state(state_bytes, config.environment.disk_per_node_bytes)
         groups[name] = GroupSize(
             capacity,
             current[name],
@@ -122,7 +123,7 @@ def size_job(
             min(max(steady_count, capacity.minimum), capacity.maximum),
             constraint,
             state_bytes,
-            count_subtasks_for_state(state_bytes, config.environment.disk_per_node_bytes),
+            max(fitting_count, observation.latest[name].state_parallelism),
         )
     return JobSize(groups, headroom, drain is not None)
 

@@ -4,6 +4,9 @@ import heapq
 import math
 from collections.abc import Iterator, Mapping
 
+import numpy as np
+from numpy.typing import NDArray
+
 # State is placed up to this fraction of a disk. The rest covers uneven key groups, uncommitted overlays and growth.
 DISK_FILL_LIMIT = 0.85
 # State that has grown to this fraction of a disk is moved or split.
@@ -15,6 +18,18 @@ _MIN_DIVISIBLE_KEY_GROUP_COUNT = 5  # per subtask
 def count_subtasks_for_state(state_bytes: float, disk_bytes: float, limit: float = DISK_FILL_LIMIT) -> int:
     """Return the lowest parallelism at which a subtask's state fills at most limit of a disk."""
     return math.ceil(state_bytes / (limit * disk_bytes))
+
+
+def count_subtasks_for_key_groups(key_group_bytes: NDArray[np.int64], disk_bytes: float) -> int:
+    """Return the lowest parallelism at which the key groups that exceed a disk's margin fit, assigned largest first."""
+    sizes = sorted(key_group_bytes[key_group_bytes > (1 - DISK_FILL_LIMIT) * disk_bytes].tolist(), reverse=True)
+    for count in range(1, len(sizes)):
+        totals = sorted(sizes[:count])
+        if all(
+            heapq.heapreplace(totals, totals[0] + size) + size <= DISK_FILL_LIMIT * disk_bytes for size in sizes[count:]
+        ):
+            return count
+    return len(sizes)
 
 
 def is_group_divisible(busy_slots: float, max_key_group_slots: float, key_groups_per_subtask: float) -> bool:

@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings
 from streamscale.cluster.controller.job_changes import (
     apply_code,
@@ -44,3 +45,11 @@ def test_bounds_of_a_cancelled_job_are_refused_unless_its_state_is_dropped():
         validate_bounds_fit(RECORD, limit_parallelism(1), summary, capacity)
     without_state = apply_code(limit_parallelism(1), RECORD.program, GRAPH, VersionOrigin(), ["count"])
     validate_bounds_fit(RECORD, without_state, summary, capacity)
+
+
+def test_bounds_are_refused_if_large_key_groups_would_not_fit():
+    placement = {"count": tuple(Slot(node_id, 0) for node_id in "abcd")}
+    metrics = JobMetrics(0, 1, 1, {"count": OperatorMetrics(state_parallelism=4)})
+    summary = JobSummary("job", 0, "running", 1, 1, placement, metrics=metrics, state_bytes={"count": 100 << 20})
+    with pytest.raises(InvalidInputError, match="100 MiB of state need 4 to fit"):
+        validate_bounds_fit(RECORD, limit_parallelism(3), summary, NodeCapacity(1, 1 << 30, 45 << 20))

@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.engine.protocol import MetricsReport
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
-from tests.cluster.coordinator.simulation.processes import CAPACITY
+from tests.cluster.coordinator.simulation.processes import CAPACITY, JOB
 from tests.cluster.coordinator.simulation.worker import GRAPH
 
 SPREAD_PLACEMENT = parse_placement("a0", "a1 b0 c0 d0")
@@ -92,3 +94,14 @@ def test_overfull_node_is_asked_for_no_more_disk_unless_it_gains_state(cluster):
     cluster.change_record(rescale=cluster.build_request(parse_placement("a0 b1", "a1 b0 c0 d0"), loads=loads))
     cluster.run_until(lambda: len(cluster.agents["b"].reservations) == 2)
     assert sum(each.disk_bytes for each in cluster.agents["b"].reservations.values()) == held_bytes
+
+
+@pytest.mark.parametrize(("disk_fractions", "expected"), [(LARGE_KEY_GROUPS, 4), ([0.37] * 6, 3)])
+def test_metrics_have_the_parallelism_that_large_key_groups_need(cluster, disk_fractions, expected):
+    set_state_sizes(cluster, disk_fractions)
+    context, now_s = cluster.list_coordinators()[0].core.jobs[JOB].context, cluster.scheduler.now_s
+    report = MetricsReport(attempt=context.attempt, generation=1, operators={"count": OperatorMetrics(1)})
+    context.measurements.add_metrics(SPREAD_PLACEMENT["count"][0], report, now_s)
+    assert (
+        context.measurements.merge_metrics(context.attempt, 1, now_s).operators["count"].state_parallelism == expected
+    )

@@ -121,7 +121,9 @@ def validate_bounds_fit(
             # A job that runs at a parallelism within the bounds does not have to move.
             counts = [len(summary.placement.get(origin, ())) for origin in origins]
             state_bytes = sum(summary.state_bytes.get(origin, 0) for origin in origins)
-            min_count = count_subtasks_for_state(state_bytes, capacity.disk_bytes)
+            operators = summary.metrics.operators if summary.metrics else {}
+            fitting_counts = [operators[origin].state_parallelism for origin in origins if origin in operators]
+            min_count = max([count_subtasks_for_state(state_bytes, capacity.disk_bytes), *fitting_counts])
             if group.max_parallelism < min(min_count, max(counts) or min_count):
                 raise InvalidInputError(
                     f"the bounds of {name!r} allow {group.max_parallelism} subtasks, but its {state_bytes >> 20} MiB "

@@ -155,7 +155,7 @@ class Attempt:
             # The first epoch's work includes loading state, so it says nothing about the cost of records.
             if total.epoch > self.restored_epoch + 1 and any(epoch.start.record_limits.values()):
                 context.pacer.record_epoch(total, epoch.span_s)
-            context.measurements.add_loads(total.loads, context.record.graph.key_group_count)
+            context.measurements.add_loads(total.loads, context.record.graph.key_group_count, self._disk_bytes)
             if epoch.start.reports_loads:
                 self.load_report_epoch = max(self.load_report_epoch, total.epoch)
         self._submit_checkpoints(now_s)
@@ -223,6 +223,7 @@ class Attempt:
         self.assignment = assignment
         self.slots = frozenset(assignment.get_slots())
         self._recipients = group_by_node(self.slots)
+        self._disk_bytes = context.nodes.get_max_disk_bytes(self._recipients)
         self._backlogs = {node_id: each for node_id, each in self._backlogs.items() if node_id in self._recipients}
         self._worker_counts = {name: len(set(assignment.placement[group])) for name, group in graph.group_names.items()}
         reader_counts = {source: self._worker_counts[source] for source in graph.sources}

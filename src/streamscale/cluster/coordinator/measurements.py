@@ -14,6 +14,7 @@ from streamscale.cluster.coordinator.key_group_loads import KeyGroupLoadEstimate
 from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, PartitionNames, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats
+from streamscale.graph.fitting import count_subtasks_for_key_groups
 from streamscale.graph.key_groups import get_partition_key_group
 from streamscale.graph.spec import JobGraph
 
@@ -33,6 +34,7 @@ class JobMeasurements:
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
         self._key_groups: dict[str, KeyGroupLoadEstimate] = {}  # by forward group
+        self._state_parallelism: dict[str, int] = {}  # by forward group; see OperatorMetrics
         self._rate_sample: JobMetrics | None = None
         # By (attempt, generation), then by origin: the records of the epochs that every worker has reported.
         self._processed_counts: dict[tuple[int, int], Counter[str]] = {}
@@ -58,12 +60,13 @@ class JobMeasurements:
             times_s.clear()
         return is_complete
 
-    def add_loads(self, reports: dict[str, KeyGroupLoad], key_group_count: int) -> None:
-        """Add EpochDone.loads, merged over all workers."""
+    def add_loads(self, reports: dict[str, KeyGroupLoad], key_group_count: int, disk_bytes: float = math.inf) -> None:
+        """Add EpochDone.loads, merged over all workers. disk_bytes is the largest disk of the job's nodes."""
         for group, report in reports.items():
             estimate = self._key_groups[group] = self._key_groups.get(group) or KeyGroupLoadEstimate(key_group_count)
             estimate.add_report(report)
             self.state_bytes = {**self.state_bytes, group: int(estimate.state_bytes.sum())}
+            self._state_parallelism[group] = count_subtasks_for_key_groups(estimate.state_bytes, disk_bytes)
 
     def get_operator_bytes(self, graph: JobGraph) -> dict[str, int]:
         """Return state_bytes as Checkpoint.state_bytes, which stays valid if a new version regroups the operators."""
@@ -119,6 +122,8 @@ class JobMeasurements:
                 work += report.work
                 for name, part in report.operators.items():
                     merge_operator_metrics(operators.setdefault(name, OperatorMetrics()), part, now_s - received_at_s)
+        for name in operators.keys() & self._key_groups.keys():
+            operators[name].state_parallelism = self._state_parallelism[name]
         processed_counts = self._processed_counts.get((attempt, generation)) or Counter()
         for name, source in operators.items():
             if source.partition_count:

@@ -1,6 +1,7 @@
 """The connected nodes: their health, reservations and free resources."""
 
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -65,6 +66,10 @@ class NodeTable:
         status = self._nodes[node_id].status
         others = (each for name, hosted in status.jobs.items() if name != job for each in hosted.reservations.values())
         return status.capacity.disk_bytes - sum(each.disk_bytes for each in others)
+
+    def get_max_disk_bytes(self, node_ids: Iterable[str]) -> float:
+        """Return the largest disk of those node_ids that are connected."""
+        return max((self._nodes[key].status.capacity.disk_bytes for key in node_ids if key in self), default=math.inf)
 
     def get_min_disk_bytes(self) -> int:
         return min((node.status.capacity.disk_bytes for node in self._nodes.values()), default=0)
