@@ -19,3 +19,10 @@ def test_resumed_job_starts_within_its_bounds_at_a_size_that_holds_its_state(arc
     demand = ManagedJob(view, Environment(disk_per_node_bytes=1000), None).demand
     assert demand.keys() == GRAPH.groups.keys()
     assert (demand["count"].parallelism, demand["count"].state_bytes) == (expected_parallelism, 2000)
+
+
+def test_dropped_state_needs_no_disk():
+    view = JobView(
+        "job", GRAPH, JobSettings(), initial_demand={"count": GroupDemand(1, 1.0, 2000)}, state_bytes={"count": 0}
+    )
+    assert ManagedJob(view, Environment(disk_per_node_bytes=1000), None).demand["count"] == GroupDemand(1, 1.0, 0)

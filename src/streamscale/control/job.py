@@ -286,7 +286,7 @@ class ManagedJob:
         view = self.view
         known = view.initial_demand or {}
         state_bytes = {name: group.state_bytes for name, group in known.items()}
-        state_bytes |= {name: size for name, size in view.state_bytes.items() if size}
+        state_bytes |= view.state_bytes
         parallelism = get_parallelism(view.placement or {})
         if not view.placement:
             for name, (minimum, maximum) in get_group_bounds(view.graph, view.settings).items():
