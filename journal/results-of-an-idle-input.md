@@ -11,3 +11,4 @@
 - **Test:** `tests/cluster/coordinator/test_idle_operators.py`.
 - **Cost:** A record that comes after its source's idle timeout is now late in the one window that was flushed. Before, that
   window's result was late instead.
+- **Retest:** an independent check (retest2 1) found that cost also above `sort_by_time` and timers, where nothing had been lost. Only a window below now causes a flush.

@@ -235,6 +235,8 @@ class WatermarkTracker:
         """Return, for each operator that is idle for one below it, the watermark of the latter's other inputs."""
         times_ms: dict[str, int] = {}
         for name in reversed(self._schedules):
+            if name not in times_ms and self._graph.operators_by_name[name].kind != "window":
+                continue  # A flush can make records late, and only a window at or below this operator drops a result.
             for origin in self._origins[name] & self._schedules.keys():
                 time_ms = times_ms.get(name, NO_WATERMARK_MS)
                 if self._is_idle(origin, name):
