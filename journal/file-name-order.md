@@ -10,3 +10,5 @@ Found by an independent check, files 11.
 | Missed generations such as `app.2.jsonl` were interleaved (that check's soak run) | The first worker discovered them, which saw no rename if the known file was copied or compressed | The owner of `app.jsonl` discovers them |
 
 Test: `tests/engine/connectors/test_file_order.py`. Cost: such dated files are now one series, which one worker reads. Partition names are unchanged.
+
+An independent check (retest2 4) found that times with offsets were compared as text. They are now compared in UTC.

@@ -72,3 +72,10 @@ def test_numbered_files_are_read_in_the_order_of_writing(tmp_path, name, suffixe
     for value, suffix in enumerate(suffixes):
         log.append_ids(value, name=name + suffix)
     assert log.read_ids() == [0, 1, 2]
+
+
+def test_times_with_offsets_are_read_in_the_order_of_utc(tmp_path):
+    log = RotatedLog(tmp_path)
+    for index, text in [(1, "02:00:00+01:00"), (2, "00:30:00.500-01:00"), (0, "02:00:00+02:00")]:
+        log.append_ids(index, name=f"app-2026-10-25T{text}.jsonl")
+    assert log.read_ids() == [0, 1, 2]

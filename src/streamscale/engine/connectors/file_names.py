@@ -3,6 +3,8 @@
 import os
 import re
 from collections import defaultdict
+from contextlib import suppress
+from datetime import UTC, datetime
 from fnmatch import fnmatch
 from functools import lru_cache
 from typing import NamedTuple
@@ -85,6 +87,15 @@ def _find_date(file_name: str) -> re.Match[str] | None:
     return _DATE.search(file_name) or _MONTH.search(file_name)
 
 
+def _get_date_key(date: re.Match[str] | None) -> str:
+    """Return text that sorts by time. The UTC offsets of a series differ when summer time ends."""
+    if date and (zone := re.search(r"(Z|\+\d\d:?\d\d|-\d\d:\d\d)$", date[1])):
+        digits = re.sub(r"\D", "", date[1][: zone.start()])
+        with suppress(ValueError):
+            return f"{datetime.strptime(digits[:12] + zone[0], '%Y%m%d%H%M%z').astimezone(UTC):%Y%m%d%H%M}{digits[12:]}"
+    return date[1] if date else "~"
+
+
 def is_numbered_name(name: str, input_name: str) -> bool:
     """Return whether name is input_name with a counter or a time before its extension, as in app.1.jsonl."""
     if input_name not in list_original_names(name):
@@ -102,9 +113,9 @@ def get_read_order(file_name: str, input_name: str, modified_ns: int) -> ReadOrd
     """Return a sort key that puts the files of the series of input_name in the order in which they were written."""
     if is_numbered_name(file_name, input_name):
         date = _find_date(file_name)
-        return get_series(input_name), date[1] if date else "~", False, modified_ns, 0
+        return get_series(input_name), _get_date_key(date), False, modified_ns, 0
     date, suffix = _find_date(file_name), _ROTATION_SUFFIX.search(file_name)
-    return get_series(file_name), date[1] if date else "~", suffix is None, modified_ns, -(get_counter(file_name) or 0)
+    return get_series(file_name), _get_date_key(date), suffix is None, modified_ns, -(get_counter(file_name) or 0)
 
 
 def resolve_read_orders(orders: list[ReadOrder], is_first_use: list[bool]) -> list[ReadOrder]:
