@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings
 from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
@@ -64,3 +65,13 @@ async def test_request_that_does_not_fit_the_job_record_is_an_error_of_that_job_
     leader.receive_summary()
     await leader.driver.run_cycle()
     assert (leader.job.request, leader.job.is_writing_request, leader.driver.error_count) == (None, False, 1)
+
+
+@pytest.mark.parametrize("clock_offset_s", [-60, 0, 60])
+@pytest.mark.parametrize(("age_s", "expected_deferral"), [(0, None), (30, "stale_metrics")])
+def test_age_of_metrics_does_not_depend_on_the_coordinators_clock(leader, clock_offset_s, age_s, expected_deferral):
+    now_s = time.time()
+    metrics = JobMetrics(now_s + clock_offset_s, 1, 1, dict.fromkeys(GRAPH.group_names, OperatorMetrics(1, 1.0)))
+    leader.receive_summary(time_s=metrics.time_s, metrics=metrics)
+    leader.driver.evaluate_job(leader.job, now_s + age_s)
+    assert leader.driver.get_decision("job").deferral == expected_deferral

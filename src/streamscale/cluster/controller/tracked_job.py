@@ -86,6 +86,11 @@ class TrackedJob:
         return self._summary
 
     @property
+    def summary_time_s(self) -> float:
+        """The time of summary on the controller's clock, which can differ from the coordinator's."""
+        return self._summary_received_at_s
+
+    @property
     def placement(self) -> Placement:
         return self._summary.placement if self._summary else {}
 
@@ -191,7 +196,7 @@ class TrackedJob:
         for name, operator in metrics.operators.items():
             if operator.subtask_count == self.parallelism.get(self.graph.group_names.get(name, "")):
                 self._state_bytes[name] = operator.state_bytes
-        return msgspec.structs.replace(metrics, freshness_s=self.summary.freshness_s or 0.0)
+        return msgspec.structs.replace(metrics, time_s=self.summary_time_s, freshness_s=self.summary.freshness_s or 0.0)
 
     def get_deployed_graph(self) -> JobGraph:
         """Return the graph with the bounds that were committed together with self.parallelism."""
