@@ -1,7 +1,5 @@
 """The watermarks of windows and timers beside, and above, an operator for which some sources are idle."""
 
-from functools import partial
-
 import pytest
 
 from tests.support.watermark_job import SeriesSource, WatermarkJob
@@ -63,9 +61,8 @@ def test_largest_max_delay_applies_to_timers(create_job, lags_s):
     assert job.get_watermark_s("timers") == watermark_s - 60
 
 
-@pytest.mark.parametrize(("later_inputs", "expected"), [({}, [10]), ({"count": ["timers"]}, [])])
+@pytest.mark.parametrize(("later_inputs", "expected"), [({"count": ["busy"]}, [10]), ({"count": ["timers"]}, [])])
 def test_window_of_an_idle_input_closes_early_only_for_a_window_below_it(create_job, later_inputs, expected):
     job = create_job({"window": ["sparse"], "timers": ["window", "busy"]} | later_inputs)
     job.due_times_s["window"].append(10)
-    job.get_watermark_s = partial(job.get_watermark_s, "timers")
     assert (job.run_epochs(80, busy=0), job.due_times_s["window"]) == (job.time_s, expected)
