@@ -35,3 +35,9 @@ def test_manual_rescale_is_undone_only_if_it_gains_nothing(has_ended):
     job.reset_counters()
     job.run_for(100)
     assert (job.parallelism["store"] > 2, job.backlogs["events"] == 0) == (has_ended, has_ended)
+
+
+def test_limit_is_still_reported_during_a_rescale():
+    job = create_limited_job()
+    groups = job.autoscaler.make_decision(job.decision.time_s, job.parallelism, is_rescaling=True).groups
+    assert [name for name, group in groups.items() if group.constraint == "external_limit"] == ["store"]

@@ -128,7 +128,7 @@ class JobAutoscaler:
         self._parallelism = parallelism
         size = size_job(config, estimate, self._observation, self._risk, self._headroom, now_s)
         if is_rescaling:
-            decision = self._build_decision(now_s, size, Proposal(parallelism, "A rescale is in flight."))
+            decision = self._build_decision(now_s, size, self._build_rescaling_proposal(size))
         elif proposal := clamp_to_bounds(config, parallelism):
             decision = self._build_decision(now_s, size, proposal)
         elif settings.paused or settings.policy == "static":
@@ -195,6 +195,16 @@ class JobAutoscaler:
             self._is_measured = has_samples and not awaits_input
         max_age_s = self._config.environment.max_metrics_age_s
         return self._is_measured and self._observation.find_deferral(now_s, max_age_s) is None
+
+    def _build_rescaling_proposal(self, size: JobSize) -> Proposal:
+        """Keep reporting an external limit: it delays checkpoints, so its probes are in flight most of the time."""
+        limited_names = [
+            name
+            for groups in (size.groups, self._measured_groups)
+            for name in groups
+            if groups[name].constraint == size.groups[name].capacity.upper_constraint == "external_limit"
+        ]
+        return Proposal(self._parallelism, "A rescale is in flight.", dict.fromkeys(limited_names, "external_limit"))
 
     def _build_decision(self, now_s: float, size: JobSize, proposal: Proposal) -> Decision:
         groups = reserve_slots(size, proposal, self._parallelism, self._measured_groups)
