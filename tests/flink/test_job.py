@@ -519,3 +519,14 @@ async def test_job_that_waits_for_slots_becomes_stalled(attach_job):
         assert (await job.run_for(10)).detail.status.state == "starting"
         status = (await job.run_for(40)).detail.status
     assert (status.state, "CREATED" in status.reason) == ("stalled", True)
+
+
+async def test_old_job_without_a_backlog_metric_gets_no_scale_down_advice_under_new_backpressure(attach_job):
+    vertices = [MockVertex("events", 1, 1e-5), MockVertex("work", 4, 0.0028), MockVertex("store", 20, 1e-5)]
+    cluster = MockCluster(vertices)
+    cluster.has_backlog_metric = False
+    cluster.advance_time(10_000)
+    cluster.rate = 5000
+    async with attach_job(cluster, apply=False) as job:
+        report = await job.run_for(60)
+    assert get_row(report, "store").recommended_parallelism == 20

@@ -104,6 +104,8 @@ class JobAdvisor:
         if snapshot.is_running:
             metrics = self._converter.convert_snapshot(snapshot, topology, now_s)
             self.autoscaler.observe_metrics(metrics, topology.get_parallelism())
+            if any(map(self._converter.is_demand_hidden, topology.graph.sources)):
+                self.diagnosis.is_demand_known = False
             sources = [metrics.operators.get(name) for name in topology.graph.sources]
             self._has_source_intervals = all(source and source.elapsed_s > 0 for source in sources)
             if self.diagnosis.has_backlog_metrics and all(sources):

@@ -105,6 +105,10 @@ class VertexCounters:
         self._last_backpressured_uptime_s = reading.uptime_s if is_backpressured else -math.inf
         self._backpressured_cost_s = math.inf
 
+    @property
+    def is_backpressured(self) -> bool:
+        return self.reading.uptime_s <= self._last_backpressured_uptime_s + 2 * TIMER_UPDATE_INTERVAL_S
+
     def add_reading(self, reading: Reading, now_s: float) -> None:
         previous, first, totals = self.reading, self._first_reading, self._totals
         interval_s = reading.uptime_s - previous.uptime_s
@@ -131,7 +135,7 @@ class VertexCounters:
         record_count = reading.records_in - previous.records_in
         if reading.backpressured_s - previous.backpressured_s > BACKPRESSURE_THRESHOLD * elapsed_s:
             self._last_backpressured_uptime_s = reading.uptime_s
-        if reading.uptime_s <= self._last_backpressured_uptime_s + 2 * TIMER_UPDATE_INTERVAL_S:
+        if self.is_backpressured:
             # A subtask blocks for seconds at a time. Each mean since the start overestimates, so take the lowest.
             self._backpressured_cost_s = min(self._backpressured_cost_s, reading.busy_s / max(1, reading.records_in))
             self._uncounted_busy_s = 0.0
@@ -152,6 +156,11 @@ class MetricsConverter:
         self._attempt = 0
         self._execution_key: object = None
         self._counters: dict[str, VertexCounters] = {}
+
+    def is_demand_hidden(self, source: str) -> bool:
+        """Return whether source has been backpressured recently, and reports no backlog."""
+        counters = self._counters.get(source)
+        return counters is not None and counters.reading.backlog is None and counters.is_backpressured
 
     def convert_snapshot(self, snapshot: JobSnapshot, topology: Topology, now_s: float) -> JobMetrics:
         sources = topology.graph.sources
