@@ -46,6 +46,7 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
     late_stalls: IncidentHistory[None] = IncidentHistory()
     outages_s: Measurements = ()
     max_busy_fractions: Measurements = ()  # reached while catching up
+    counted_until_s: float | None = None  # as time_s, but it is kept when the saved state is restored
 
     def get_outage_s(self, config: JobConfig) -> float:
         return self._get_median(config, self.outages_s, DEFAULT_OUTAGE_S)
@@ -68,6 +69,9 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
         excess_s = freshness_s - config.settings.freshness_target_s
         # Freshness grows by at most one second per second, which bounds the first part of a stall.
         late_s = 0.0 if excess_s <= 0 else elapsed_s if stall and stall.late_s else min(elapsed_s, excess_s)
+        # The rest of the excess lies in a time without samples, such as an outage of the controller.
+        unsampled_s = 0.0 if self.counted_until_s is None else now_s - self.counted_until_s - elapsed_s
+        unsampled_late_s = max(0.0, min(unsampled_s, excess_s - late_s, timing.day_s))
         has_rollback = self.time_s is not None and metrics.attempt != self.attempt
         history = self
         if has_rollback or (lag_s > STEADY_LAG_S and (stall or excess_s > 0)) or (stall and excess_s > 0):
@@ -91,7 +95,8 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
             time_s=now_s,
             attempt=metrics.attempt,
             observed_s=self.observed_s + elapsed_s,
-            over_target_s=math.exp(-elapsed_s / timing.day_s) * self.over_target_s + late_s,
+            over_target_s=math.exp(-elapsed_s / timing.day_s) * self.over_target_s + late_s + unsampled_late_s,
+            counted_until_s=now_s,
             mean_load=self.mean_load.add_value(load, elapsed_s * (not has_spike and not stall), timing.day_s),
             subtask_state_bytes=estimate.subtask_state_bytes,
             steady_freshness_s=steady,

@@ -219,6 +219,7 @@ class SavingBasis(msgspec.Struct, kw_only=True, frozen=True):
     period_s: float = 0.0  # at most a day
     mean_node_count: float = 0.0
     mean_static_node_count: float = 0.0
+    mean_static_slots: float = 0.0  # of all jobs, for the time in which each ran
     # The static allocations of the running jobs: those that users stated, and those derived from the measured load.
     stated_slots: float = 0.0
     measured_slots: float = 0.0

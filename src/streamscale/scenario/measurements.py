@@ -26,7 +26,7 @@ class RescaleMeasurement:
     decided_s: float
     finished_s: float
     is_completed: bool
-    parallelism: dict[str, int]  # of each operator and source, afterwards
+    parallelism: dict[str, int]  # of each operator and source, as requested
     bytes_moved: int = 0
     # The longest gap between commits that advance the source position, minus the checkpoint interval.
     pause_s: float = 0.0

@@ -109,6 +109,8 @@ def test_job_recovers_from_a_fault_during_a_rescale(tmp_path, action, role):
     assert run.faults[0].fired_at_s == run.rescales[0].decided_s
     stalls_job = role in ("node", "coordinator")
     assert (run.faults[0].output_gap_s > 1, run.rescales[0].is_completed) == (stalls_job, not stalls_job)
+    assert run.rescales[0].parallelism["counter"] < run.initial_parallelism["job"]["counter"]
+    assert run.rescales[-1].is_completed
     assert run.rescales[-1].parallelism["counter"] < run.initial_parallelism["job"]["counter"]
     assert run.freshness_s[-1] < 2
 

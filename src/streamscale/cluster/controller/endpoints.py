@@ -22,7 +22,7 @@ from streamscale.cluster.controller.job_changes import (
 )
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
 from streamscale.cluster.controller.saving import count_nodes
-from streamscale.cluster.controller.status_reason import describe_lag_cause
+from streamscale.cluster.controller.status_reason import compute_busy_fractions, describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
@@ -165,12 +165,13 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         job_id=job.record.job_id,
         version=job.record.version,
         rolled_back_to=job.record.origin.rolled_back_to,
-        busy_fractions={name: operator.max_busy_fraction for name, operator in metrics.items()},
+        busy_fractions=compute_busy_fractions(job.graph, job.placement, metrics),
         headroom=leader.driver.get_headroom(name),
         spare_reason=leader.driver.loop.spare_status.reason,
         holds=leader.driver.list_holds(name),
     )
-    return replace(detail, lag_cause=describe_lag_cause(detail, leader.nodes.provisioning_error))
+    lag_cause = describe_lag_cause(detail, leader.nodes.provisioning_error, job.record.checkpoint_interval_s)
+    return replace(detail, lag_cause=lag_cause)
 
 
 @register_endpoint("GET", "/jobs/{name}/logs", is_private=True)

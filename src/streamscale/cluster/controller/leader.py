@@ -243,8 +243,8 @@ class Leader:
 
 
 def _estimate_job_allocation(job: TrackedJob, timeline: Timeline) -> StaticAllocation:
-    utilization = job.record.settings.target_utilization
-    return estimate_allocation(timeline, job.record.static_slots, utilization, job.is_active, time.time())
+    utilization, target_s = job.record.settings.target_utilization, job.record.settings.freshness_target_s
+    return estimate_allocation(timeline, job.record.static_slots, utilization, job.is_active, time.time(), target_s)
 
 
 def get_worst_freshness_s(statuses: list[JobStatus]) -> float | None:

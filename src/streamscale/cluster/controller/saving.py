@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from streamscale.autoscaler.settings import DAY_S, DEFAULT_TARGET_UTILIZATION
-from streamscale.cluster.api import SavingBasis
+from streamscale.cluster.api import SavingBasis, TimelinePoint
 from streamscale.cluster.controller.timeline import Timeline
 
 # A level that is not sustained for this fraction of a job's history, within this range, is an incident.
@@ -27,7 +27,12 @@ class StaticAllocation(msgspec.Struct, frozen=True):
 
 
 def estimate_allocation(
-    timeline: Timeline, stated_slots: float | None, stated_utilization: float | None, is_running: bool, now_s: float
+    timeline: Timeline,
+    stated_slots: float | None,
+    stated_utilization: float | None,
+    is_running: bool,
+    now_s: float,
+    freshness_target_s: float = math.inf,
 ) -> StaticAllocation:
     spans_s = []
     for holds_slots, group in groupby(timeline.get_points_with_gaps(), key=lambda point: bool(point.reserved_slots)):
@@ -35,7 +40,17 @@ def estimate_allocation(
             points = list(group)
             is_open = is_running and points[-1] is timeline.points[-1]
             spans_s.append((points[0].t_s - timeline.interval_s, math.inf if is_open else points[-1].t_s))
-    slots = stated_slots or estimate_peak_load(timeline, now_s) / (stated_utilization or DEFAULT_TARGET_UTILIZATION)
+    utilization = stated_utilization or DEFAULT_TARGET_UTILIZATION
+
+    def limit_load(point: TimelinePoint) -> TimelinePoint:
+        """Capacity that a lagging job lacked is no saving."""
+        if point.load_slots and (point.freshness_s or 0.0) > freshness_target_s:
+            served_slots = (point.reserved_slots or 0.0) * utilization
+            return msgspec.structs.replace(point, load_slots=min(point.load_slots, served_slots))
+        return point
+
+    served = Timeline(timeline.interval_s, list(map(limit_load, timeline.points)))
+    slots = stated_slots or estimate_peak_load(served, now_s) / utilization
     return StaticAllocation(slots, bool(stated_slots), spans_s)
 
 
@@ -74,14 +89,16 @@ def measure_saving(
             running_slots[allocation.is_stated] += slots * (end_s == math.inf)
     if not (sample_count := sum(point.sample_count for point in points)):
         return SavingBasis()
-    node_sum = static_sum = 0.0
+    node_sum = static_sum = slot_sum = 0.0
     for point, slots in zip(points, accumulate(slot_changes[:-1]), strict=True):
         node_sum += point.sample_count * max(point.mean_node_count or 0.0, 1.0)
         static_sum += point.sample_count * max(count_nodes(slots, node_slot_count), 1)
+        slot_sum += point.sample_count * slots
     return SavingBasis(
         period_s=times_s[-1] - times_s[0] + fleet.interval_s,
         mean_node_count=node_sum / sample_count,
         mean_static_node_count=static_sum / sample_count,
+        mean_static_slots=slot_sum / sample_count,
         stated_slots=running_slots[True],
         measured_slots=running_slots[False],
     )

@@ -1,10 +1,13 @@
 """The text that explains an engine job's state in its status."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Mapping
 
 from streamscale.autoscaler.decision import Parallelism
+from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.api import JobDetail
 from streamscale.cluster.records import JobSummary
+from streamscale.graph.assignment import Placement
 from streamscale.graph.spec import JobGraph
 
 _MAX_LATE_SHARE = 0.1  # also in deploy/prometheus/alerts.yml
@@ -44,7 +47,18 @@ def describe_missing_output(graph: JobGraph, parallelism: Parallelism, summary: 
         yield f"Records rejected: {summary.dead_letter_count:,}. See `streamscale read {summary.name} --dead-letters`."
 
 
-def describe_lag_cause(job: JobDetail, provisioning_error: str) -> str:
+def compute_busy_fractions(
+    graph: JobGraph, placement: Placement, metrics: Mapping[str, OperatorMetrics]
+) -> dict[str, float]:
+    """Return JobDetail.busy_fractions. A group's subtasks in one slot each have only their part of its time."""
+    shared_counts = {group: max(Counter(slots).values(), default=1) for group, slots in placement.items()}
+    return {
+        name: min(1.0, operator.max_busy_fraction * shared_counts.get(graph.group_names.get(name, ""), 1))
+        for name, operator in metrics.items()
+    }
+
+
+def describe_lag_cause(job: JobDetail, provisioning_error: str, checkpoint_interval_s: float = 0.0) -> str:
     """Return why a running job is over its freshness target, or "" if it is not."""
     if not job.status.is_over_target or job.status.state not in ("running", "rescaling"):
         return ""
@@ -59,6 +73,8 @@ def describe_lag_cause(job: JobDetail, provisioning_error: str) -> str:
     if row.constraint in _LIMITS:
         cause += f", and bound by {row.constraint.replace('_', ' ')}" + (f" ({row.detail})" if row.detail else "")
     cause += "."
+    if checkpoint_interval_s >= job.status.freshness_target_s:
+        cause = f"Its commits are up to {checkpoint_interval_s:g} s apart; lower --checkpoint-interval-s. {cause}"
     if job.status.backlog:
         cause += f" {job.status.backlog:,} records are not processed yet."
     if job.status.autoscaling != "on":

@@ -104,11 +104,10 @@ class Coordinator:
     def begin_rescale(self, action: PlacementAction) -> None:
         """Start a rescale, unless an admission check refuses it."""
         name, job, now_s = action.job, self.jobs[action.job], self._clock.now_s
+        parallelism = {operator: len(action.placement[group]) for operator, group in job.spec.graph.group_names.items()}
         if self._is_refused(job, action):
             self.rescales.append(
-                RescaleMeasurement(
-                    name, now_s, now_s, False, job.get_operator_parallelism(), 0, 0.0, reason=action.reason
-                )
+                RescaleMeasurement(name, now_s, now_s, False, parallelism, 0, 0.0, reason=action.reason)
             )
             self.changed_jobs.add(name)
             return
@@ -132,7 +131,7 @@ class Coordinator:
         switch_s += max(transit_s - constants.MIN_RESCALE_COMMIT_S, 0.0)
         finished_s = switch_s + pause_s + constants.MIN_RESCALE_COMMIT_S
         measurement = RescaleMeasurement(
-            name, now_s, finished_s, False, {}, int(sum(loaded_bytes.values())), pause_s, reason=action.reason
+            name, now_s, finished_s, False, parallelism, int(sum(loaded_bytes.values())), pause_s, reason=action.reason
         )
         # A restart deletes the old copies before it loads the new ones.
         job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)
@@ -221,7 +220,6 @@ class Coordinator:
     def _end_rescale(self, job: RunningJob, rescale: Rescale) -> None:
         job.rescale = None
         del self.rescales_in_flight[job.spec.name]
-        rescale.measurement.parallelism = job.get_operator_parallelism()
         self.rescales.append(rescale.measurement)
         self.changed_jobs.add(job.spec.name)
 

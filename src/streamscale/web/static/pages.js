@@ -49,7 +49,8 @@ function describeSaving({ saving_basis: basis }) {
     basis.measured_slots > 0 && `${formatCount(basis.measured_slots)} slots for the sustained peak of the measured load`,
   ].filter(Boolean).join(", and ");
   return `In the last ${formatDuration(Math.round(basis.period_s))} the cluster held ${basis.mean_node_count.toFixed(1)} nodes on average. ` +
-    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}${sources && `: ${sources}`}.`;
+    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}, for a mean of ` +
+    `${formatCount(basis.mean_static_slots)} slots.${sources && ` The jobs that run now would hold: ${sources}.`}`;
 }
 
 function describeHold(hold) {

@@ -1,0 +1,61 @@
+"""The figures that `status` and the dashboard show."""
+
+import math
+
+import pytest
+
+from streamscale.autoscaler.autoscaler import JobAutoscaler
+from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
+from streamscale.autoscaler.settings import JobSettings
+from streamscale.cluster.api import TimelinePoint
+from streamscale.cluster.controller import status_reason
+from streamscale.cluster.controller.arrival_rate import ArrivalRateMeter
+from streamscale.cluster.controller.saving import StaticAllocation, estimate_allocation, measure_saving
+from streamscale.cluster.controller.timeline import Timeline
+from streamscale.graph.assignment import Slot
+from tests.support.reported_jobs import GRAPH, build_report
+
+
+def test_outage_of_the_controller_counts_in_the_freshness_budget_once():
+    state = None
+    for time_s, freshness_s in ((1000, 1), (1130, 131), (1140, 141)):
+        autoscaler = JobAutoscaler(GRAPH, JobSettings(), Environment(), state)
+        autoscaler.observe_freshness(time_s, freshness_s)
+        state = autoscaler.export_state()
+    assert autoscaler.get_headroom().over_target_s == pytest.approx(136, abs=1)
+
+
+@pytest.mark.parametrize(("freshness_s", "expected"), [(40, 4), (1, 16)])
+def test_load_that_was_not_served_does_not_raise_the_static_allocation(freshness_s, expected):
+    fields = {"source_rate": 2000, "load_slots": 12, "reserved_slots": 4, "freshness_s": freshness_s}
+    timeline = Timeline(points=[TimelinePoint(t_s=time_s, **fields) for time_s in range(200)])
+    assert estimate_allocation(timeline, None, None, True, 200, freshness_target_s=5).slots == pytest.approx(expected)
+
+
+def test_saving_basis_has_the_slots_of_ended_jobs():
+    fleet = Timeline(points=[TimelinePoint(t_s=time_s, mean_node_count=1) for time_s in range(100)])
+    allocations = [StaticAllocation(20, True, [(0, 49)]), StaticAllocation(2, False, [(0, math.inf)])]
+    basis = measure_saving(fleet, allocations, 2, 100)
+    assert (basis.mean_static_slots, basis.mean_static_node_count) == (12, 6)
+
+
+def test_operator_whose_subtasks_share_workers_is_shown_as_saturated():
+    metrics = {"count": OperatorMetrics(subtask_count=12, max_busy_fraction=0.32)}
+    placement = {"count": tuple(Slot("a", index % 4) for index in range(12))}
+    assert status_reason.compute_busy_fractions(GRAPH, placement, metrics) == {"count": pytest.approx(0.96)}
+
+
+def test_checkpoint_interval_above_the_target_is_named_as_a_cause_of_lag():
+    detail = build_report("job", freshness_s=12.0).detail
+    assert "--checkpoint-interval-s" in status_reason.describe_lag_cause(detail, "", checkpoint_interval_s=15)
+    assert "--checkpoint-interval-s" not in status_reason.describe_lag_cause(detail, "", checkpoint_interval_s=1)
+
+
+def test_arrival_rate_follows_the_traffic_through_consecutive_rescales():
+    meter = ArrivalRateMeter()
+    for generation, rate in enumerate((50, 50, 700, 700)):
+        for elapsed_s in range(1, 5):
+            source = OperatorMetrics(subtask_count=1, elapsed_s=elapsed_s, records_arrived=rate * elapsed_s)
+            meter.add_metrics(JobMetrics(0, 1, generation, {"events": source}), ("events",))
+    assert meter.rate == 700
