@@ -44,13 +44,14 @@ function createBanner(key, tone, text) {
 }
 
 function describeSaving({ saving_basis: basis }) {
+  const endedSlots = basis.mean_static_slots - basis.stated_slots - basis.measured_slots;
   const sources = [
     basis.stated_slots > 0 && `${formatCount(basis.stated_slots)} slots that users stated with --static-slots`,
     basis.measured_slots > 0 && `${formatCount(basis.measured_slots)} slots for the sustained peak of the measured load`,
+    endedSlots >= 0.01 && `a mean of ${formatCount(endedSlots)} more slots for jobs that no longer run`,
   ].filter(Boolean).join(", and ");
   return `In the last ${formatDuration(Math.round(basis.period_s))} the cluster held ${basis.mean_node_count.toFixed(1)} nodes on average. ` +
-    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}, for a mean of ` +
-    `${formatCount(basis.mean_static_slots)} slots.${sources && ` The jobs that run now would hold: ${sources}.`}`;
+    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}${sources && `: ${sources}`}.`;
 }
 
 function describeHold(hold) {
