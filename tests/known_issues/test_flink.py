@@ -1,0 +1,40 @@
+import pytest
+
+from streamscale.autoscaler.settings import Bounds, JobSettings
+from tests.flink import test_job
+from tests.flink.mock_cluster import MockCluster, MockVertex
+
+attach_job = test_job.attach_job
+
+
+class FetchLimitedCluster(MockCluster):
+    """The source's readers report 99% of their cost as idle time, as when they wait for a fetcher thread."""
+
+    def _process_second(self):
+        counters = self._counters[self.vertices[0].id]
+        busy_s = counters["busy"]
+        super()._process_second()
+        counters["busy"] = busy_s + 0.01 * (counters["busy"] - busy_s)
+
+
+@pytest.mark.xfail(reason="A Flink source can be scaled below its input", strict=True, raises=AssertionError)
+async def test_source_keeps_the_readers_that_its_input_needs(attach_job):
+    cluster = FetchLimitedCluster([MockVertex("events", 4, 0.002), MockVertex("work", 1, 1e-5)], rate=1500)
+    async with attach_job(cluster, time_scale=30) as job:
+        await job.run_for(600)
+    assert all(source_parallelism >= 3 for source_parallelism, _ in cluster.restarts), cluster.restarts
+
+
+@pytest.mark.xfail(reason="Two clients of one Flink job can cross writes", strict=True, raises=AssertionError)
+async def test_delayed_write_does_not_replace_a_later_one(attach_job, monkeypatch):
+    cluster = test_job.build_cluster(parallelism=4)
+    work_id, put_requirements = cluster.vertices[1].id, cluster._put_requirements
+
+    def apply_after_another_write(body):
+        cluster.bounds[work_id] = (6, 6)
+        return put_requirements(body)
+
+    monkeypatch.setattr(cluster, "_put_requirements", apply_after_another_write)
+    async with attach_job(cluster, settings=JobSettings(bounds={"work": Bounds(2, 2)})) as job:
+        await job.run_for(30)
+    assert cluster.bounds[work_id] == (6, 6)
