@@ -1,11 +1,20 @@
+import math
+
 import pytest
 
 from streamscale import get_context
+from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.lineage import Lineage
+from streamscale.cluster.logged_records import recover_record
 from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.engine.connectors import postgres
 from streamscale.engine.sink_repair import get_rewind_variable
+from streamscale.engine.worker import destination_monitor
+from tests.cluster.test_logged_records import NEW_RECORD
+from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.xfail(reason="A rewind repeats rows of a plain table", strict=True, raises=AssertionError)
@@ -26,3 +35,44 @@ def test_file_that_a_consumer_has_taken_is_not_written_again(tmp_path):
     # The attempt crashes before the part's receipt is logged.
     publish_ids(create_publisher(JsonLinesSink(tmp_path), Lineage("id")), 1, 1)
     assert list(tmp_path.glob("*.jsonl")) == []
+
+
+@pytest.mark.xfail(reason="A 0.4 job that a backup lacks repeats its output", strict=True, raises=AssertionError)
+def test_resubmitted_job_of_release_0_4_repeats_no_output(object_store, postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE output (id int)")
+    create_cluster_id(object_store)
+    for job_id in ("random-id", recover_record(object_store, NEW_RECORD).job_id):
+        publish_ids(create_publisher(PostgresSink(postgres_dsn, "output"), Lineage(job_id)), 1, 1)
+    assert run_sql(postgres_dsn, "TABLE output") == [(1,)]
+
+
+@pytest.fixture
+def truncated_job(object_store, postgres_dsn, monkeypatch):
+    """Return a job whose table and cursors were truncated after epoch 1, and whose restore delay has no effect."""
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 0)
+    job = PublishingJob(object_store, postgres_dsn)
+    job.run_epochs(1)
+    run_sql(job.dsn, "CREATE TABLE backup AS TABLE events; TRUNCATE events, streamscale_cursors")
+    return job
+
+
+@pytest.mark.xfail(reason="A late load into truncated tables duplicates rows", strict=True, raises=AssertionError)
+def test_load_after_the_restore_delay_duplicates_no_row(truncated_job):
+    truncated_job.run_epochs(1)
+    run_sql(truncated_job.dsn, "INSERT INTO events TABLE backup")
+    assert sorted(truncated_job.list_epochs()[0]) == [1, 2]
+
+
+@pytest.mark.xfail(reason="Freshness omits lost rows until the sink notices them", strict=True, raises=AssertionError)
+def test_idle_sink_reports_rows_that_were_lost_with_its_cursors(truncated_job, monkeypatch):
+    def is_loss_reported():
+        publisher.verify_idle_sinks()
+        if publisher.get_due_time_s() < math.inf:
+            publisher.publish_next()
+        return publisher.lost_since_s < math.inf
+
+    monkeypatch.setattr(destination_monitor, "VERIFICATION_INTERVAL_S", 0)
+    monkeypatch.setattr(get_context(), "subtask_indexes", {"output": [0]})
+    publisher = truncated_job.publishers[0]
+    publisher.receipts, publisher.publish_epoch = truncated_job.queue.receipts, truncated_job.epoch
+    wait_until(is_loss_reported, timeout_s=2)
