@@ -3,7 +3,9 @@
 import ctypes
 import json
 import random
+import time
 from contextlib import closing
+from unittest import mock
 
 import psutil
 import pytest
@@ -291,3 +293,22 @@ def test_cluster_reads_each_record_once_through_a_rescale_and_a_node_kill(broker
         produce_and_wait(range(1000, 1500))
         for number in range(4):
             assert [record["index"] for record in output.read_records() if record["number"] == number] == [*range(1500)]
+
+
+def test_slow_reply_with_the_topic_id_does_not_delay_every_poll(broker, monkeypatch):
+    monitor = kafka_monitor.TopicMonitor("events", {"bootstrap.servers": broker.servers})
+    monitor._metadata = monitor._metadata._replace(topic_id="id")
+    monkeypatch.setattr(kafka_monitor, "time", clock := mock.Mock(wraps=time))
+    monkeypatch.setattr(monitor, "_request_description", request_description := mock.Mock())
+    clock.monotonic.return_value, wait_for_futures = 0.0, kafka_monitor.wait
+
+    def wait_slowly(futures, timeout_s):
+        if futures != [request_description.return_value]:
+            return wait_for_futures(futures, timeout_s)
+        clock.monotonic.return_value += 0.6
+        return mock.Mock(done=futures)
+
+    monkeypatch.setattr(kafka_monitor, "wait", wait_slowly)
+    for _ in range(5):
+        monitor.poll_end_offsets([0], 10)
+    assert request_description.call_count == 1

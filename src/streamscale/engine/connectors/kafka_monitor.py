@@ -19,6 +19,7 @@ UNAVAILABLE_TIMEOUT_S = 120.0
 REQUEST_TIMEOUT_S = 10.0
 _REPLY_TIMEOUT_S = 1.0
 _RETRY_DELAY_S = 0.1
+_MAX_TOPIC_ID_WAIT_FRACTION = 0.1  # of the time. The controller replies, and may be slower than every leader
 _MAX_METADATA_LAG_S = 30.0  # for this long, a broker may still report the ID of a deleted topic
 
 
@@ -109,9 +110,14 @@ class TopicMonitor:
         return self.query_offset(number, "latest") if offset < 0 and isinstance(position, int) else offset
 
     def _verify_topic_id(self, description: Future[Any]) -> None:
-        if not wait([description], _REPLY_TIMEOUT_S).done:
-            self._topic_id_due_s = time.monotonic() + REQUEST_TIMEOUT_S
-        elif description.exception() is None and _get_topic_id(description) not in ("", self._metadata.topic_id):
+        start_s = time.monotonic()
+        is_done = wait([description], _REPLY_TIMEOUT_S).done
+        self._topic_id_due_s = start_s + (time.monotonic() - start_s) / _MAX_TOPIC_ID_WAIT_FRACTION
+        if (
+            is_done
+            and description.exception() is None
+            and _get_topic_id(description) not in ("", self._metadata.topic_id)
+        ):
             self.refresh_topic_id()
 
     def _adopt_metadata(self, metadata: TopicMetadata) -> None:
