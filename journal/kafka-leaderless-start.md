@@ -7,3 +7,4 @@
   offsets before that position are a gap. `latest` is stored as the current time.
 - **Test:** `test_new_job_starts_a_partition_without_a_leader_later` in `tests/engine/connectors/test_kafka.py`.
 - **Cost:** For such a partition, `latest` depends on message timestamps.
+- **Retest:** an independent check (retest2 9) showed that this silently skipped later messages with older timestamps. That is worse than a delayed start, so it is undone for `latest`.

@@ -177,7 +177,13 @@ def test_partition_without_a_leader_is_reported_and_delays_no_other(broker, monk
     assert wait_until(job.read_records) == [{"index": 3}]
 
 
-@pytest.mark.parametrize("start", ["earliest", "latest"])
+@pytest.mark.parametrize(
+    "start",
+    [
+        "earliest",
+        pytest.param("latest", marks=pytest.mark.xfail(reason="A new job at `latest` needs every leader", strict=True)),
+    ],
+)
 def test_new_job_starts_a_partition_without_a_leader_later(broker, start):
     broker.produce_values(3, [json.dumps({"padding": "x" * 500_000})] * 16)  # The mock retains 5 MiB.
     retained_count = 16 - KafkaSource(broker.servers, "events").get_start_offset("events-3")

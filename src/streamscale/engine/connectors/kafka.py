@@ -160,8 +160,9 @@ class KafkaSource(JsonSource):
         position = (
             start if isinstance(start, str) else round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000)
         )
-        if (number := self._parse_partition(partition)) in self._monitor.poll_metadata().leaderless_numbers:
-            position = self._clock.get_time_ms() if position == "latest" else position
+        number = self._parse_partition(partition)
+        # "latest" cannot be deferred: timestamps do not show which messages were appended since.
+        if position != "latest" and number in self._monitor.poll_metadata().leaderless_numbers:
             offset, proof = 0, msgspec.msgpack.encode({"start": position})
         else:
             offset = self._monitor.query_offset(number, position)
