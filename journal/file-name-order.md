@@ -12,3 +12,4 @@ Found by an independent check, files 11.
 Test: `tests/engine/connectors/test_file_order.py`. Cost: such dated files are now one series, which one worker reads. Partition names are unchanged.
 
 An independent check (retest2 4) found that times with offsets were compared as text. They are now compared in UTC.
+The same check (retest2 3) found that IDs such as `store-201001` became one series, and lost records as late. A month now needs a separator.

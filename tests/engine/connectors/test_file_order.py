@@ -48,7 +48,7 @@ def test_counter_after_a_date_is_no_part_of_it(tmp_path, name_format, first_coun
         "app-2024-01-31T12-0{0}-00-{0}12Z.jsonl",
         "app-2024-01-31-0{}.jsonl",
         "app-2024-0{}.jsonl",
-        "app_20240{}.jsonl",
+        pytest.param("app_20240{}.jsonl", marks=pytest.mark.xfail(reason="Six digits are not a month", strict=True)),
     ],
 )
 def test_dated_files_are_one_series_in_the_order_of_their_names(tmp_path, name_format):
@@ -59,7 +59,8 @@ def test_dated_files_are_one_series_in_the_order_of_their_names(tmp_path, name_f
 
 
 @pytest.mark.parametrize(
-    "name_format", ["app-2024-01-31.{}.jsonl", "app-20240131-1200-000{}.jsonl", "part-00000{}.jsonl"]
+    "name_format",
+    ["app-2024-01-31.{}.jsonl", "app-20240131-1200-000{}.jsonl", "part-00000{}.jsonl", "store-20100{}.jsonl"],
 )
 def test_shards_are_separate_series(name_format):
     assert get_series(name_format.format(1)) != get_series(name_format.format(2))

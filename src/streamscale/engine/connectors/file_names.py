@@ -22,7 +22,7 @@ _DATE = re.compile(
     r"(?:[T._-]?(?:[01]\d|2[0-3])(?:[:._-]?[0-5]\d"
     r"(?:[:._-]?[0-5]\d(?:[.,](?:\d{3}){1,3}|-\d{3}(?=Z))?)?(?:Z|\+\d\d:?\d\d|-\d\d:\d\d)?)?)?)(?!\d)"
 )
-_MONTH = re.compile(r"[._-]?(?<!\d)(20[1-9]\d[._-]?(?:0[1-9]|1[0-2]))(?!\d)")
+_MONTH = re.compile(r"[._-]?(?<!\d)(20[1-9]\d[._-](?:0[1-9]|1[0-2]))(?!\d)")
 
 # The series, the date in the name, whether it has no rotation suffix, the modification time, and minus the counter.
 ReadOrder = tuple[str, str, bool, int, int]
