@@ -83,3 +83,6 @@ peer that could not write at that moment never took over.
 One of 13 readers once exited on a missing log entry that the others read, around a pause of MinIO. 330 rounds of three concurrent
 equal writes did not hide an object, so the cause is not known. A reader now confirms a missing entry or output part three times
 within 0.6 s before it reports it.
+
+A later attempt (K39) turned that confirmation off. Three readers followed 680 entries, each written three times at once, through
+30 pauses of MinIO of 0.1 to 5 s. None missed an entry.
