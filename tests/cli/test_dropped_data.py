@@ -1,6 +1,6 @@
 """A deployment drops the data that it is told to drop, and no input besides."""
 
-from tests.cli.test_upgrades import JOB, cluster, project  # noqa: F401
+from tests.cli.test_upgrades import ADDED_BRANCH, JOB, cluster, project  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -25,3 +25,16 @@ def test_rollback_does_not_silently_drop_the_records_that_sort_by_time_holds(pro
     assert "--drop-state ordered" in message and "--state" in message
     assert "--drop-state ordered" in project.submit_job(expected_status=2)
     project.run_command("rollback", "--drop-state=ordered", "--dry-run")
+
+
+def test_drop_state_with_other_operators_is_not_a_repetition(project):
+    code = JOB + ADDED_BRANCH
+    project.submit_job(code=code)
+    project.assert_output("1", "counts")
+    project.submit_job("--drop-state=clicks", code=code)
+    project.assert_output("1 2", "counts")
+    project.submit_job("--drop-state=clicks", "--drop-state=count", code=code)
+    project.assert_output("1 2 1", "counts")
+    assert "not dropped again" in project.submit_job("--drop-state=count", "--drop-state=clicks", code=code)
+    project.submit_job("--drop-state=clicks", code=code)
+    project.assert_output("1 2 1 2", "counts")

@@ -249,7 +249,7 @@ class Upgrades:
         undescribed = (*base.graph.list_undescribed_keys(), *request.graph.list_undescribed_keys())
         if base.program.path and (dropped or undescribed) and await self._has_program(base, request.program):
             kept += undescribed
-            dropped = tuple(path for path in dropped if not _is_repeated_drop(base, path))
+            dropped = _remove_repeated_drops(base, dropped)
         if not base.program.path or (base.graph == request.graph and not undescribed and not dropped):
             return DataChange((), set(), get_removed_operators(base))
         return plan_data_change(base, await self._load_job(base), request.graph, dropped, kept, is_rollback=False)
@@ -346,11 +346,16 @@ def _select_absent_settings(settings: JobSettings, graph: JobGraph) -> JobSettin
     )
 
 
-def _is_repeated_drop(record: JobRecord, path: str) -> bool:
-    """Return whether the running version has dropped path, so that repeating its submission must have no effect."""
-    if record.reset_versions.get(path) == record.version:
-        return record.desired_state == "running"
-    return path in record.origin.dropped_state
+def _remove_repeated_drops(record: JobRecord, paths: tuple[str, ...]) -> tuple[str, ...]:
+    """Omit the fields that are already dropped, and the operators if paths repeats the running version's submission."""
+    reset_names = {name for name, version in record.reset_versions.items() if version == record.version}
+    is_repetition = (
+        record.desired_state == "running"
+        and record.origin.rolled_back_to is None
+        and reset_names.symmetric_difference(paths).isdisjoint(record.graph.operators_by_name)
+    )
+    repeated_paths = {*record.origin.dropped_state, *(reset_names if is_repetition else ())}
+    return tuple(path for path in paths if path not in repeated_paths)
 
 
 def _inherit_dropped_state(base: JobRecord, request: SubmitRequest) -> tuple[str, ...]:
