@@ -18,3 +18,17 @@ The promise check ran with an `on_timer` on the pipeline's `users`, and a relay 
 | With a flush 2 s after all input stops | None of correctness; 21 and 29 samples of understated freshness |
 
 Held records of a restored backlog had counted from their epoch, not their arrival. That was corrected after the last run, and has only a unit test.
+
+## Undone
+
+The design is in commit 4e4c7c5. An independent check (retest4) showed four regressions in plain use, none of which the promise check's jobs have:
+
+| Regression | Cause, from reading |
+| --- | --- |
+| Two branches meet in a sink, and 87 of 200 records overtake their key's earlier one (P2) | The merge delays one branch, and the sink has none |
+| Windows stop closing beside an idle source | `MergeFrontiers.limit_input` caps every operator above a merge, also during the flush of an idle input |
+| After an upgrade, the new code gets the old code's records and keys | A merge always holds about a second of input, and nothing drains it before a version change |
+| A quiet partition throttles the source, and causes scale-ups | Held bytes are charged to the sources, and a window's merge is never flushed |
+
+They are worse than a replay that differs, for which `sort_by_time` is a remedy. A third attempt must delay every branch that meets a merged one,
+and drain merges before a new version.

@@ -29,8 +29,6 @@ def build_report(*values):
                 max(values),
             )
         },
-        merged_times_ms={"events": 7},
-        held_since_epochs={"join-merge": min(values)},
         window_inputs={"count": (sum(values), len(values))},
         partition_states={"events": dict.fromkeys(values, b"state")},
         unread_since_s=min(values),

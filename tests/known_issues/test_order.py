@@ -3,7 +3,6 @@
 import pytest
 
 from streamscale import Job
-from streamscale.engine.time_merges import add_time_merges
 from tests.engine.conftest import immediate_confirmation, start_workers  # noqa: F401
 from tests.engine.worker.test_total_order import MergedSource, add_window
 from tests.engine.worker.tracked_run import TrackedRun
@@ -11,21 +10,18 @@ from tests.engine.worker.tracked_run import TrackedRun
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
 
 
-def run_live_and_replay(start_workers, arrivals, add_operators, pause_s=0):  # noqa: F811
+def run_live_and_replay(start_workers, arrivals, add_operators):  # noqa: F811
     """arrivals are (partition, time_ms) pairs. Return the output of both runs."""
     partitions = {name: [] for name, _ in sorted(arrivals)}
 
     def build_job():
         job = Job("job", key_groups=16)
         add_operators(job.source("events", MergedSource(partitions))).key_by().sink("output")
-        add_time_merges(job)
         return job
 
     live = TrackedRun(start_workers(build_job, 1), record_limits=[100])
     for name, time_ms in arrivals:
         partitions[name].append(("a", time_ms, f"{name} {time_ms}"))
-        live.run_until_unchanged()
-        live.time_s += pause_s
         live.run_until_unchanged()
     (replay := TrackedRun(start_workers(build_job, 1), record_limits=[100])).run_until_unchanged()
     return live.harness.output["output"]["a"], replay.harness.output["output"]["a"]
@@ -37,18 +33,8 @@ def test_replay_keeps_the_order_of_equal_times(start_workers):  # noqa: F811
     assert replay == live
 
 
-@pytest.mark.xfail(reason="A sink gets window and timer results when they fire", strict=True)
+@pytest.mark.xfail(reason="Window and timer results can have another order in a replay", strict=True)
 def test_sink_gets_results_and_records_in_one_order(start_workers):  # noqa: F811
     arrivals = [("p", time_ms) for time_ms in (1000, 10_000, 20_000)]
     live, replay = run_live_and_replay(start_workers, arrivals, lambda stream: stream.union(add_window(stream)))
-    assert replay == live
-
-
-@pytest.mark.xfail(reason="A pause of the input ends the waiting in a time merge", strict=True)
-def test_pause_keeps_the_order_of_results_and_records(start_workers):  # noqa: F811
-    def add_operators(stream):
-        return stream.union(add_window(stream)).process("copy", lambda record, _: [record], state=int)
-
-    arrivals = [("p", 1000), ("q", 6000), ("p", 8000), ("q", 9000)]
-    live, replay = run_live_and_replay(start_workers, arrivals, add_operators, pause_s=3)
     assert replay == live

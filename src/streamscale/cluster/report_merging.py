@@ -104,9 +104,6 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     for operator, (record_count, late_count) in report.window_inputs.items():
         previous = total.window_inputs.get(operator, (0, 0))
         total.window_inputs[operator] = previous[0] + record_count, previous[1] + late_count
-    total.merged_times_ms |= report.merged_times_ms
-    for operator, epoch in report.held_since_epochs.items():
-        total.held_since_epochs[operator] = min(epoch, total.held_since_epochs.get(operator, epoch))
     for operator, ranges in report.due_ranges.items():
         total.due_ranges.setdefault(operator, []).extend(ranges)
     for group, part in report.loads.items():

@@ -94,7 +94,6 @@ class Job:
         self.name = name
         self.key_group_count = key_groups
         self.vertices: list[Vertex] = []
-        self.declared_vertices = self.vertices  # without those of add_time_merges
 
     def source(self, name: str, connector: Source, **bounds: Unpack[Bounds]) -> "Stream":
         if not isinstance(connector, Source):
@@ -109,7 +108,7 @@ class Job:
         return JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
 
     def build_graph(self) -> JobGraph:
-        graph, keys = self.build_topology(), describe_operator_keys(self.declared_vertices)
+        graph, keys = self.build_topology(), describe_operator_keys(self.vertices)
         operators = (structs.replace(spec, keys=keys.get(spec.name, ())) for spec in graph.operators)
         return JobGraph(tuple(operators), self.key_group_count)
 

@@ -2,12 +2,12 @@
 
 import dis
 import inspect
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
-from streamscale.engine.api import Input, Job, Vertex
+from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.time_sort import release_records
@@ -18,7 +18,7 @@ _EMPTY_VALUE_INSTRUCTIONS = (("LOAD_CONST", None), ("LOAD_CONST", ()), ("BUILD_L
 class _Order(NamedTuple):
     """At each record of such a stream, no earlier record than OrderedBatch.get_watermarks_ms is still to come."""
 
-    window: str  # the window or time merge that has emitted the records, or "" for the merge of event-time sources
+    window: str  # the operator whose results the records derive from, or "" for the merge of event-time sources
     max_delay_ms: int
     # The timer operator whose results the stream includes, if any. It is then in order only within each of its keys.
     timer: str = ""
@@ -40,68 +40,50 @@ def find_related_sources(job: Job) -> dict[str, list[str]]:
 
 def find_timer_delays_ms(job: Job) -> dict[str, int]:
     """Return the largest max_delay of the inputs of each timer operator for which every record has a watermark."""
-    orders = StreamOrders(job.vertices).input_orders
+    orders = _find_input_orders(job)
     names = [vertex.spec.name for vertex in job.vertices if isinstance(vertex.implementation, TimerOperator)]
     return {name: order.max_delay_ms for name in names if (order := orders[name])}
 
 
-def find_result_delays_ms(job: Job) -> dict[str, int]:
-    """Return the largest max_delay of each operator above a time merge, or above a sort_by_time without input order."""
-    orders, names = StreamOrders(job.vertices), set[str]()
-    for spec in (vertex.spec for vertex in reversed(job.vertices)):
-        if spec.name in names or spec.is_time_merge or (spec.holds_records and not orders.input_orders[spec.name]):
-            names.update(edge.upstream for edge in spec.inputs)
-    names -= {vertex.spec.name for vertex in job.vertices if vertex.spec.is_time_merge}
-    return {name: orders.delays_ms[name] or 0 for name in names}
+def find_marking_operators(job: Job) -> set[str]:
+    """Return the operators above each sort_by_time whose input order depends on timing."""
+    orders, names = _find_input_orders(job), set[str]()
+    for vertex in reversed(job.vertices):
+        if vertex.spec.name in names or (vertex.spec.holds_records and not orders[vertex.spec.name]):
+            names.update(each.upstream for each in vertex.inputs)
+    return names
 
 
-def find_merge_sources(job: Job) -> dict[str, list[str]]:
-    """Return the sources of each time merge, with their related sources."""
-    sources = find_related_sources(job)
+def find_unordered_operators(job: Job) -> list[str]:
+    """Return the keyed operators without timers whose input has event times, but another order in a backlog."""
+    orders, untimed, names = _find_input_orders(job), set(), []
     for vertex in job.vertices:
-        if vertex.inputs:
-            sources[vertex.spec.name] = sources.get(vertex.inputs[0].upstream, [])
-    return {vertex.spec.name: sources[vertex.spec.name] for vertex in job.vertices if vertex.spec.is_time_merge}
-
-
-class StreamOrders:
-    """The order of each operator's input and output, or None if timing decides it."""
-
-    def __init__(self, vertices: Iterable[Vertex] = ()) -> None:
-        # The largest max_delay of the sources above, or None if one of them does not merge by event time.
-        self.delays_ms: dict[str, int | None] = {}
-        self.input_orders: dict[str, _Order | None] = {}
-        self._orders: dict[str, _Order | None] = {}
-        for vertex in vertices:
-            self.add_vertex(vertex)
-
-    def add_vertex(self, vertex: Vertex) -> None:
-        """Its inputs must have been added."""
         name, operator = vertex.spec.name, vertex.implementation
-        order = self.input_orders[name] = self._find_order(vertex.inputs)
-        delay_ms = self._find_delay_ms(vertex.inputs)
+        is_untimed_source = isinstance(operator, Source) and not operator.merges_by_event_time
+        if is_untimed_source or any(each.upstream in untimed for each in vertex.inputs):
+            untimed.add(name)
+        elif vertex.spec.kind == "keyed" and not (orders[name] or isinstance(operator, TimerOperator)):
+            names.append(name)
+    return names
+
+
+def _find_input_orders(job: Job) -> dict[str, _Order | None]:
+    input_orders: dict[str, _Order | None] = {}
+    orders: dict[str, _Order | None] = {}
+    for vertex in job.vertices:
+        name, operator = vertex.spec.name, vertex.implementation
+        order = _merge_orders([(orders[each.upstream], each.get_keys is not None) for each in vertex.inputs])
+        input_orders[name] = order
         if isinstance(operator, Source) and operator.merges_by_event_time:
-            order = _Order("", delay_ms := round(operator.max_delay_s * 1000))
-        elif vertex.spec.is_time_merge:
-            order = _Order(name, delay_ms or 0)
+            order = _Order("", round(operator.max_delay_s * 1000))
         elif vertex.spec.kind == "window":
             order = _Order(name, 0)
         elif isinstance(operator, TimerOperator) and order:
             order = order._replace(timer=name) if _may_emit(operator.on_timer) else order
         elif isinstance(operator, TimerOperator) and operator.on_timer is release_records:
             order = _Order(name, 0)  # As in a window, only the watermark emits.
-        self._orders[name], self.delays_ms[name] = order, delay_ms
-
-    def needs_merge(self, inputs: Sequence[Input]) -> bool:
-        """Return whether all inputs have event times, but timing decides their order."""
-        return self._find_delay_ms(inputs) is not None and not self._find_order(inputs)
-
-    def _find_order(self, inputs: Sequence[Input]) -> _Order | None:
-        return _merge_orders([(self._orders[each.upstream], each.get_keys is not None) for each in inputs])
-
-    def _find_delay_ms(self, inputs: Sequence[Input]) -> int | None:
-        delays_ms = [self.delays_ms[each.upstream] for each in inputs]
-        return None if None in delays_ms or not inputs else max(each or 0 for each in delays_ms)
+        orders[name] = order
+    return input_orders
 
 
 def _merge_orders(inputs: list[tuple[_Order | None, bool]]) -> _Order | None:

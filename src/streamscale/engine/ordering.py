@@ -8,7 +8,6 @@ order, they hold each operator's firing order, emission rank and branch rank (mo
 The operator at which two paths diverge therefore decides their order for all operators below it.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -21,7 +20,7 @@ from streamscale.engine.grouping import group_identities, invert_permutation, sc
 from streamscale.engine.lazy_column import LazyColumn
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.spec import MAX_SOURCE_COUNT
-from streamscale.graph.watermark import FIRING_HASH_BITS, TICKS_PER_MS, compute_firing_order, compute_tick
+from streamscale.graph.watermark import compute_firing_order
 
 _OFFSET_BITS = 45
 _SOURCE_SHIFT = 59
@@ -33,20 +32,16 @@ _RANK_OFFSET, _BRANCH_OFFSET = 2, 3  # among an operator's levels, after the two
 # A position has this many bits for the rank among the records of one series that have equal merge times.
 MERGE_RANK_BITS = 17
 _SOURCE_BITS = 64 - _SOURCE_SHIFT
-MERGE_TIME_SHIFT = _SOURCE_BITS + MERGE_RANK_BITS
-# These levels precede those of operators. They have the partition index and the offset of a merged record.
+# The most significant levels. They have the partition index and the offset of a merged record.
 _LOCATION_LEVEL = -(2**15)
 _HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
 # Above them, the rank and the source index of a record whose rank does not fit its position.
 _HIGH_RANK_LEVEL = _HIGH_INDEX_LEVEL - 1
-# After a time merge, a position has only a merge time. These levels have a source record's epoch and position, or 0 and
-# a result's tick. Above them is the position of a flushed record.
-_FLUSH_LEVEL, _READ_EPOCH_LEVEL, _READ_POSITION_LEVEL = range(_HIGH_RANK_LEVEL - 3, _HIGH_RANK_LEVEL)
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
 # The least significant levels, which never decide the order: by how much a record's reached time trails its position,
 _LAG_LEVEL = 2**15
-# the tick and the firing order of the window or timer from which it derives, and the last time merge that held it.
-_TICK_LEVEL, _FIRING_LEVEL, _RELEASE_LEVEL = range(_LAG_LEVEL + 1, _LAG_LEVEL + 4)
+# and the operator index and the firing order of the window or timer from which it derives.
+_ORIGIN_LEVEL, _FIRING_LEVEL = _LAG_LEVEL + 1, _LAG_LEVEL + 2
 
 
 @dataclass(slots=True)
@@ -112,91 +107,35 @@ class OrderedBatch:
         paths = {**self.paths, level: np.full(len(self), branch_rank, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
 
-    def take_records(self, selection: Array) -> "OrderedBatch":
-        """Return the records at the given indexes, or those where a boolean mask is true."""
-        batch = Batch(self.batch.keys, self.batch.times_ms, self.batch.lazy_columns).take(selection)
-        assert batch.input_indexes is not None
-        return self._attach_order(batch, batch.input_indexes)
-
-    def mark_results(self, selection: Array | slice, operator_index: int, max_delay_ms: int) -> None:
-        """Give the selected records, which the operator's windows or timers have just emitted, their ticks."""
-        ticks, firing_orders = self._get_level(_TICK_LEVEL).copy(), self._get_level(_FIRING_LEVEL).copy()
-        ticks[selection] = compute_tick(np.maximum(0, self.batch.times_ms[selection] + max_delay_ms), operator_index)
+    def mark_results(self, selection: Array | slice, operator_index: int) -> None:
+        """Record that the operator's windows or timers have emitted the selected records, under their current keys."""
+        operator_indexes, firing_orders = map(np.copy, self.get_result_origins())
+        operator_indexes[selection] = operator_index
         firing_orders[selection] = compute_firing_order(hash_keys(self.batch.keys[selection])[0])
-        self.paths = self.paths | {_TICK_LEVEL: ticks, _FIRING_LEVEL: firing_orders}
+        self.paths = self.paths | {_ORIGIN_LEVEL: operator_indexes, _FIRING_LEVEL: firing_orders}
 
     def get_result_origins(self) -> tuple[Array, Array]:
-        """Return the operator index and the firing order of each record from mark_results. Index 0 marks no result."""
-        return self._get_level(_TICK_LEVEL) % TICKS_PER_MS, self._get_level(_FIRING_LEVEL)
-
-    def position_for_merge(self, epoch: int, released_tick: int, merged_until_ms: int) -> "OrderedBatch":
-        """Return the records, which a time merge receives in epoch, with the order of its output.
-
-        A result moves to its tick, with a path that is the same whether the watermark or a record has fired it. One
-        that precedes released_tick counts as a source record after the released ones, also for the merges below.
-        """
-        ticks = self._get_level(_TICK_LEVEL).view(np.int64)
-        result_times_ms, operator_indexes = np.divmod(ticks, TICKS_PER_MS)
-        is_result, first_kept_levels = ticks > 0, operator_indexes * _LEVELS_PER_OPERATOR + _RANK_OFFSET
-        paths = {level: column * ~(is_result & (level < first_kept_levels)) for level, column in self.paths.items()}
-        for index in np.unique(operator_indexes[is_result]).tolist():
-            level = index * _LEVELS_PER_OPERATOR
-            paths[level] = np.where(operator_indexes == index, paths[_FIRING_LEVEL], paths.get(level, 0))
-        is_timely, epochs = is_result & (ticks >= released_tick), self._get_level(_READ_EPOCH_LEVEL)
-        read_positions = np.where(epochs, self._get_level(_READ_POSITION_LEVEL), self.positions)
-        paths[_READ_POSITION_LEVEL] = np.where(is_result, ticks.view(np.uint64), read_positions)
-        paths[_READ_EPOCH_LEVEL] = np.where(is_result | (epochs == 0), np.uint64(epoch), epochs) * ~is_timely
-        paths[_TICK_LEVEL] = ticks.view(np.uint64) * is_timely
-        min_time_ms = min(released_tick // TICKS_PER_MS, merged_until_ms)
-        merge_times_ms = (self.positions >> MERGE_TIME_SHIFT).view(np.int64)
-        merge_times_ms = np.where(is_result, np.maximum(result_times_ms, min_time_ms), merge_times_ms)
-        merged = OrderedBatch(self.batch, merge_times_ms.view(np.uint64) << MERGE_TIME_SHIFT, paths)
-        merged.set_reached_times(np.where(is_result, result_times_ms - 1, self.get_reached_times_ms()))
-        return merged
-
-    def get_due_keys(self) -> tuple[Array, Array]:
-        """Return the tick and the firing hash of each record, after position_for_merge."""
-        ticks, merge_times_ms = self._get_level(_TICK_LEVEL).view(np.int64), self.positions >> MERGE_TIME_SHIFT
-        hashes = self._get_level(_FIRING_LEVEL) >> (64 - FIRING_HASH_BITS)
-        return np.where(ticks, ticks, compute_tick(merge_times_ms.view(np.int64))), hashes * (ticks > 0)
-
-    def find_first_read_epoch(self) -> int:
-        """Return the epoch that read the oldest record, after position_for_merge, or 0 if any record is a result."""
-        return int(self.paths[_READ_EPOCH_LEVEL].min())
-
-    def mark_released(self, operator_index: int) -> "OrderedBatch":
-        """Record that a time merge has held the records, which makes it their origin."""
-        paths = self.paths | {_RELEASE_LEVEL: np.full(len(self), operator_index, np.uint64)}
-        return OrderedBatch(self.batch, self.positions, paths)
-
-    def mark_flushed(self) -> "OrderedBatch":
-        """Move the results of position_for_merge before all other records, in their order."""
-        paths = self.paths | {_FLUSH_LEVEL: self.positions | 1}
-        return OrderedBatch(self.batch, np.zeros(len(self), np.uint64), paths)
-
-    def split_flushed(self) -> tuple["OrderedBatch", "OrderedBatch"]:
-        """Return the records that derive from mark_flushed, at their previous positions, and the others."""
-        is_flushed = self._get_level(_FLUSH_LEVEL) > 0
-        flushed = self.take_records(is_flushed)
-        flushed.positions = flushed.paths.pop(_FLUSH_LEVEL, flushed.positions)
-        return flushed, self.take_records(~is_flushed) if flushed else self
+        """Return the operator index and the firing order of each record from mark_results, or 0 for both."""
+        zeros = np.zeros(len(self), np.uint64)
+        return self.paths.get(_ORIGIN_LEVEL, zeros), self.paths.get(_FIRING_LEVEL, zeros)
 
     def locate_record(self, index: int) -> tuple[int, int, int] | None:
         """Return a record's (source index, partition index, offset), or None if it derives from a window or timer."""
-        path = defaultdict(int, {level: int(column[index]) for level, column in self.paths.items()})
         position = int(self.positions[index])
-        if location := path[_LOCATION_LEVEL]:
-            source_index = (path[_HIGH_RANK_LEVEL] or path[_READ_POSITION_LEVEL] or position) % 2**_SOURCE_BITS
-            low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
-            return source_index, path[_HIGH_INDEX_LEVEL] << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
-        if (source_index := position >> _SOURCE_SHIFT) == MAX_SOURCE_COUNT or path[_READ_POSITION_LEVEL]:
+        if (source_index := position >> _SOURCE_SHIFT) == MAX_SOURCE_COUNT:
             return None
+        if _LOCATION_LEVEL in self.paths and (location := int(self.paths[_LOCATION_LEVEL][index])):
+            low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
+            high_bits = int(self.paths[_HIGH_INDEX_LEVEL][index]) if _HIGH_INDEX_LEVEL in self.paths else 0
+            if _HIGH_RANK_LEVEL in self.paths:
+                position = int(self.paths[_HIGH_RANK_LEVEL][index]) or position
+            return position % 2**_SOURCE_BITS, high_bits << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
         return source_index, (position >> _OFFSET_BITS) % MAX_PARTITION_COUNT, position & MAX_OFFSET
 
     def get_reached_times_ms(self) -> Array:
         """Return the event time that the input had reached at each record. No record of an unmerged source has one."""
         is_fired = self.positions >> np.uint64(_SOURCE_SHIFT) == MAX_SOURCE_COUNT
-        merge_times_ms = self.positions >> MERGE_TIME_SHIFT
+        merge_times_ms = self.positions >> np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)
         times_ms: Array = np.where(is_fired, self.positions - _FIRED_POSITION_BASE, merge_times_ms)
         return (times_ms - self.paths[_LAG_LEVEL] if _LAG_LEVEL in self.paths else times_ms).view(np.int64)
 
@@ -209,9 +148,6 @@ class OrderedBatch:
         """Set the results of get_reached_times_ms, without changing the order."""
         if np.count_nonzero(lags_ms := (self.get_reached_times_ms() - times_ms).view(np.uint64)):
             self.paths = self.paths | {_LAG_LEVEL: self.paths.get(_LAG_LEVEL, 0) + lags_ms}
-
-    def _get_level(self, level: int) -> Array:
-        return self.paths[level] if level in self.paths else np.zeros(len(self), np.uint64)
 
     def _attach_order(self, batch: Batch, indexes: Array) -> "OrderedBatch":
         paths = {level: column.take(indexes) for level, column in self.paths.items()}
@@ -239,12 +175,12 @@ def order_merged_records(
 ) -> OrderedBatch:
     """Like order_source_records, but by (merge key, source, partition, offset), for any number of partitions."""
     indexes = np.array(partition_indexes, np.uint64).repeat(np.asarray(record_counts, np.intp))
-    low_bits = ranks.view(np.uint64) << _SOURCE_BITS | source_index
-    positions = merge_times_ms.view(np.uint64) << MERGE_TIME_SHIFT | np.minimum(low_bits, 2**MERGE_TIME_SHIFT - 1)
+    low_bits, time_shift = ranks.view(np.uint64) << _SOURCE_BITS | source_index, _SOURCE_BITS + MERGE_RANK_BITS
+    positions = merge_times_ms.view(np.uint64) << time_shift | np.minimum(low_bits, 2**time_shift - 1)
     # The top bit tells it from the 0 of a record without this level.
     paths = {_LOCATION_LEVEL: indexes << _OFFSET_BITS | np.asarray(offsets, np.int64).view(np.uint64) | 1 << 63}
-    if low_bits.max() >> MERGE_TIME_SHIFT:
-        paths[_HIGH_RANK_LEVEL] = low_bits * (low_bits >> MERGE_TIME_SHIFT > 0)
+    if low_bits.max() >> time_shift:
+        paths[_HIGH_RANK_LEVEL] = low_bits * (low_bits >> time_shift > 0)
     if max(partition_indexes) >> _LOCATION_INDEX_BITS:
         paths[_HIGH_INDEX_LEVEL] = indexes >> _LOCATION_INDEX_BITS
     return OrderedBatch(Batch(batch.keys, batch.times_ms, batch.columns), positions, paths)
@@ -259,23 +195,18 @@ def order_fired_records(batch: Batch, operator_index: int) -> OrderedBatch:
 
 
 def count_source_records(records: OrderedBatch, source_index: int) -> int:
-    """Return how many of records derive from those that the source has read in this epoch."""
-    positions, paths = records.positions, records.paths
-    source_indexes = positions >> np.uint64(_SOURCE_SHIFT)
-    for level in (_READ_POSITION_LEVEL, _HIGH_RANK_LEVEL):
-        if level in paths:
-            positions = np.where(paths[level], paths[level], positions)
-            source_indexes[paths[level] > 0] = MAX_SOURCE_COUNT
-    if _LOCATION_LEVEL in paths:
-        source_indexes = np.where(paths[_LOCATION_LEVEL], positions & np.uint64(2**_SOURCE_BITS - 1), source_indexes)
-    return int(np.count_nonzero((source_indexes == source_index) & (paths.get(_RELEASE_LEVEL, 0) == 0)))
+    """Return how many of records derive from the source."""
+    source_indexes = records.positions >> np.uint64(_SOURCE_SHIFT)
+    if _LOCATION_LEVEL in records.paths:
+        high_ranks = records.paths.get(_HIGH_RANK_LEVEL, np.uint64(0))
+        merged_indexes = np.where(high_ranks, high_ranks, records.positions) & np.uint64(2**_SOURCE_BITS - 1)
+        source_indexes = np.where(records.paths[_LOCATION_LEVEL], merged_indexes, source_indexes)
+    return int(np.count_nonzero(source_indexes == source_index))
 
 
 def count_fired_records(records: OrderedBatch, operator_index: int) -> int:
-    """Return how many of records derive from the operator's windows or timers, or from the records that it held."""
-    is_fired = records._get_level(operator_index * _LEVELS_PER_OPERATOR) > 0
-    merge_indexes = records.paths.get(_RELEASE_LEVEL, 0)
-    return int(np.count_nonzero((merge_indexes == operator_index) | (is_fired & (merge_indexes < operator_index))))
+    """Return how many of records derive from the operator's windows or timers."""
+    return int(np.count_nonzero(records.paths.get(operator_index * _LEVELS_PER_OPERATOR, ())))
 
 
 def concatenate_ordered(parts: Sequence[OrderedBatch | None]) -> OrderedBatch | None:

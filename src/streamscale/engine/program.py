@@ -20,7 +20,6 @@ from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.context import get_context
 from streamscale.engine.protocol import JobProgram
-from streamscale.engine.time_merges import add_time_merges
 from streamscale.error_messages import describe_error, get_error_message
 from streamscale.errors import InvalidInputError
 from streamscale.redaction import mark_private
@@ -37,7 +36,7 @@ def read_program(path: Path, parameters: dict[str, str]) -> JobProgram:
         source_code = importlib.util.decode_source(path.read_bytes())
     except (OSError, SyntaxError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"cannot read job file {path}: {error}") from error
-    return JobProgram(path.name, source_code, parameters, str(Path.cwd()), dropped_state=(), has_time_merges=True)
+    return JobProgram(path.name, source_code, parameters, str(Path.cwd()), dropped_state=())
 
 
 def load_job(program: JobProgram, directory: Path | None = None, read_paths: set[str] | None = None) -> Job:
@@ -68,10 +67,7 @@ def load_job(program: JobProgram, directory: Path | None = None, read_paths: set
         raise InvalidInputError(f"{location}: {_describe_load_error(error, program, directory)}") from error
     if len(jobs := get_loaded_jobs()) != 1:
         raise InvalidInputError(f"{program.file_name} defines {len(jobs)} Job objects at top level; expected 1")
-    job = jobs.pop()
-    if program.has_time_merges is True:
-        add_time_merges(job)
-    return job
+    return jobs.pop()
 
 
 def get_loaded_jobs() -> set[Job]:

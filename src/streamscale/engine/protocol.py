@@ -41,8 +41,6 @@ class JobProgram(msgspec.Struct, frozen=True):
     working_files: dict[str, bytes] = {}
     # Paths of dropped state fields, append-only. Only a program that release 0.1 stored is run with the default.
     dropped_state: tuple[str, ...] = (UNDECLARED_FIELDS,)
-    # Set if its graph has any, which no graph of release 0.4 or earlier does. Other programs keep their digest.
-    has_time_merges: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
@@ -90,7 +88,6 @@ class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
     previous_ms: int = NO_WATERMARK_MS  # a record whose window ends by this time is late
     current: Watermark = Watermark()  # what it covers fires after the epoch's records
     input_ms: int = NO_WATERMARK_MS  # the watermark of the inputs; what is due by it and not covered is backlog
-    flushes: bool = False  # a time merge emits all of its records
 
 
 class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -249,9 +246,6 @@ class EpochDone(Message):
     unread_since_s: float | None = None  # the Unix time at which the oldest unread record arrived
     discovered_partitions: PartitionNames = {}  # repeated until a StartEpoch adds them
     source_times: dict[str, SourceTime] = {}
-    # By source above a time merge: the highest merge time that it and its related sources have reached.
-    merged_times_ms: dict[str, int] = {}
-    held_since_epochs: dict[str, int] = {}  # by time merge: the epoch that read its oldest source record
     window_inputs: dict[str, tuple[int, int]] = {}  # by window operator: its records, and how many were late
     # For every operator with windows or timers: its open windows, or its timers up to TIMER_LOOKAHEAD_MS.
     due_ranges: dict[str, list[DueRange]] = {}

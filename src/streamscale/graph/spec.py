@@ -60,7 +60,6 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     keys: tuple[KeyDescription, ...] = ()
     # True if its state is input that it has yet to emit. False in a graph that a release before 0.5 built.
     holds_records: bool = False
-    is_time_merge: bool = False  # the engine has inserted it before the next operator: see add_time_merges
 
     @property
     def window_size_ms(self) -> int:
@@ -74,7 +73,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ForwardGroup(msgspec.Struct, frozen=True):
-    """Operators connected by forward edges. They share subtasks; the first declared one names the group."""
+    """Operators connected by forward edges. They share subtasks; the first operator names the group."""
 
     name: str
     operators: tuple[str, ...]
@@ -117,7 +116,7 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
 
     def list_undescribed_keys(self) -> tuple[str, ...]:
         """Return the stateful operators without OperatorSpec.keys."""
-        return tuple(each.name for each in self.operators if each.is_stateful and not (each.keys or each.is_time_merge))
+        return tuple(operator.name for operator in self.operators if operator.is_stateful and not operator.keys)
 
     @cached_property
     def group_names(self) -> dict[str, str]:
@@ -136,9 +135,7 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
             first = min(roots, default=index)
             for root in (*roots, index):
                 parents[root] = first
-        candidates = sorted(self.operators, key=lambda operator: operator.is_time_merge)
-        names = {find_root(indexes[operator.name]): operator.name for operator in reversed(candidates)}
-        return {name: names[find_root(index)] for name, index in indexes.items()}
+        return {name: self.operators[find_root(index)].name for name, index in indexes.items()}
 
     @cached_property
     def groups(self) -> dict[str, ForwardGroup]:

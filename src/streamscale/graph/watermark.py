@@ -1,6 +1,6 @@
 """The watermark of an operator. It is stored in checkpoints."""
 
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,10 +12,6 @@ NO_WATERMARK_MS = -(2**62)
 # high bits, so every worker has a share of any range.
 FIRING_HASH_BITS = 32
 FIRING_HASH_COUNT = 1 << FIRING_HASH_BITS
-TICKS_PER_MS = 1 << 12
-MAX_TICK = 2**62
-
-Time = TypeVar("Time", int, NDArray[np.int64])
 
 
 class Watermark(NamedTuple):
@@ -38,11 +34,6 @@ class Watermark(NamedTuple):
 def compute_firing_order(key_hashes: Hashes) -> Hashes:
     """Return the values by which results with equal due times sort. Their high bits are the firing hash."""
     return key_hashes << np.uint64(64 - FIRING_HASH_BITS) | key_hashes >> np.uint64(FIRING_HASH_BITS)
-
-
-def compute_tick(merge_time_ms: Time, operator_index: int = TICKS_PER_MS - 1) -> Time:
-    """Return the unit of time of a time merge. In each millisecond, the operators' results precede source records."""
-    return merge_time_ms * TICKS_PER_MS + operator_index
 
 
 # By operator name. An absent operator has Watermark().

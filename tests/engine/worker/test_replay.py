@@ -8,10 +8,10 @@ from typing import NamedTuple
 import pytest
 
 from streamscale import Job, KeyContext
+from streamscale.engine.event_time import find_unordered_operators
 from streamscale.engine.exchange import relay
-from streamscale.engine.time_merges import add_time_merges
 from streamscale.graph.watermark import Watermark
-from tests.engine.worker.random_jobs import copy_value, expire_state, fold_value, get_firing_order
+from tests.engine.worker.random_jobs import expire_state, fold_value, get_firing_order
 from tests.engine.worker.tracked_run import TrackedRun
 from tests.support.workers import ListSource
 
@@ -198,79 +198,30 @@ def build_merging_job(traffic, sorts):
     for name, stream in {"merged": merged.union(windows), "rekeyed": sessions.key_by(get_new_key)}.items():
         ordered = stream.sort_by_time(f"{name}-sorted") if sorts else stream
         ordered.process(name, fold_times, state=int).sink(f"{name}-sink")
-    add_time_merges(job)
     return job
 
 
+def test_operators_whose_input_order_depends_on_timing_are_found():
+    traffic = Traffic(0, 300, has_ties=False)
+    assert find_unordered_operators(build_merging_job(traffic, sorts=False)) == ["merged", "rekeyed"]
+    assert find_unordered_operators(build_merging_job(traffic, sorts=True)) == []
+    assert find_unordered_operators(build_job(traffic, 300)) == []
+
+
 @pytest.mark.usefixtures("immediate_confirmation")
-@pytest.mark.parametrize("sorts", [False, True])
-@pytest.mark.parametrize("is_live", [False, True])
-def test_result_precedes_the_records_that_are_max_delay_past_it_or_is_sorted_by_time(start_workers, is_live, sorts):
-    traffic = Traffic(seed := 2 * sorts + is_live, 300, has_ties=False)
+@pytest.mark.parametrize(("seed", "is_live"), list(enumerate([True, False, False])))
+def test_sort_by_time_orders_window_and_timer_results_among_other_records(start_workers, seed, is_live):
+    traffic = Traffic(seed, 300, has_ties=False)
     if not is_live:
         traffic.append_records(len(traffic.records))
-    harness = start_workers(partial(build_merging_job, traffic, sorts), range(1, 4), seed)
-    run = TrackedRun(harness, record_limits=[40, 100])
-    run.run_until_watermark(Watermark(FINAL_TIME_MS))
-    run.run_until_unchanged()
+    harness = start_workers(partial(build_merging_job, traffic, sorts=True), range(1, 4), seed)
+    TrackedRun(harness, record_limits=[40, 100]).run_until_watermark(Watermark(FINAL_TIME_MS))
     streams = {
         "merged": traffic.records + run_window(traffic.records),
         "rekeyed": replace_keys(run_function(traffic.records, fold_with_timer, expire_state)),
     }
     for name, records in streams.items():
-        expected, due = defaultdict(list), [each for each in records if each.time_ms <= FINAL_TIME_MS or not sorts]
-        due.sort(key=lambda each: each.time_ms if sorts else (each.watermark_ms, -each.time_ms))
-        for record in run_function(due, fold_times):
+        expected, due = defaultdict(list), [each for each in records if each.time_ms <= FINAL_TIME_MS]
+        for record in run_function(sorted(due, key=lambda each: each.time_ms), fold_times):
             expected[record.key].append(record.value)
         assert harness.output[f"{name}-sink"] == expected
-
-
-def fold_with_aligned_timer(value, context):
-    """Many keys and operators get equal timers, also at the times of window results."""
-    context.state = fold_value(context.state, value)
-    context.timer_ms = (context.time_ms // 350 + 1 + value % 3) * 350 - value % 2
-    yield context.state
-
-
-def build_random_job(traffic, seed):
-    generator, job = random.Random(seed), Job("job", key_groups=16)
-    streams = [job.source(name, TrafficSource(traffic, name, generator.choice([0, 350]))) for name in RATES]
-    for index in range(5):
-        inputs = generator.sample(streams[-4:], generator.randint(1, 2))
-        first, *others = (each.key_by(get_new_key) if generator.random() < 0.3 else each.rebalance() for each in inputs)
-        stream, kind = first.union(*others), generator.choice(["window", "timer", "timer", "unique", "keyed", "copy"])
-        name = f"{kind}-{index}"
-        if kind == "window":
-            stream = stream.window(name, size_s=0.7, state=int, add=fold_value, result=lambda _, state: state)
-        elif kind == "copy":
-            stream = stream.flat_map(name, copy_value)
-        else:
-            functions = {"timer": (fold_with_aligned_timer, expire_state), "unique": (drop_repeat, clear_state)}
-            function, on_timer = functions.get(kind, (fold_in_order, None))
-            stream = stream.process(name, function, state=int, on_timer=on_timer)
-        if kind != "copy":
-            stream.sink(f"{name}-sink")
-        streams.append(stream)
-    add_time_merges(job)
-    return job
-
-
-@pytest.mark.usefixtures("immediate_confirmation")
-@pytest.mark.parametrize("seed", [0, 2, 3, 7])
-def test_random_graph_gives_the_same_output_live_and_in_replays(start_workers, seed):
-    outputs = []
-    for mode, record_limits in enumerate([[1000], [3, 10, 60], [40, 100]]):
-        traffic = Traffic(seed, 350, has_ties=False)
-        if mode < 2:
-            traffic.append_records(len(traffic.records))
-        harness = start_workers(partial(build_random_job, traffic, seed), range(1, 4) if mode else 1, seed + mode)
-        run = TrackedRun(harness, record_limits)
-        run.commit_checkpoint()
-        for _ in range(12 * bool(mode)):
-            run.run_round()
-        traffic.append_records(len(traffic.records))
-        run.run_until_unchanged()
-        outputs.append(harness.output)
-    assert outputs[0] and "dead-letters" not in outputs[0]
-    assert outputs[1] == outputs[0]
-    assert outputs[2] == outputs[0]

@@ -4,7 +4,6 @@ import pytest
 
 from streamscale import Job
 from streamscale.engine.operators import step
-from streamscale.engine.time_merges import add_time_merges
 from streamscale.engine.worker import epoch_guard
 from tests.engine.worker.test_total_order import MergedSource, add_window
 from tests.engine.worker.tracked_run import TrackedRun
@@ -12,12 +11,7 @@ from tests.support.workers import WorkerHarness
 
 TIMER_COUNT = 600
 FITTING_TIMER_COUNT = 200
-INPUTS = {
-    "source": lambda stream: stream,
-    "sort": lambda stream: stream.sort_by_time("sort"),
-    "window": add_window,
-    "merge": lambda stream: stream.sort_by_time("sort").key_by(lambda value: "other" if value else "a"),
-}
+INPUTS = {"source": lambda stream: stream, "sort": lambda stream: stream.sort_by_time("sort"), "window": add_window}
 
 
 def run_reports(start_workers, monkeypatch, add_input, other_partitions, record_limit=100):
@@ -38,10 +32,9 @@ def run_reports(start_workers, monkeypatch, add_input, other_partitions, record_
         yield context.state
 
     def build_job():
-        job, rows = Job("job", key_groups=16), [("a", 1000, 0), ("a", 700_000, 0), ("other", 710_000, 1)]
+        job, rows = Job("job", key_groups=16), [("a", 1000, 0), ("a", 700_000, 0), ("other", 710_000, 0)]
         stream = add_input(job.source("events", MergedSource({"p": rows, **other_partitions})))
         stream.process("reports", start_timer, state=int, on_timer=emit_report).sink("output")
-        add_time_merges(job)
         return job
 
     run, max_call_count = TrackedRun(harness := start_workers(build_job, 1), record_limits=[record_limit]), 0
@@ -63,6 +56,6 @@ def test_timers_before_a_record_fire_over_several_epochs(start_workers, monkeypa
 @pytest.mark.usefixtures("immediate_confirmation")
 def test_record_is_released_if_the_watermark_does_not_move(start_workers, monkeypatch):
     output, _ = run_reports(
-        start_workers, monkeypatch, INPUTS["source"], {"silent": [("other", 500, 1)]}, record_limit=1
+        start_workers, monkeypatch, INPUTS["source"], {"silent": [("other", 500, 0)]}, record_limit=1
     )
     assert output == ["record", *range(1, TIMER_COUNT + 1), "record"]

@@ -109,25 +109,13 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
                 name,
                 f"sort_by_time operator {name!r} would be removed with the records that it holds ({remedy})",
             )
-        elif before.is_time_merge and not (after and after.is_time_merge):
-            consumer = old.operators[old.operators.index(before) + 1].name
-            if after:
-                yield DataLoss("type", name, "", f"{name!r} was the time merge of {consumer!r}; choose another name")
-            else:
-                description = f"operator {consumer!r} would lose the records that its time merge {name!r} holds"
-                yield DataLoss("input", name, name, description)
-            continue
         elif after is None:
             yield DataLoss("removal", name, name, f"{subject} was removed or renamed")
         elif after.kind != before.kind:
             yield DataLoss("type", name, "", f"{subject} became a {after.kind} operator, which needs a new name")
         elif after.publishes != before.publishes:
             yield DataLoss("removal", name, name, f"{subject} no longer publishes to an external system")
-        elif (
-            before.is_stateful
-            and not before.is_time_merge
-            and (key_change := _describe_key_change(before.keys, after.keys))
-        ):
+        elif before.is_stateful and (key_change := _describe_key_change(before.keys, after.keys)):
             yield DataLoss("key", name, name, f"the key of {subject} {key_change}")
         if after and after.kind == before.kind:
             yield from (DataLoss("type", name, *change) for change in find_state_changes(before, after))
@@ -173,8 +161,6 @@ def _find_returning_operators(
     savepoints = {savepoint.version: savepoint for savepoint in logged.committed.savepoints}
     for name in sorted(added - resumed_sources):
         operator = graph.operators_by_name[name]
-        if operator.is_time_merge:
-            continue
         savepoint = savepoints.get(removed.get(name, -1))
         if name in removed and (savepoint is None or savepoint.has_data(name)):
             effect = "read its input again" if operator.kind == "source" else "start with empty state"

@@ -49,7 +49,7 @@ class FreshnessTracker:
         if is_first_of_attempt:
             self._inherited_due_since_s = draft.due_since_s
         if draft.due_since_s is not None:
-            is_inherited = draft.due_since_s in (0, self._inherited_due_since_s)  # 0 is an unknown arrival time
+            is_inherited = draft.due_since_s == self._inherited_due_since_s
             until_s = min(until_s, self._checkpoints[-1].until_s if is_inherited else draft.due_since_s)
         self._checkpoints.append(_Coverage(draft.epoch, until_s))
 

@@ -10,12 +10,11 @@ import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.firing import FiringSchedule
-from streamscale.cluster.coordinator.frontiers import MergeFrontiers
 from streamscale.cluster.coordinator.idleness import SourceActivity
 from streamscale.cluster.coordinator.timer_waits import TimerWaits
 from streamscale.engine.protocol import EpochDone, EpochWatermark, IdleRule, OriginReport, SourceTime, StartEpoch
 from streamscale.graph.spec import JobGraph
-from streamscale.graph.watermark import NO_WATERMARK_MS, TICKS_PER_MS, Watermark, Watermarks
+from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
 
 ACTIVITY_INDEX = -1  # under which a source's partition states have its SourceActivity
 _MIN_REPORTED_DELAY_S = 5.0
@@ -71,15 +70,11 @@ class WatermarkTracker:
         self._limits_ms: dict[str, int] = {}  # by operator: see apply_timer_waits
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
-            each.name: FiringSchedule(
-                restored.get(each.name, Watermark()), has_timers=each.kind == "keyed" and not each.is_time_merge
-            )
+            each.name: FiringSchedule(restored.get(each.name, Watermark()), has_timers=each.kind == "keyed")
             for each in graph.operators
             if each.is_stateful
         }
         self._origins = self._find_origins()
-        self._frontiers = MergeFrontiers(graph, self._get_max_delay_ms, committed.checkpoint_time_s)
-        self._merge_outputs_ms = dict.fromkeys(self._frontiers.merges, NO_WATERMARK_MS)  # in the latest planned epoch
         self._committed_at_s = committed.checkpoint_time_s  # until the first epoch is planned
 
     def apply_timer_waits(self, waits: TimerWaits, now_s: float) -> dict[str, int]:
@@ -112,17 +107,10 @@ class WatermarkTracker:
                 until_ms = int(min([flush_ms, *(complete_times_ms[each] for each in origins)]))
                 input_ms = schedule.get_flush_input_ms(input_ms, until_ms)
             input_ms = min(input_ms, self._limits_ms.get(name, input_ms))
-            limited_input = self._frontiers.limit_input(name, input_ms, origins, self._limits_ms.get(name))
-            planned[name] = schedule.plan_epoch(limited_input, get_firing_limit(name), input_time_s)
-            self._frontiers.record_plan(name, schedule.watermark, origins)
-            next_due_ms = schedule.get_next_due_ms()
-            if name in self._frontiers.merges:
-                planned[name] = msgspec.structs.replace(planned[name], flushes=self._frontiers.flushes)
-                self._merge_outputs_ms[name] = min(input_ms, self._frontiers.get_released_ms(name, schedule.watermark))
-                next_due_ms = next_due_ms / TICKS_PER_MS - self._get_max_delay_ms(name)
+            planned[name] = schedule.plan_epoch(input_ms, get_firing_limit(name), input_time_s)
             if schedule.has_timers and flush_ms > schedule.input_ms:  # Workers report only the timers near input_ms.
                 planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
-            next_due_times_ms[name] = min([next_due_ms, *(next_due_times_ms[each] for each in origins)])
+            next_due_times_ms[name] = min([schedule.get_next_due_ms(), *(next_due_times_ms[each] for each in origins)])
             # A window's result precedes its due time by 1 ms.
             complete_times_ms[name] = max(self._get_output_ms(name), next_due_times_ms[name] - 2)
         return planned
@@ -146,8 +134,6 @@ class WatermarkTracker:
         """Return a sentence for each source that has nothing to read, and holds a watermark behind other input."""
         sentences: dict[str, str] = {}
         for operator, schedule in self._schedules.items():
-            if operator in self._frontiers.merges:
-                continue
             activities = {name: self._activities[name] for name in self._upstream_sources[operator]}
             active_names = activities.keys() - self._idle_sources.get(operator, ())
             active = [(self._latest[name].time_ms, name) for name in active_names]
@@ -184,12 +170,6 @@ class WatermarkTracker:
             schedule.add_report(
                 start.watermarks[name], total.due_ranges[name], origin.total_count, origin.backlog_count
             )
-            origins, merged_ms = (
-                self._origins[name] & self._schedules.keys(),
-                total.merged_times_ms.get(min(activities), 0),
-            )
-            self._frontiers.add_report(name, schedule, start.watermarks[name].current, origins, merged_ms)
-        self._frontiers.detect_stalls(start, total, started_at_s, now_s)
 
     def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
         """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
@@ -201,8 +181,6 @@ class WatermarkTracker:
             watermarks |= {source: Watermark(self._closed[source].time_ms) for source in self._upstream_sources[name]}
             if (due_since_s := self._schedules[name].take_due_since_s(start.watermarks[name], ranges)) is not None:
                 due_times_s.append(due_since_s)
-        if (held_since_s := self._frontiers.take_held_since_s(total)) is not None:
-            due_times_s.append(held_since_s)
         return watermarks, min(due_times_s, default=None)
 
     def encode_activities(self, start: StartEpoch, total: EpochDone, started_at_s: float) -> dict[str, bytes]:
@@ -218,8 +196,7 @@ class WatermarkTracker:
 
     def get_lag_s(self, now_s: float) -> float | None:
         """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
-        names = self._schedules.keys() - self._frontiers.merges
-        times_ms = {self._schedules[name].watermark.time_ms for name in names} - {NO_WATERMARK_MS}
+        times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
         return now_s - min(times_ms) / 1000 if times_ms else None
 
     def _find_origins(self) -> dict[str, set[str]]:
@@ -259,8 +236,6 @@ class WatermarkTracker:
     def _get_output_ms(self, origin: str) -> int:
         if origin not in self._schedules:
             return self._latest[origin].time_ms
-        if origin in self._merge_outputs_ms:
-            return self._merge_outputs_ms[origin]
         time_ms = self._schedules[origin].watermark.complete_time_ms
         # The results of a window have the time before its end, so that time is complete only once it has closed.
         size_ms = self._graph.operators_by_name[origin].window_size_ms

@@ -105,8 +105,8 @@ class RecordKeyedOperator(StatefulOperator):
         output = order_emitted(records, np.array(indexes).take(call_indexes).tolist(), emitted, step)
         if timer_times_ms:
             _set_timer_times(output, call_indexes, timer_times_ms, delay_ms or 0)
-        if step.result_delay_ms is not None and (is_result := np.isin(call_indexes, preceding_indexes)).any():
-            output.mark_results(is_result, step.operator_index, step.result_delay_ms)
+        if step.marks_results and (is_result := np.isin(call_indexes, preceding_indexes)).any():
+            output.mark_results(is_result, step.operator_index)
         return output
 
     def _list_inputs(self, records: OrderedBatch, step: OperatorStep) -> list[Any]:

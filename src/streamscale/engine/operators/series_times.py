@@ -37,7 +37,6 @@ class SeriesState(msgspec.Struct, array_like=True):
     saved_at_ms: int = 0  # Unix time
     read_ages_ms: list[int] = []  # how long before it those samples, and the unconfirmed records, were read
     activity: SeriesActivity | None = None  # absent before format version 5
-    max_taken_ms: int = 0  # likewise
 
 
 class SeriesTimes:
@@ -55,7 +54,6 @@ class SeriesTimes:
         self._min_jump_ms = min(max_delay_s, _ARRIVAL_TOLERANCE_S) * 1000
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
         self._has_outliers = state.has_outliers
-        self.max_taken_ms = max(state.max_taken_ms, state.merge_time_ms)  # a taken record's merge time can decrease
         count, offsets_ms = state.history_count * bool(state.merge_key), state.history_offsets_ms
         self._times_ms = state.merge_time_ms - _interpolate_samples(offsets_ms, count)
         # Element i + 1 belongs to record i, and element 0 to the record before the first.
@@ -136,7 +134,6 @@ class SeriesTimes:
         if self._has_outliers:
             reached_ms = np.minimum(reached_ms, self._merge_times_ms[self._confirm_records()])
         self._taken_count += count
-        self.max_taken_ms = max(self.max_taken_ms, int(self._merge_times_ms[self._taken_count]))
         if (start := min(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)) > 0:
             self._retain_records(start, len(self._times_ms))
         return merge_times_ms, ranks, reached_ms
@@ -165,7 +162,6 @@ class SeriesTimes:
             round(time.time() * 1000),
             ((time.monotonic() - read_at_s) * 1000).astype(np.int64).tolist(),
             msgspec.structs.replace(self.activity),
-            self.max_taken_ms,
         )
 
     def _retain_records(self, start: int, end: int) -> None:

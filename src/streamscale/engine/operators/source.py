@@ -181,7 +181,6 @@ class SourceReader:
             self._times.find_lowest_overdue_time_ms(active),
             ends_outage,
             max(latest, self._latest) if self._detects_changes else None,
-            self._merger.find_merged_until_ms(),
         )
 
     def record_proposals(self, combined: CombinedCut) -> None:

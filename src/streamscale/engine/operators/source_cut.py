@@ -4,9 +4,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
-
-from streamscale.engine.ordering import MERGE_TIME_SHIFT, OrderedBatch
 
 MergeKey = tuple[int, int]  # a merge time in ms and a rank: see SeriesTimes
 
@@ -35,7 +32,6 @@ class CutProposal(msgspec.Struct, array_like=True, gc=False):
     ends_outage: bool  # a partition delivers records that it had buffered, so the silent ones may have some too
     # The records up to it had arrived when it last looked for new partitions. None if looking again finds no more.
     listed_until: MergePosition | None
-    merged_until_ms: int  # the highest merge time of earlier epochs
 
 
 class CombinedCut(NamedTuple):
@@ -47,7 +43,6 @@ class CombinedCut(NamedTuple):
     lagging_time_ms: int | None
     ends_outage: bool
     listed_until: MergePosition | None
-    merged_until_ms: int  # the highest merge time of earlier epochs
 
     @property
     def end(self) -> MergePosition:
@@ -63,14 +58,6 @@ class CombinedCut(NamedTuple):
         return self._replace(horizon=min(filter(None, [self.horizon, *horizons]), default=None))
 
 
-class ReadOrder(NamedTuple):
-    """What one reader tells all workers of the related time merges in each epoch."""
-
-    merged_until_ms: int  # of CombinedCut
-    is_unordered: bool  # its records of this epoch did not arrive in time order
-
-
-decode_read_order = msgspec.msgpack.Decoder(ReadOrder).decode
 decode_proposal = msgspec.msgpack.Decoder(CutProposal).decode
 decode_confirmation = msgspec.msgpack.Decoder(MergePosition | None).decode
 
@@ -85,14 +72,4 @@ def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
         min([time_ms for time_ms in lagging_times_ms if time_ms is not None], default=None),
         ends_outage,
         min([each.listed_until for each in proposals if each.listed_until], default=None),
-        max([each.merged_until_ms for each in proposals]),
     )
-
-
-def build_read_order(records: OrderedBatch | None, cut: CombinedCut, max_time_ms: int) -> ReadOrder:
-    """A record is unordered if it precedes one of an earlier epoch, or is ahead of its reached time or max_time_ms."""
-    if not records:
-        return ReadOrder(cut.merged_until_ms, False)
-    times_ms = (records.positions >> MERGE_TIME_SHIFT).view(np.int64)
-    is_ahead = times_ms > np.minimum(records.get_reached_times_ms(), max_time_ms)
-    return ReadOrder(cut.merged_until_ms, bool(times_ms.min() < cut.merged_until_ms or is_ahead.any()))

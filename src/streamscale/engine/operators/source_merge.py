@@ -144,10 +144,6 @@ class EventTimeMerger:
         last_keys = [each.times.get_last_key(0) for each in self._series.values() if each.chunks]
         return MergePosition(max(last_keys), self._source_index, _LAST_PARTITION_INDEX) if last_keys else START_POSITION
 
-    def find_merged_until_ms(self) -> int:
-        """Return CutProposal.merged_until_ms."""
-        return max([self._previous_end.merge_key[0], *(each.max_taken_ms for each in self._series_times.values())])
-
     def take_records(self, end: MergePosition) -> tuple[list[Partition], SourceBatch] | None:
         """Remove the records up to end. Return them, and the partition of each of their ranges."""
         taken, self._previous_end = [], max(self._previous_end, end)

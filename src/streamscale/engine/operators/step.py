@@ -60,11 +60,7 @@ class OperatorStep:
     loop_start_count: int = 0
     # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
     timer_delay_ms: int | None = None
-    result_delay_ms: int | None = None  # for OrderedBatch.mark_results, if an operator below needs that
-    # For a time merge: the epoch, the merge time that earlier epochs reached, and whether it must emit all records.
-    epoch: int = 0
-    merged_until_ms: int = 0
-    flushes: bool = False
+    marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
     timer_run: TimerRun | None = None  # set from its second timer
     window_record_count: int = 0
     late_count: int = 0  # of those

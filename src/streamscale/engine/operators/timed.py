@@ -19,21 +19,7 @@ _MAX_RANGE_FRACTION = 1 / 32
 _MIN_RANGE_COUNT = 32
 
 
-class FiringOperator(StatefulOperator):
-    """An operator that emits records as its watermark advances."""
-
-    @abstractmethod
-    def fire_due(self, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None: ...
-
-    @abstractmethod
-    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
-        """Count the entries that EpochDone.due_ranges must include. No range spans input_watermark_ms."""
-
-    def reset_counts(self) -> None:
-        """Called when the store's key groups have been restored or moved."""
-
-
-class TimedOperator(FiringOperator):
+class TimedOperator(StatefulOperator):
     """An operator that emits records when its watermark covers the DUE_COLUMN of a state entry."""
 
     def fire_due(self, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
@@ -46,6 +32,13 @@ class TimedOperator(FiringOperator):
             outputs.append(self._fire_entries(open_rows(self, rows[part]), step))
             step.loop_start_count += part.stop - part.start
         return concatenate_ordered(outputs)
+
+    @abstractmethod
+    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+        """Count the entries that EpochDone.due_ranges must include. No range spans input_watermark_ms."""
+
+    def reset_counts(self) -> None:
+        """Called when the store's key groups have been restored or moved."""
 
     @abstractmethod
     def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
@@ -67,5 +60,6 @@ def build_due_ranges(due_counts: DueCounts) -> list[DueRange]:
     range_count = max(_MIN_RANGE_COUNT, int(ends[-1] * _MAX_RANGE_FRACTION))
     crosses_quantile = ends // range_count != (ends - counts) // range_count
     firsts = np.flatnonzero(crosses_quantile | np.append(True, crosses_quantile[:-1]))
-    lasts_ms, totals = np.maximum.reduceat(lasts_ms, firsts), np.add.reduceat(counts, firsts)
-    return list(map(DueRange, firsts_ms[firsts].tolist(), lasts_ms.tolist(), totals.tolist()))
+    lasts = np.append(firsts[1:], len(counts)) - 1
+    totals = np.add.reduceat(counts, firsts)
+    return list(map(DueRange, firsts_ms[firsts].tolist(), lasts_ms[lasts].tolist(), totals.tolist()))

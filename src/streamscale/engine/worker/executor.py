@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 
 import xxhash
@@ -11,23 +10,14 @@ from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, Ou
 from streamscale.engine.batch import Batch, fan_out_check
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
-from streamscale.engine.exchange.routing import Shuffle
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import (
-    CombinedCut,
-    build_read_order,
-    combine_proposals,
-    decode_confirmation,
-    decode_proposal,
-    decode_read_order,
-)
+from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_confirmation, decode_proposal
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
-from streamscale.engine.operators.time_merge import TimeMergeOperator
-from streamscale.engine.operators.timed import FiringOperator
+from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.ordering import (
     OrderedBatch,
     append_fired_records,
@@ -57,10 +47,6 @@ from streamscale.engine.worker.tasks import (
 from streamscale.engine.worker.uploads import Uploader
 from streamscale.engine.worker.work_timer import WorkTimer
 
-_MAX_CLOCK_LEAD_MS = 5000  # of a record that a time merge holds
-# A flush emits all held records in one epoch, so the sources slow down above this multiple of MemoryBudget.epoch_bytes.
-_MAX_HELD_EPOCH_COUNT = 2
-
 
 class Executor:
     def __init__(
@@ -82,7 +68,7 @@ class Executor:
         self._publisher = publisher
         self._timer = timer
         self._report_progress = report_progress
-        self._counted_generations: dict[int, int] = {}  # by operator index: see FiringOperator.reset_counts
+        self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -116,22 +102,26 @@ class Executor:
 
     def confirm_cut(self, task: ConfirmCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
-        reader, inbox = self._readers[index], self._tasks.inboxes.pop((command.epoch, get_proposal_index(index)))
-        cut = combine_proposals(list(map(decode_proposal, inbox.broadcasts)))
+        reader, chunks = (
+            self._readers[index],
+            self._tasks.inboxes.pop((command.epoch, get_proposal_index(index))).chunks,
+        )
+        cut = combine_proposals([decode_proposal(chunk.layout) for chunk in chunks])
         self._tasks.inboxes[command.epoch, index].cut = cut
         reader.record_proposals(cut)
         if cut.needs_confirmation:
             discover_partitions(reader, task.epoch, index)
-            self._broadcast_value(
-                reader.get_discovery_horizon(), task.epoch.plan.operators[index].proposal_edges, task.epoch
-            )
+            content = encode_message(reader.get_discovery_horizon())
+            for edge in task.epoch.plan.operators[index].proposal_edges:
+                messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
+                self._send_messages(messages, task.epoch)
 
     def process_task(self, task: ProcessTask) -> OperatorStep:
         epoch, index = task.epoch, task.operator_index
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
         step, records = self._create_step(index, epoch), None if index in self._readers else self._take_input(task)
-        step.timer_delay_ms, step.result_delay_ms = plan.timer_delay_ms, plan.result_delay_ms
+        step.timer_delay_ms, step.marks_results = plan.timer_delay_ms, plan.marks_results
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
         check_fan_out = None
@@ -152,20 +142,14 @@ class Executor:
             finally:
                 fan_out_check.reset(token)
         else:
-            output = read_source(self._readers[index], epoch, step, cut := self._prepare_cut(task))
-            if cut and plan.merge_edges:
-                self._send_read_order(output, cut, epoch, index)
+            output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
             counters.records_in += len(output or ())
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
         budget = self._environment.memory_budget
-        if isinstance(operator, FiringOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
+        if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
             epoch.record_memory_load(estimate_batch_bytes(fired.batch) / budget.epoch_bytes, {plan.name: 1.0})
-            is_merge = isinstance(operator, TimeMergeOperator)
-            output = concatenate_ordered([fired, output]) if is_merge else append_fired_records(output, fired, index)
-        if isinstance(operator, TimeMergeOperator):
-            load = operator.held_bytes / (_MAX_HELD_EPOCH_COUNT * budget.epoch_bytes)
-            epoch.record_memory_load(load, dict.fromkeys(plan.merged_sources if load > 1 else (), 1.0))
+            output = append_fired_records(output, fired, index)
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             start_s = time.monotonic()
@@ -202,39 +186,21 @@ class Executor:
         watermark = epoch.command.watermarks.get(epoch.plan.operators[index].name, EpochWatermark())
         operators, edges = self._environment.graph.operators, epoch.plan.operators[index].outputs
         feeds_sink = any(operators[edge.operator_index].kind == "sink" for edge in edges)
-        step = OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)
-        if operators[index].is_time_merge:
-            orders = list(map(decode_read_order, self._tasks.inboxes[epoch.command.epoch, index].broadcasts))
-            step.epoch, step.merged_until_ms = epoch.command.epoch, orders[0].merged_until_ms
-            step.flushes = watermark.flushes or any(order.is_unordered for order in orders)
-        return step
-
-    def _send_read_order(self, records: OrderedBatch | None, cut: CombinedCut, epoch: Epoch, index: int) -> None:
-        plan, max_time_ms = epoch.plan.operators[index], time.time_ns() // 10**6 + _MAX_CLOCK_LEAD_MS
-        self._broadcast_value(build_read_order(records, cut, max_time_ms), plan.merge_edges, epoch)
-        epoch.done.merged_times_ms[plan.name] = min(max_time_ms, max(cut.merged_until_ms, cut.end.merge_key[0]))
-
-    def _broadcast_value(self, value: object, edges: list[Shuffle], epoch: Epoch) -> None:
-        command, content = epoch.command, encode_message(value)
-        for edge in edges:
-            messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
-            self._send_messages(messages, epoch)
+        return OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)
 
     def _locate_record(self, records: OrderedBatch, index: int) -> SourceLocation | None:
         if (position := records.locate_record(index)) is None:
             return None
         source_index, partition_index, offset = position
-        with suppress(IndexError):  # A time merge may hold a record of a source that new code has removed.
-            source = self._environment.graph.sources[source_index]
-            reader = list(self._readers.values())[source_index]
-            return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
-        return None
+        source = self._environment.graph.sources[source_index]
+        reader = list(self._readers.values())[source_index]
+        return SourceLocation(source, reader.describe_partition(self._partitions[source][partition_index]), offset)
 
     def _prepare_cut(self, task: ProcessTask) -> CombinedCut | None:
         """Return the cut of the related sources. A source without one starts to read only now."""
         inbox = self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index))
         if inbox.cut:
-            return inbox.cut.apply_confirmations(list(map(decode_confirmation, inbox.broadcasts)))
+            return inbox.cut.apply_confirmations([decode_confirmation(chunk.layout) for chunk in inbox.chunks])
         start_reading(self._readers, task.epoch, task.operator_index)
         return None
 
@@ -266,7 +232,7 @@ class Executor:
             if epoch.command.epoch == epoch.command.initial_epoch:
                 for _ in operator.load_initial_state(epoch.plan.operators[index].owned):
                     self._report_progress()
-        if isinstance(operator, FiringOperator) and self._counted_generations.get(index) != generation:
+        if isinstance(operator, TimedOperator) and self._counted_generations.get(index) != generation:
             self._counted_generations[index] = generation
             operator.reset_counts()
         if not records:
@@ -286,7 +252,7 @@ class Executor:
             counters.records_in = previous_count + step.loop_start_count + count
 
         step.count_calls = count_records
-        if isinstance(operator, StatefulOperator) and not isinstance(operator, TimeMergeOperator):
+        if isinstance(operator, StatefulOperator):
             output = self._process_in_parts(operator, records, epoch, step)
         else:
             output = operator.process_records(records, step)

@@ -22,14 +22,13 @@ def replace_keys(
         records = OrderedBatch(RecordSnapshot(records.batch).copy_batch(), records.positions, records.paths)
     if isinstance(get_keys, RecordKeyFunction):
         letter_count, on_error = len(step.dead_letters), getattr(receiver.implementation, "on_error", None)
-        name = getattr(receiver.implementation, "consumer", receiver.spec.name)
         try:
             records, keys = _build_record_keys(get_keys, records, step, on_error or "fail")
         except RecordError as error:
-            error.subject = f"the key_by of operator {name!r}"
+            error.subject = f"the key_by of operator {receiver.spec.name!r}"
             raise
         for letter in step.dead_letters[letter_count:]:
-            letter.operator, letter.reason = name, f"key_by raised {letter.reason}"
+            letter.operator, letter.reason = receiver.spec.name, f"key_by raised {letter.reason}"
     else:
         keys = build_keys(get_keys(records.batch))
     if keys.shape != (len(records),):

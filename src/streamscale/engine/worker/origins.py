@@ -7,8 +7,7 @@ from collections.abc import Mapping
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.operators.time_merge import TimeMergeOperator
-from streamscale.engine.operators.timed import FiringOperator, build_due_ranges
+from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
 from streamscale.engine.operators.window import WindowOperator
 from streamscale.engine.ordering import (
     OrderedBatch,
@@ -24,7 +23,7 @@ from streamscale.graph.watermark import NO_WATERMARK_MS
 _MIN_RECORD_LIMIT_FRACTION = 0.85
 
 
-def fire_due(operator: FiringOperator, epoch: Epoch, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
+def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
     name, counters = epoch.plan.operators[step.operator_index].name, epoch.meter.counters[step.operator_index]
     previous_count, input_ms = counters.fired_count, step.watermark.input_ms
 
@@ -35,8 +34,8 @@ def fire_due(operator: FiringOperator, epoch: Epoch, step: OperatorStep, max_par
     start_s = time.monotonic()
     output = operator.fire_due(step, max_part_bytes)
     fired_at_s = time.monotonic()
-    if output and step.result_delay_ms is not None:
-        output.mark_results(slice(None), step.operator_index, step.result_delay_ms)
+    if output and step.marks_results:
+        output.mark_results(slice(None), step.operator_index)
     step.firing_s = fired_at_s - start_s - step.search_s
     step.count_calls = None
     count_fired(0)
@@ -47,8 +46,6 @@ def fire_due(operator: FiringOperator, epoch: Epoch, step: OperatorStep, max_par
     origin = epoch.get_origin_report(name)
     origin.record_count = origin.total_count = step.fired_count
     origin.backlog_count = counters.due_count = int(counts[:next_index].sum())
-    if isinstance(operator, TimeMergeOperator) and operator.held_since_epoch:
-        epoch.done.held_since_epochs[name] = operator.held_since_epoch
     if isinstance(operator, WindowOperator):
         epoch.done.window_inputs[name] = step.window_record_count, step.late_count
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS

@@ -6,15 +6,10 @@ import numpy as np
 
 from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
 from streamscale.engine.branch_ranks import compute_branch_ranks
-from streamscale.engine.event_time import (
-    find_merge_sources,
-    find_related_sources,
-    find_result_delays_ms,
-    find_timer_delays_ms,
-)
+from streamscale.engine.event_time import find_marking_operators, find_related_sources, find_timer_delays_ms
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
-from streamscale.engine.operators.timed import FiringOperator
+from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
 from streamscale.graph.spec import JobGraph
 
@@ -42,10 +37,8 @@ class OperatorPlan:
     outputs: list[OutputEdge] = field(default_factory=list)
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
-    merge_edges: list[Shuffle] = field(default_factory=list)  # where its ReadOrder goes: each related time merge
-    merged_sources: list[str] = field(default_factory=list)  # of a time merge: the senders of those
     timer_delay_ms: int | None = None  # see OperatorStep
-    result_delay_ms: int | None = None  # likewise
+    marks_results: bool = False  # likewise
     is_routed_evenly: bool = False
     runs_ahead: bool = False  # its later epochs go before the earlier ones of the worker's other operators
 
@@ -71,8 +64,7 @@ class WorkerPlan:
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
         }
         related_sources, timer_delays_ms = find_related_sources(job), find_timer_delays_ms(job)
-        branch_ranks, result_delays_ms = compute_branch_ranks(graph), find_result_delays_ms(job)
-        merge_sources = find_merge_sources(job)
+        branch_ranks, marking_names = compute_branch_ranks(graph), find_marking_operators(job)
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
             name = vertex.spec.name
@@ -86,8 +78,7 @@ class WorkerPlan:
                 plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
                 plans[name].is_routed_evenly = "even" in routing[name]
                 plans[name].timer_delay_ms = timer_delays_ms.get(name)
-                plans[name].result_delay_ms = result_delays_ms.get(name)
-                plans[name].merged_sources = merge_sources.get(name, [])
+                plans[name].marks_results = name in marking_names
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
@@ -98,9 +89,6 @@ class WorkerPlan:
             for input_index, sender in enumerate(related_sources.get(name, ())):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
                     plans[sender].proposal_edges.append(shuffle)
-            for input_index, sender in enumerate(merge_sources.get(name, ()), len(graph.operators[index].inputs)):
-                if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
-                    plans[sender].merge_edges.append(shuffle)
         for plan in plans.values():
             # A function may modify its input, so only a sole consumer can get the batch without a copy.
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
@@ -125,7 +113,7 @@ class WorkerPlan:
     def get_peer_addresses(self) -> set[str]:
         """Return the workers to which this one sends or relays a message in every epoch."""
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
-        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges + plan.merge_edges]
+        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges]
         return {address for shuffle in shuffles for address in shuffle.get_first_hops()} | self._relay_receivers
 
     def _mark_leading_operators(self, graph: JobGraph) -> None:
@@ -180,6 +168,6 @@ def _list_input_origins(job: Job) -> dict[str, set[str]]:
     for vertex in job.vertices:
         name = vertex.spec.name
         inputs[name] = outputs[name] = {origin for each in vertex.inputs for origin in outputs[each.upstream]} or {name}
-        if isinstance(vertex.implementation, FiringOperator):
+        if isinstance(vertex.implementation, TimedOperator):
             outputs[name] = {name} if vertex.spec.kind == "window" else {name, *inputs[name]}
     return inputs

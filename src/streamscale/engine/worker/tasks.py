@@ -52,7 +52,6 @@ class Inbox:
     message_count: int = 0
     awaited_chunk_count: int = 0  # large chunks announced minus those received
     chunks: list[Chunk] = field(default_factory=list)
-    broadcasts: list[bytes] = field(default_factory=list)
     local_batches: list[OrderedBatch] = field(default_factory=list)
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
@@ -168,8 +167,7 @@ class TaskQueue:
             inbox.message_count += 1
             chunks = [chunk for chunk in message.chunks if chunk is not None]
             inbox.awaited_chunk_count += len(message.chunks) - len(chunks)
-            inbox.chunks += [chunk for chunk in chunks if chunk.buffers]
-            inbox.broadcasts += [chunk.layout for chunk in chunks if not chunk.buffers]
+            inbox.chunks += chunks
         elif isinstance(message, LargeChunk):
             inbox.awaited_chunk_count -= 1
             inbox.chunks.append(message.chunk)
