@@ -131,3 +131,10 @@ async def test_removed_record_that_the_watch_never_saw_is_found(tmp_path, object
         await submit_job(leader)
         await remove_record(term)
         await wait_until_async(lambda: not leader.table.jobs, timeout_s=20)
+
+
+async def test_submission_is_checked_against_the_agents_capacity_before_the_first_cycle(tmp_path, object_store):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        capacity = replace(leader.nodes.get_capacity(None), disk_bytes=12345)
+        leader.nodes.get_capacity = lambda _: capacity
+        assert leader.upgrades._get_node_capacity() == capacity

@@ -71,7 +71,7 @@ class Leader:
         self.archive = Archive(store, term.revision)
         self.table = JobTable(term, self.archive)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, store, tasks)
-        self.upgrades = Upgrades(self.table, store, lambda: self.driver.loop.settings.node_capacity)
+        self.upgrades = Upgrades(self.table, store, lambda: self.nodes.get_cluster_settings().node_capacity)
         self.external = ExternalJobs(term, self.archive)
         self.saving_basis = SavingBasis()
         self._loop_lock = asyncio.Lock()
