@@ -24,6 +24,8 @@ from tests.support.waiting import wait_until
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with start_cluster(tmp_path_factory.mktemp("changes"), controller_count=2, max_nodes=1) as cluster:
+        for url in cluster.controller_urls:  # The standby can start to listen after the leader is ready.
+            ClusterClient(lambda url=url: [url], cluster.create_client().credentials, 60).list_jobs()
         yield cluster
 
 
