@@ -1,8 +1,12 @@
+import itertools
+from types import SimpleNamespace
+
 import numpy as np
 
 from streamscale import Job
 from streamscale.engine.protocol import MetricsReport
 from streamscale.engine.worker import meter, runtime
+from streamscale.engine.worker.slot_budget import BusyClock
 from tests.support.workers import ListSource
 
 
@@ -18,6 +22,9 @@ def test_only_key_groups_with_several_records_count_as_large(start_workers, monk
     monkeypatch.setattr(meter, "LARGE_KEY_GROUP_SLOTS", 1e-9)
     monkeypatch.setattr(meter, "_RECENT_COUNT_DECAY", 1.0)
     monkeypatch.setattr(meter, "_BUSY_WINDOW_REPORT_COUNT", None)
+    # On a busy machine, the real clock can measure a short task as 0 s.
+    times = (SimpleNamespace(busy_s=index * 1e-4, cpu_s=0.0, core_wait_s=0.0) for index in itertools.count())
+    monkeypatch.setattr(BusyClock, "read_times", lambda _: next(times))
     harness = start_workers(build_job, parallelism=1)
     for _ in range(10):
         harness.checkpoint()
