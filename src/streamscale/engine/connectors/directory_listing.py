@@ -6,7 +6,8 @@ import time
 from contextlib import suppress
 from typing import NamedTuple
 
-_RSYNC_TEMPORARY_NAME = re.compile(r"\.(.+)\.[A-Za-z0-9]{6}")
+# The suffix is random. A lowercase word, as in .app.jsonl.offset, names another program's permanent file.
+_RSYNC_TEMPORARY_NAME = re.compile(r"\.(.+)\.(?![a-z]{6})[A-Za-z0-9]{6}")
 _TRANSFER_TIMEOUT_S = 5.0
 
 
