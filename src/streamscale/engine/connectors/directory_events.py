@@ -13,8 +13,8 @@ from itertools import chain
 from streamscale.engine.connectors.compressed_files import get_decompressed_name
 from streamscale.engine.connectors.directory_listing import escape_name
 from streamscale.engine.connectors.file_names import (
-    DECOMPRESSED_INODE,
     PartitionName,
+    is_decompressed_partition,
     is_generation,
     list_original_names,
 )
@@ -195,7 +195,7 @@ class DirectoryWatcher:
                 if not file.is_copy and is_generation(escape_name(file.input_name), partition.file_name)
             ]
             archives = [file for file in related if get_decompressed_name(file.name)]
-            matches = archives if archives and partition.inode == DECOMPRESSED_INODE else related
+            matches = archives if archives and is_decompressed_partition(partition) else related
             matches = [file for file in matches if not file.is_empty] or matches
         if (file := max(matches, key=lambda each: each.event_index, default=None)) is None:
             return

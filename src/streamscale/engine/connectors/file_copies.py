@@ -1,14 +1,18 @@
 """Tells a copy of a followed file from another generation with the same start. See journal/file-copies.md."""
 
+import os
 from collections.abc import Iterable
 from contextlib import suppress
 
+import xxhash
+
 from streamscale.engine.connectors.compressed_files import Entry, has_gzip_trailer, open_entry
 from streamscale.engine.connectors.departed_file import has_writer
-from streamscale.engine.connectors.file_names import get_name_format, is_generation
+from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
+    compute_checksum,
     has_equal_start,
     has_prefix,
     has_several_lines,
@@ -17,6 +21,7 @@ from streamscale.engine.connectors.line_files import (
 
 # logrotate's copytruncate synchronizes the copy before it truncates the file, which its writer extends meanwhile.
 _MAX_TRUNCATION_DELAY_NS = 10 * 10**9
+MAX_HEADER_BYTES = 8192  # a longer start that two files share suggests a copy
 
 
 def matches_proof(file: FollowedFile, entry: Entry) -> bool:
@@ -80,6 +85,33 @@ def is_gzip_archive(file: FollowedFile, compressed: Entry) -> bool:
     if not (content and (file.is_open or file.is_finished) and (content.start, content.end) == (0, file.size_bytes)):
         return False
     return has_gzip_trailer(compressed, content.crc, content.end)
+
+
+def measure_concatenation(entry: Entry, files: Iterable[FollowedFile]) -> int:
+    """Return the length of the start of entry that consists of several whole files, or 0."""
+    remaining = [file for file in files if file.size_bytes and (file.is_open or file.is_finished)]
+    remaining.sort(key=lambda file: -file.size_bytes)
+    offset = member_count = 0
+    with open_entry(entry) as descriptor:
+        while matches := [file for file in remaining if _has_file_at(descriptor, offset, file)]:
+            offset, member_count = offset + matches[0].size_bytes, member_count + 1
+            # Files that match at one offset count once, since a log of identical lines is no concatenation.
+            remaining = [file for file in remaining if file not in matches]
+    return offset if member_count > 1 else 0
+
+
+def _has_file_at(descriptor: int, offset: int, file: FollowedFile) -> bool:
+    """Return whether the first and the last CHECKSUM_BYTES of file are where a copy at offset would have them."""
+    prefix, length = file.proof.prefix, min(file.size_bytes, CHECKSUM_BYTES)
+    if xxhash.xxh32_intdigest(os.pread(descriptor, prefix.length, offset)) != prefix.checksum:
+        return False
+    expected = compute_checksum(file.descriptor, file.size_bytes) if file.is_open else file.proof.checksum
+    return xxhash.xxh32_intdigest(os.pread(descriptor, length, offset + file.size_bytes - length)) == expected
+
+
+def has_file_prefix(entry: Entry, file: FollowedFile) -> bool:
+    with open_entry(entry) as descriptor:
+        return has_prefix(descriptor, file.proof.prefix)
 
 
 def is_incomplete_copy(file: FollowedFile, entry: Entry) -> bool:
@@ -157,4 +189,16 @@ def is_superseded(file: FollowedFile, entry: Entry, is_selected: bool) -> bool:
         return (is_longer or attributes.st_mtime_ns == modified_ns) and not is_single_line(entry, file.size_bytes)
     # A mirror can receive the rotated file before the one that replaces file.
     is_stale = is_longer and file.entry.name == file.partition.file_name
-    return is_stale and not (is_selected and is_single_line(entry, file.size_bytes))
+    return is_stale and not (is_selected and (is_single_line(entry, file.size_bytes) or _is_other_log(file, entry)))
+
+
+def _is_other_log(file: FollowedFile, entry: Entry) -> bool:
+    """Return whether entry, which starts with file, is the log of another writer, as app-2.jsonl beside app.jsonl.
+
+    A mirror renames its copy or sets its modification time, and either makes the change time differ.
+    """
+    return (
+        entry.stat().st_ctime_ns == entry.stat().st_mtime_ns
+        and file.size_bytes <= MAX_HEADER_BYTES
+        and get_series(entry.name) != get_series(file.partition.file_name)
+    )

@@ -2,6 +2,7 @@
 
 import os
 import re
+import zlib
 from collections import defaultdict
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -13,6 +14,7 @@ from streamscale.engine.connectors.line_files import EMPTY_PREFIX, Prefix
 
 # In the name of a partition that was discovered in a compressed file. Each worker's copy of it has another inode.
 DECOMPRESSED_INODE = 1
+_SERIES_INODE_FLAG = 1 << 62  # see compute_archive_inode
 _CACHED_NAME_COUNT = 1 << 14
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 # What logrotate, Logback and Python's logging handlers append: ".1", "-20240131", ".2024-01-31.0", ".2024-01-31_23-59".
@@ -49,6 +51,15 @@ def parse_partition_name(partition: str) -> PartitionName:
         return PartitionName(file_name, fingerprint)
     inode, generation, length, checksum = (int(number, 16) for number in identity.split("."))
     return PartitionName(file_name, fingerprint, inode, generation, Prefix(length, checksum))
+
+
+def compute_archive_inode(name: PartitionName) -> int:
+    """Return what replaces DECOMPRESSED_INODE in a new partition, so that each series numbers its own generations."""
+    return _SERIES_INODE_FLAG | zlib.crc32(get_series(name.file_name).encode())
+
+
+def is_decompressed_partition(name: PartitionName) -> bool:
+    return name.inode in (DECOMPRESSED_INODE, compute_archive_inode(name))
 
 
 def find_input_name(file_name: str, pattern: str | None) -> str | None:

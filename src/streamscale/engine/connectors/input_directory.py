@@ -8,6 +8,7 @@ from collections.abc import Hashable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 
 from streamscale.engine.connectors.archive_directories import list_moved_successors
+from streamscale.engine.connectors.background_decompression import BackgroundDecompressor
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, Position
 from streamscale.engine.connectors.compressed_files import (
     DecompressedEntry,
@@ -19,8 +20,10 @@ from streamscale.engine.connectors.compressed_files import (
 from streamscale.engine.connectors.departed_file import close_after_handover
 from streamscale.engine.connectors.directory_listing import list_directory
 from streamscale.engine.connectors.file_copies import (
+    MAX_HEADER_BYTES,
     contains_entry,
     has_backup_name,
+    has_file_prefix,
     has_same_records,
     is_being_rewritten,
     is_complete_copy,
@@ -33,11 +36,13 @@ from streamscale.engine.connectors.file_copies import (
     is_superseded,
     matches_proof,
     may_be_copy,
+    measure_concatenation,
 )
 from streamscale.engine.connectors.file_names import (
     DECOMPRESSED_INODE,
     PartitionName,
     ReadOrder,
+    compute_archive_inode,
     find_input_name,
     get_counter,
     get_name_format,
@@ -65,7 +70,7 @@ from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
 _VERIFIED_BYTES_PER_CALL = 2 << 20
-_MAX_HEADER_BYTES = 8192  # a new file that repeats a longer predecessor is reported
+_MAX_SYNCHRONOUS_BYTES = 2 << 20  # a discovery does not wait for the archive of a larger file that was read
 _MAX_LISTING_COUNT = 3  # per search for an unfinished file, while the directory changes
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000  # two ticks of the kernel's coarse clock
@@ -99,6 +104,7 @@ class InputDirectory:
         # The compressed files that need no further check: inode and modification time, with is_primary and the input
         # name at the check.
         self._checked_archives: set[tuple[int, int, bool, str | None]] = set()
+        self._decompressor = BackgroundDecompressor()
         self._is_primary = False  # at the latest discovery
         self._listed_inodes: set[int] = set()
         self._changing_names: list[str] = []  # during the latest search for a missing file
@@ -134,7 +140,8 @@ class InputDirectory:
         if name.inode and name.generation < self._generation_counts[name.fingerprint, name.inode]:
             self._empty_partitions.add(partition)
         else:
-            self._generation_counts[name.fingerprint, DECOMPRESSED_INODE] += 1
+            self._generation_counts[name.fingerprint, DECOMPRESSED_INODE] += 1  # for the names of release 0.4
+            self._generation_counts[name.fingerprint, compute_archive_inode(name)] += 1
             self._generation_counts[name.fingerprint, name.inode] = name.generation + 1
             self._latest_partitions.update(dict.fromkeys(_list_relation_keys(name), partition))
         return get_series(name.file_name)
@@ -294,7 +301,7 @@ class InputDirectory:
 
     def _decompress_missed_files(self, entries: list[Entry]) -> None:
         """Add the compressed files that may have unread records to decompressed_entries."""
-        is_primary = self._is_primary
+        is_primary, unfinished_keys = self._is_primary, set()
         for name, entry in self._list_archives(entries):
             input_name = self._find_input_name(name)
             key = (*_get_archive_key(entry), is_primary, input_name)
@@ -304,7 +311,9 @@ class InputDirectory:
                 may_be_input = input_name or not self._input_names.isdisjoint(list_original_names(name))
                 if may_be_input and not self.ignored_files.contains_file(entry):
                     if _is_after_submission(read_original_time_s(entry)):
-                        self._check_archive(entry, input_name)
+                        if not self._check_archive(entry, input_name, entries):
+                            unfinished_keys.add(_get_archive_key(entry))
+                            continue
                     elif input_name and is_primary and get_context().submitted_at_s:
                         self.ignored_files.add_file(entry, input_name)
             except FileNotFoundError:
@@ -317,6 +326,7 @@ class InputDirectory:
                 if input_name:
                     self._check_unreadable_archive(entry, name, is_primary)
             self._checked_archives.add(key)
+        self._decompressor.discard_results(unfinished_keys)
 
     def _defer_entry(self, entry: Entry) -> tuple[str, int]:
         self._pending_files.append((entry.name, entry.stat().st_mtime_ns))
@@ -330,28 +340,41 @@ class InputDirectory:
         if not is_read and (partition in self._owned if partition else is_primary):
             self._warnings.add_warning(entry.name, "may have unread records, but cannot be decompressed")
 
-    def _check_archive(self, entry: Entry, input_name: str | None) -> None:
-        """Without input_name, entry only counts as the archive of a followed file."""
+    def _check_archive(self, entry: Entry, input_name: str | None, entries: list[Entry]) -> bool:
+        """Return False while entry is being decompressed. Without input_name, it only counts as a file's archive."""
         head = DecompressedEntry(entry, CHECKSUM_BYTES)
         fingerprint, prefix = _identify_content(head)
         name = PartitionName(input_name or head.name, fingerprint, DECOMPRESSED_INODE, 0, prefix)
         if not (fingerprint and self._is_responsible(head, name, self._is_primary)):
-            return
+            return True
         files, archive = self._select_files(fingerprint), Archive(head.name, compute_file_checksum(entry))
         if not files and (input_name is None or (fingerprint, 0) in self._latest_partitions):
-            return  # With an input name, release 0.1 finished it, and stored no proof.
+            return True  # With an input name, release 0.1 finished it, and stored no proof.
         if any(file.proof.archive and file.proof.archive.checksum == archive.checksum for file in files):
-            return
+            return True
         related = [file for file in files if head.name == file.proof.name or self._is_rotation(head.name, file)]
         if original := next((file for file in related if is_gzip_archive(file, entry)), None):
             self._record_archive(original, archive)
-            return
-        decompressed = DecompressedEntry(entry)
+            return True
+        originals = [file for file in files if file.proof.prefix == prefix and (file.is_open or file.is_finished)]
+        is_large = any(max(file.size_bytes, entry.stat().st_size) > _MAX_SYNCHRONOUS_BYTES for file in originals)
+        # Later files must not overtake an archive whose gzip trailer or shared header suggests unread records.
+        has_other_trailer = entry.name.endswith(".gz") and any(not each.proof.archive for each in related)
+        is_probable_copy = any(not file.proof.archive or self._has_unique_start(file, head) for file in originals)
+        if is_large and is_probable_copy and not has_other_trailer:
+            if (decompressed := self._decompressor.poll_entry(_get_archive_key(entry), entry)) is None:
+                return False
+            decompressed.name = head.name  # A rotation may have renamed it.
+        else:
+            decompressed = DecompressedEntry(entry)
         size_bytes = decompressed.stat().st_size
         for file in related if is_single_line(decompressed, size_bytes) else related + files:
             if file.size_bytes == size_bytes and is_complete_copy(file, decompressed):
                 self._record_archive(file, archive)
-                return
+                return True
+        if input_name and self._recognize_rewritten_archive(entry, decompressed, originals, entries):
+            self.ignored_files.add_file(entry, input_name)
+            return True
         is_input = (
             related or head.name != input_name or any(is_generation(head.name, each) for each in self._input_names)
         )
@@ -359,6 +382,32 @@ class InputDirectory:
             self.decompressed_entries[_get_archive_key(entry)] = decompressed
         elif input_name:
             self._warnings.add_warning(entry.name, "was never read, because it is compressed; decompress or remove it")
+        return True
+
+    def _recognize_rewritten_archive(
+        self, entry: Entry, decompressed: Entry, originals: list[FollowedFile], entries: list[Entry]
+    ) -> bool:
+        """Return whether entry combines followed files, or is an edited copy of one of originals."""
+        if length := measure_concatenation(decompressed, (self.files | self._proposed).values()):
+            if length < decompressed.stat().st_size:
+                problem = f"is not read, because its first {length} bytes repeat other files; the rest may be unread"
+                self._warnings.add_warning(entry.name, problem)
+            return True
+        for file in originals:
+            if file.entry or not self._has_unique_start(file, decompressed) or is_complete_copy(file, decompressed):
+                continue
+            archives = (each for _, each in self._list_archives(entries))
+            is_retained = file.proof.archive and file.proof.archive.checksum in map(compute_file_checksum, archives)
+            if not (is_retained or contains_entry(file, decompressed, self._find_last_modified_ns(file))):
+                problem = f"is not read, because it appears to be an edited copy of {file.proof.name!r}, which was read"
+                self._warnings.add_warning(entry.name, problem)
+                return True
+        return False
+
+    def _has_unique_start(self, file: FollowedFile, entry: Entry) -> bool:
+        """Return whether the prefix that entry shares with file identifies file, unlike a header of its series."""
+        latest = self.files.get(self._latest_partitions.get(get_series(file.partition.file_name), ""), file)
+        return entry.name == file.partition.file_name or not has_file_prefix(entry, latest)
 
     def _record_archive(self, file: FollowedFile, archive: Archive) -> None:
         file.proof.archive = archive
@@ -604,10 +653,12 @@ class InputDirectory:
                 pending.add_file(*self._defer_entry(entry))  # A rotation is about to truncate or remove original.
             if pending.has_predecessor(entry, name.file_name) or _get_identity(entry) in stale_identities:
                 continue
-            identity = name.fingerprint, name.inode
-            name = name._replace(generation=max(self._generation_counts[identity], self._proposal_counts[identity]))
+            archive_identity = name.fingerprint, compute_archive_inode(name)
+            identity = archive_identity if isinstance(entry, DecompressedEntry) else (name.fingerprint, name.inode)
+            name = name._replace(inode=identity[1], generation=self._get_next_generation(identity))
             file = FollowedFile(name, Position(None, b""))
             if file.attach_file(entry, self._is_selected(entry)):
+                self._proposal_counts[archive_identity] = self._get_next_generation(archive_identity) + 1
                 self._proposed[str(name)], self._proposal_counts[identity] = file, name.generation + 1
                 if original is not entry and is_stale_version(original, entry):
                     file.record_copy(original.stat().st_ino, original.stat().st_mtime_ns, self._listed_inodes)
@@ -617,6 +668,9 @@ class InputDirectory:
             else:
                 pending.add_file(*self._defer_entry(entry))
                 self._fingerprints.clear()
+
+    def _get_next_generation(self, identity: tuple[str, int]) -> int:
+        return max(self._generation_counts[identity], self._proposal_counts[identity])
 
     def _check_expired_generations(self, added: list[FollowedFile], entries: list[Entry]) -> None:
         """Report a missed generation whose predecessor is gone, since retention may have removed others too."""
@@ -677,7 +731,7 @@ class InputDirectory:
             previous and previous.proof.departed_modified_ns is not None and previous.proof.name == added.proof.name
         )
         offset = previous.proof.offset if previous else 0
-        exceeds_header = offset > _MAX_HEADER_BYTES and has_several_lines(added.descriptor, offset)
+        exceeds_header = offset > MAX_HEADER_BYTES and has_several_lines(added.descriptor, offset)
         if previous and (has_left or exceeds_header) and previous.verify_proof(added.descriptor):
             problem = f"is new, and is read whole, but repeats the {offset} bytes of a removed or rotated file"
             self._warnings.add_warning(added.proof.name, problem)

@@ -11,8 +11,8 @@ import xxhash
 
 from streamscale.engine.connectors.compressed_files import Entry
 from streamscale.engine.connectors.file_names import (
-    DECOMPRESSED_INODE,
     PartitionName,
+    is_decompressed_partition,
     is_generation,
     list_original_names,
 )
@@ -97,9 +97,10 @@ class ListingComparer:
         """Return False while the outcome is unknown."""
         name, now_s = os.fsdecode(file.name), time.monotonic()
         # A rotation may have compressed or copied it.
-        copy_inodes = {DECOMPRESSED_INODE, *(inodes[each] for each in inodes if name in list_original_names(each))}
+        copy_inodes = {inodes[each] for each in inodes if name in list_original_names(each)}
         if (inode in self._open_files and not os.fstat(self._open_files[inode].fileno()).st_size) or any(
-            each.inode == inode or (each.inode in copy_inodes and is_generation(each.file_name, name))
+            each.inode == inode
+            or ((each.inode in copy_inodes or is_decompressed_partition(each)) and is_generation(each.file_name, name))
             for each in self.partitions[file.partition_count :]
         ):
             return True

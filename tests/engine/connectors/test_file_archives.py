@@ -1,0 +1,117 @@
+"""Archives of records that were read are neither read again nor waited for, and similar logs stay separate."""
+
+import gzip
+import threading
+import time
+
+import pytest
+
+from streamscale.engine.connectors import compressed_files, followed_file, input_directory
+from streamscale.engine.context import get_context
+from tests.engine.connectors.test_file_copies import RotatedLog, start_log
+from tests.engine.connectors.test_file_losses import INTERRUPTIONS, get_warnings, read_all_ids
+from tests.engine.connectors.test_file_rotation import HEADER_ID, compress_file
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(autouse=True)
+def remove_timeouts(monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
+
+
+def combine_hourly_files(log, record_count, tail=b""):
+    for hour in range(3):
+        log.append_ids(*range(hour * record_count, (hour + 1) * record_count), name=f"app-2024-01-31T0{hour}.jsonl")
+    assert read_all_ids(log) == list(range(3 * record_count))
+    paths = sorted(log.directory.iterdir())
+    content = b"".join(path.read_bytes() for path in paths) + tail
+    (log.directory / "app-2024-01-31.jsonl.gz").write_bytes(gzip.compress(content))
+    for path in paths:
+        path.unlink()
+
+
+@pytest.mark.parametrize("record_count", [1, 500])
+def test_concatenation_of_read_files_is_not_read(tmp_path, record_count):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, record_count)
+    log.assert_remaining_ids([])
+
+
+def test_concatenation_with_unknown_records_is_reported(tmp_path):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, 2, b'{"id": 6}\n')
+    assert read_all_ids(log) == []
+    assert "its first 60 bytes repeat" in get_warnings(log)
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+def test_edited_archive_is_reported_and_not_read(tmp_path, interrupt):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file(suffix="gz")
+    log.append_ids(1000)
+    assert read_all_ids(log) == [1000]
+    path = log.get_path(1, "gz")
+    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 950}\n', b"")))
+    interrupt(log)
+    assert read_all_ids(log) == []
+    assert "edited copy" in get_warnings(log)
+    log.restart()
+    log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+def test_compressed_generations_of_logs_with_an_equal_header_are_read_in_order(tmp_path, interrupt):
+    log, received = RotatedLog(tmp_path), []
+    for generation in range(4):
+        for index, name in enumerate(["api", "web", "worker"]):
+            log.path, log.name_format = tmp_path / f"{name}.jsonl", name + ".jsonl.{}"
+            if generation:
+                log.rotate_file(suffix="gz")
+            log.append_ids(HEADER_ID, 10 * index + generation, name=log.path.name)
+        received += [] if generation else read_all_ids(log)
+    interrupt(log)
+    received += read_all_ids(log)
+    assert [[value % 10 for value in received if value // 10 == index] for index in range(3)] == [[0, 1, 2, 3]] * 3
+    log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("tail_ids", [[], [-2]])
+def test_successor_is_read_while_a_large_archive_is_decompressed(tmp_path, monkeypatch, tail_ids):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file()
+    read_all_ids(log)
+    log.append_ids(*tail_ids, name="events.jsonl.1")
+    compress_file(log.get_path(1), "bz2")
+    may_copy, threads, copy_file = threading.Event(), [], compressed_files.shutil.copyfileobj
+
+    def copy_after_event(*files):
+        threads.append(threading.current_thread())
+        assert threads[-1] is not threading.main_thread()
+        may_copy.wait()
+        copy_file(*files)
+
+    monkeypatch.setattr(compressed_files.shutil, "copyfileobj", copy_after_event)
+    monkeypatch.setattr(input_directory, "_MAX_SYNCHRONOUS_BYTES", 0)
+    log.append_ids(1000)
+    assert read_all_ids(log) == [1000]
+    may_copy.set()
+    wait_until(lambda: threads and not threads[0].is_alive())
+    log.assert_remaining_ids(tail_ids)
+
+
+def test_second_writer_with_an_equal_header_gets_its_own_partition(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    (tmp_path / "events-2.jsonl").write_bytes(log.path.read_bytes() + b'{"id": 2}\n')
+    log.assert_remaining_ids([0, 1, 2])
+    assert [name.partition("@")[0] for name in log.names] == ["events.jsonl", "events-2.jsonl"]
+
+
+@pytest.mark.parametrize(("suffix", "expected"), [("offset", [1]), ("a8Xk2q", [])])
+def test_only_a_temporary_file_of_rsync_delays_later_files(tmp_path, monkeypatch, suffix, expected):
+    monkeypatch.setattr("streamscale.engine.connectors.directory_listing._TRANSFER_TIMEOUT_S", 3600)
+    log = RotatedLog(tmp_path)
+    (tmp_path / f".app-2024-01-30.jsonl.{suffix}").touch()
+    log.append_ids(1, name="app-2024-01-31.jsonl")
+    assert read_all_ids(log) == expected
