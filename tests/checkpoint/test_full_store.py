@@ -27,7 +27,9 @@ def fill_disk(root, monkeypatch):
 
     capacity_bytes, write_new_file = measure_bytes(), directory.write_new_file
     monkeypatch.setattr(directory, "write_new_file", write_if_space)
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=capacity_bytes - measure_bytes()))
+    monkeypatch.setattr(
+        "shutil.disk_usage", lambda _: SimpleNamespace(total=capacity_bytes, free=capacity_bytes - measure_bytes())
+    )
 
 
 async def test_deletion_gets_space_for_its_log_entries_that_no_bundle_takes(tmp_path, object_store, monkeypatch):
@@ -53,3 +55,9 @@ def test_deleted_jobs_bundles_are_freed_without_a_fold(tmp_path, object_store, m
     with pytest.raises(StoreUnavailableError):  # Its progress is larger than these bundles.
         create_collector(object_store).collect_garbage()
     assert list_paths(object_store, "output") | list_paths(object_store, "state") == {shared.path, of_successor.path}
+
+
+def test_file_system_without_a_reported_size_is_not_full(object_store, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=0, free=0))
+    location = upload_bundle(object_store, 1)
+    assert (object_store.is_full(), list_paths(object_store, "state")) == (False, {location.path})

@@ -45,7 +45,9 @@ class DirectoryStore(ObjectStore):
 
     def is_full(self) -> bool:
         with self._guard_request(_RESERVE_FILE):
-            return shutil.disk_usage(self._resolve_path("")).free < 2 * _RESERVE_BYTES
+            usage = shutil.disk_usage(self._resolve_path(""))
+            # A file system without a size limit can report 0 total and 0 free bytes.
+            return usage.total > 0 and usage.free < 2 * _RESERVE_BYTES
 
     def reserve_space(self) -> None:
         with self._guard_request(_RESERVE_FILE):
