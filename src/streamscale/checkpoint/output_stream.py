@@ -16,6 +16,7 @@ from streamscale.storage.base import CorruptObjectError, ObjectNotFoundError, St
 POLL_INTERVAL_S = 0.1
 RETRY_INTERVAL_S = 2.0
 _TAKEOVER_TIMEOUT_S = 10.0
+_HEAD_CHECK_INTERVAL_S = 10.0
 _READ_AHEAD_COUNT = 64
 _READ_AHEAD_BYTES = 64 << 20
 
@@ -79,6 +80,7 @@ class OutputStream:
 
     def _run_producer(self) -> None:
         takeover_wait_s, mark, failure_count = 0.0, None, 0
+        next_head_check_s = time.monotonic()
         while not self._is_closed:
             next_poll_s = time.monotonic() + POLL_INTERVAL_S
             try:
@@ -88,6 +90,9 @@ class OutputStream:
                     for output in commit.checkpoint.outputs if commit.checkpoint else ():
                         if output.info.sink == self._sink:
                             self._queue_part(output)
+                if time.monotonic() >= next_head_check_s:
+                    self._reader.verify_log_end()
+                    next_head_check_s = time.monotonic() + _HEAD_CHECK_INTERVAL_S
             except Exception as error:
                 self._queue.put(error)
                 if not self._is_recoverable(error):

@@ -7,10 +7,11 @@ from functools import cached_property
 
 import xxhash
 
-from streamscale.checkpoint.chain import ChainReader, LogDivergedError
+from streamscale.checkpoint.chain import ChainReader, LogDamagedError, LogDivergedError
 from streamscale.checkpoint.collector_progress import ExpiryMark, load_expiry_mark, load_expiry_marks
 from streamscale.checkpoint.history import History, read_history
 from streamscale.checkpoint.layout import ShardObjects
+from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import UNKNOWN_CHECKSUM, JobCommit, LogPosition
 from streamscale.checkpoint.references import ObjectRange, OutputRef
 from streamscale.checkpoint.shard_state import CommittedJob, ShardState
@@ -128,6 +129,23 @@ class CommitReader:
             self._check_expiry()
             yield from self._iterate_history(history)
             yield from self._read_history_batches()
+
+    def verify_log_end(self) -> None:
+        """Raise LogDamagedError if the log's last entries are lost, which read_commits cannot detect."""
+        for delay_s in CONFIRMATION_DELAYS_S:
+            if self._find_lost_entries() is None:
+                return
+            time.sleep(delay_s)
+        if damage := self._find_lost_entries():
+            raise damage
+
+    def _find_lost_entries(self) -> LogDamagedError | None:
+        head = read_head(self._objects)
+        if find_lost_entries(self._objects, head, self._position) is None:
+            return None
+        # In an intact log, the position omits entries that are new or not final, and has no term after a skip.
+        state, damage = self._chain.read_latest_state()
+        return None if damage else find_lost_entries(self._objects, head, state.position)
 
     def _skip_entries(self, last_sequence: int) -> None:
         if last_sequence > self.sequence:
