@@ -1,10 +1,13 @@
 """A deletion frees space in a directory store whose disk is full."""
 
 import errno
+import os
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
+from streamscale.checkpoint.bundle import BundlePart, read_bundle_owners, write_bundle
 from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.storage import directory
@@ -55,6 +58,30 @@ def test_deleted_jobs_bundles_are_freed_without_a_fold(tmp_path, object_store, m
     with pytest.raises(StoreUnavailableError):  # Its progress is larger than these bundles.
         create_collector(object_store).collect_garbage()
     assert list_paths(object_store, "output") | list_paths(object_store, "state") == {shared.path, of_successor.path}
+
+
+@pytest.mark.parametrize("has_hard_link", [False, True])
+def test_deleted_jobs_output_is_freed_in_a_shared_bundle(tmp_path, object_store, monkeypatch, has_hard_link):
+    parts = [BundlePart(name, 1, 1, os.urandom(100_001), is_output=True) for name in ("before", "job", "after")]
+    locations = write_bundle(object_store, "output", parts)
+    jobs = {part.job: JobLog(object_store, part.job) for part in parts}
+    for job, location in zip(jobs.values(), locations, strict=True):
+        job.commit_checkpoint(1, output=location)
+    jobs["job"].define_job(is_deleted=True)
+    path = tmp_path / "store" / locations[0].path
+    content, block_count = path.read_bytes(), path.stat().st_blocks
+    if has_hard_link:
+        os.link(path, tmp_path / "backup")
+    fill_disk(tmp_path / "store", monkeypatch)
+    with suppress(StoreUnavailableError):  # fill_disk counts file sizes, not blocks.
+        create_collector(object_store).collect_garbage()
+    if has_hard_link:
+        assert (tmp_path / "backup").read_bytes() == content
+    else:
+        assert (block_count - path.stat().st_blocks) * 512 > 80_000
+    assert len(read_bundle_owners(object_store, locations[0].path)) == 3
+    for part, location in zip(parts[::2], locations[::2], strict=True):
+        assert object_store.get_range(location.path, location.offset, location.length) == part.data
 
 
 def test_file_system_without_a_reported_size_is_not_full(object_store, monkeypatch):

@@ -26,8 +26,11 @@ from streamscale.checkpoint.bundle import (
 from streamscale.checkpoint.collector_progress import ExpiryMark, ProgressStore
 from streamscale.checkpoint.garbage_roots import ShardRoots
 from streamscale.checkpoint.layout import ShardObjects, list_shards
+from streamscale.checkpoint.reader import CommitReader
+from streamscale.checkpoint.references import ObjectRange
 from streamscale.checkpoint.retention import OutputRetention, Revision
 from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, ObjectStore
 
 # Bundles are listed once their names are this old, when nearly all uploads have ended.
@@ -181,8 +184,23 @@ class GarbageCollector:
 
         garbage = [item.path for kind in _KINDS for item in self._store.list_objects(kind) if is_deleted(item.path)]
         self._store.delete(garbage)
+        self._discard_deleted_output(dict(attempts.items() - self._freed_attempts.items()))
         self._freed_attempts = attempts
         return len(garbage)
+
+    def _discard_deleted_output(self, deleted_attempts: dict[str, int]) -> None:
+        """Free the output parts of deleted jobs in the bundles that they share with other jobs."""
+        for name, shard in self._shards.items():
+            if deleted_attempts.keys().isdisjoint(shard.roots.state.jobs):
+                continue
+            try:
+                for commit in CommitReader(self._store, name, reports_expiry=False).read_commits():
+                    if commit.checkpoint and commit.attempt <= deleted_attempts.get(commit.job, -1):
+                        for output in commit.checkpoint.outputs:
+                            if isinstance(content := output.content, ObjectRange):
+                                self._store.discard_range(content.path, content.offset, content.length)
+            except StoredFormatError as error:
+                _logger.warning("cannot free the shared output of deleted jobs", shard=name, reason=str(error))
 
     def _delete_garbage(self) -> int:
         candidates = self._progress.tracked_paths.difference(

@@ -79,6 +79,10 @@ class ObjectStore(ABC):
         """If the store is full, free enough space to log a job's deletion."""
         return None
 
+    def discard_range(self, path: str, offset: int, length: int) -> None:
+        """Free the space of a byte range if the store can. Its content is then undefined; other bytes are unchanged."""
+        return None
+
     def put(self, path: str, data: Buffer | Sequence[Buffer]) -> None:
         """Write the concatenation of data. Writes to one path can apply in any order, also after they return."""
         with self._guard_request(path):

@@ -1,6 +1,7 @@
 """An object store in a directory of a local file system."""
 
 import errno
+import mmap
 import os
 import shutil
 import stat
@@ -59,6 +60,16 @@ class DirectoryStore(ObjectStore):
     def release_space(self) -> None:
         if self.is_full():
             self.delete(_RESERVE_FILE)
+
+    def discard_range(self, path: str, offset: int, length: int) -> None:
+        # The object can be missing, and not every file system can punch holes.
+        with self._guard_request(path), suppress(OSError), open(self._resolve_path(path), "r+b") as file:
+            attributes = os.fstat(file.fileno())
+            start = offset + -offset % mmap.PAGESIZE
+            end = min(offset + length, attributes.st_size) // mmap.PAGESIZE * mmap.PAGESIZE
+            if start < end and attributes.st_nlink == 1:  # Another hard link can belong to a backup.
+                with mmap.mmap(file.fileno(), end - start, offset=start) as pages:
+                    pages.madvise(mmap.MADV_REMOVE)
 
     def _translate_errors(self) -> AbstractContextManager[None]:
         return nullcontext()
