@@ -1,0 +1,51 @@
+import os
+from contextlib import suppress
+from unittest import mock
+
+import pytest
+
+from streamscale.checkpoint.bundle import BundlePart, write_bundle
+from streamscale.checkpoint.layout import ShardObjects
+from streamscale.checkpoint.repair import repair_log
+from streamscale.checkpoint.versioning import UnknownVersionError
+from streamscale.storage.base import StoreUnavailableError
+from streamscale.storage.factory import open_store
+from tests.checkpoint.logs import SHARD, commit_epochs, get_entry_path
+from tests.checkpoint.test_full_store import fill_disk
+from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
+from tests.support.manifest_log import take_over_log
+
+
+@pytest.mark.xfail(reason="Damage can look like a later release", strict=True, raises=UnknownVersionError)
+def test_only_entry_of_a_term_with_a_damaged_low_version_byte_is_repaired(object_store):
+    commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
+    take_over_log(objects)
+    content = bytearray(object_store.get(path := get_entry_path(objects, 1, 4)))
+    content[0] ^= 16
+    object_store.put(path, content)
+    assert repair_log(objects).epochs["a"] == 2
+
+
+@pytest.mark.xfail(reason="A deletion frees nothing under a full quota", strict=True, raises=AssertionError)
+def test_deleted_job_is_freed_while_s3_refuses_writes(s3_url, monkeypatch):
+    job = JobLog(store := open_store(s3_url).initialize())
+    job.commit_checkpoint(1, output=upload_bundle(store, 1, kind="output"))
+    job.define_job(is_deleted=True)
+    for method in ("put", "create"):
+        monkeypatch.setattr(store, method, mock.Mock(side_effect=StoreUnavailableError("the quota is exceeded")))
+    with suppress(StoreUnavailableError):
+        create_collector(store).collect_garbage()
+    assert list_paths(store, "output") == set()
+
+
+@pytest.mark.xfail(reason="A deletion on a full disk leaves some shared data", strict=True, raises=AssertionError)
+def test_deleted_jobs_state_is_freed_in_a_shared_bundle(tmp_path, object_store, monkeypatch):
+    parts = [BundlePart(name, 1, 1, os.urandom(100_000)) for name in ("other", "job")]
+    for part, location in zip(parts, write_bundle(object_store, "state", parts), strict=True):
+        (job := JobLog(object_store, part.job)).commit_checkpoint(1, location)
+    job.define_job(is_deleted=True)
+    block_count = (path := tmp_path / "store" / location.path).stat().st_blocks
+    fill_disk(tmp_path / "store", monkeypatch)
+    with suppress(StoreUnavailableError):
+        create_collector(object_store).collect_garbage()
+    assert path.stat().st_blocks < block_count
