@@ -41,6 +41,7 @@ def test_slot_quota_limits_the_reservation(rate, rescale_count):
     job = FluidJob(settings=JobSettings(slot_quota=12), rates={"events": rate}, noise=0.03).run_for(300)
     assert sum(group.reserved_slots for group in job.decision.groups.values()) <= 12
     assert (job.decision.action, job.decision.refusal, len(job.rescales)) == ("refuse", "slot_quota", rescale_count)
+    assert rescale_count or job.max_lag_s == 0
 
 
 def test_schedule_has_capacity_ready_at_its_start():

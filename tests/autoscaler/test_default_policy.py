@@ -46,7 +46,7 @@ def test_fixed_cost_is_separated_from_the_cost_per_record():
     assert len(job.rescales) <= 2
 
 
-@pytest.mark.parametrize(("utilization", "mean", "max_rescale_count"), [(0.75, 0.75, 30), (None, 0.87, 60)])
+@pytest.mark.parametrize(("utilization", "mean", "max_rescale_count"), [(0.75, 0.75, 30), (None, 0.87, 40)])
 def test_mean_utilization_over_a_day_is_near_the_target(utilization, mean, max_rescale_count):
     job = FluidJob(
         settings=JobSettings(target_utilization=utilization),
@@ -148,12 +148,16 @@ def test_arrivals_in_regular_batches_are_sized_by_their_mean():
     assert len(job.rescales) <= 3
 
 
-def test_pending_scale_up_follows_only_a_large_rise():
-    job, sizes = FluidJob(is_applying=False).run_for(20), []
-    for rate in (50_000, 50_500, 51_500, 48_000, 70_000):
+@pytest.mark.parametrize(
+    ("utilization", "slightly_higher_rates", "expected_sizes"),
+    [(0.75, (52_000, 55_000), [47, 47, 47, 45, 66]), (None, (50_500, 51_500), [39, 39, 39, 38, 55])],
+)
+def test_pending_scale_up_follows_only_a_large_rise(utilization, slightly_higher_rates, expected_sizes):
+    job, sizes = FluidJob(settings=JobSettings(target_utilization=utilization), is_applying=False).run_for(20), []
+    for rate in (50_000, *slightly_higher_rates, 48_000, 70_000):
         job.rates, job.gauges = {"events": rate}, {"events": {"backlog": 0}}
         sizes.append(job.run_for(60).decision.groups["sessions"].parallelism)
-    assert sizes == [39, 39, 39, 38, 55]
+    assert sizes == expected_sizes
 
 
 def test_backlog_of_a_fault_is_over_the_target_for_about_two_lead_times():
@@ -282,6 +286,8 @@ def test_wide_group_that_waits_for_cores_grows_by_at_most_a_tenth(utilization, c
         core_shares={"events": core_share},
     ).run_for(40)
     assert set(job.get_history("events")) - {count, count - 1} == {expected_count}
+    assert job.run_for(200).backlogs == {"events": 0}
+    assert job.max_lag_s < 2
 
 
 def test_short_shortfalls_of_consecutive_attempts_cause_no_scale_up():

@@ -21,13 +21,18 @@ def test_stated_utilization_is_kept():
     assert job.decision.groups["sessions"].utilization == pytest.approx(0.5, abs=0.05)
 
 
-def test_each_incident_spends_budget():
+@pytest.mark.parametrize("backlog", [300_000, 450_000])
+def test_each_incident_spends_budget(backlog):
     job = FluidJob().run_for(300)
     assert job.decision.headroom.over_target_s == 0
-    job.backlogs = {"events": 450_000}
-    headroom = job.run_for(60).decision.headroom
+    late_s = 0
+    for expected_utilization in (0.9, 0.75):
+        job.backlogs = {"events": backlog}
+        late_s += sum(job.run_for(1).backlogs["events"] > 5 * job.rates["events"] for _ in range(60))
+        headroom = job.decision.headroom
+        assert headroom.over_target_s == pytest.approx(late_s, rel=0.1)
+        assert headroom.target_utilization == expected_utilization
     assert headroom.over_target_s > 10 * headroom.budget_s
-    assert headroom.target_utilization == 0.9
 
 
 def roll_back(job, lag_s):

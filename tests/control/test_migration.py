@@ -101,7 +101,8 @@ def measure_delay_s(load, state_bytes, target_utilization=0.75):
 
 def test_overload_must_outlast_the_cost_of_its_transfer_unless_it_saturates_the_worker():
     assert measure_delay_s(1.4, 150e6) == 0
-    assert 5 < measure_delay_s(1.08, 0) < measure_delay_s(1.08, 150e6) < 60 < measure_delay_s(1.08, 1e9) < 200
+    assert 5 < measure_delay_s(1.08, 0) < measure_delay_s(1.08, 150e6) < 45
+    assert 60 < measure_delay_s(1.08, 1e9) < 200
 
 
 def test_slight_overload_at_a_high_utilization_moves_nothing():

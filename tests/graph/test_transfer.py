@@ -14,7 +14,8 @@ def test_busy_workers_are_limited_by_their_idle_time():
 
 
 def test_saturated_worker_still_finishes_its_transfer():
-    assert estimate_transfer_s(1e9, 1.5) == estimate_transfer_s(1e9, 1.0) < 200
+    assert estimate_transfer_s(1e9, 1.5) == estimate_transfer_s(1e9, 1.0) <= 120
+    assert estimate_transfer_s(1e9, 0.9) < 60
 
 
 def test_long_transfer_delays_records_by_less_than_a_second():

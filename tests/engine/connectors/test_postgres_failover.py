@@ -29,6 +29,8 @@ WORKER_COUNT = 2
 
 
 class PublishingJob:
+    has_inline_output = False
+
     def __init__(self, store, dsn):
         self.store, self.dsn, self.epoch, self.dead_letters = store, dsn, 0, []
         self.server_url, _, self.database = dsn.rpartition("/")
@@ -56,7 +58,7 @@ class PublishingJob:
             content = encode_batch(Batch.from_records([index], 0, [{"worker": index, "epoch": self.epoch}]))
             info = OutputInfo("output", self.epoch, index, 1, xxhash.xxh3_64_intdigest(content))
             self.store.put(path := f"output/{self.epoch}-{index}", content)
-            outputs.append(OutputRef(info, ObjectRange(path, 0, len(content))))
+            outputs.append(OutputRef(info, content if self.has_inline_output else ObjectRange(path, 0, len(content))))
             publisher.add_part(outputs[-1])
             publisher.committed_epoch = self.epoch
         commit_entry(
@@ -173,7 +175,9 @@ def test_rewind_that_the_replica_lacks_is_repeated(job, monkeypatch):
 
 
 @pytest.mark.parametrize("restarts_workers", [False, True])
-def test_replica_without_any_output_gets_all_of_it(job, restarts_workers):
+@pytest.mark.parametrize("has_inline_output", [False, True])
+def test_replica_without_any_output_gets_all_of_it(job, restarts_workers, has_inline_output):
+    job.has_inline_output = has_inline_output
     job.create_replica()
     job.run_epochs(2)
     job.promote_replica()

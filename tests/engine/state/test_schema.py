@@ -58,6 +58,7 @@ def create_codec(monkeypatch):
         (Enum("Kind", {"A": "a"}), str, []),
         (dict[str, list[int | None]], dict, []),
         (Literal["a"], Any, []),
+        (define_class(a=int), Any, [""]),
         *((dict[str, each], dict, [""]) for each in (Decimal, define_class(a=int), Enum("Kind", ["A"]), set[int])),
         *((list[each], Any, [""]) for each in (tuple[int, ...], bytearray, list[Decimal])),
         (define_class(a=int), define_class(b=str, a=int), []),

@@ -54,9 +54,10 @@ def test_slow_node_of_a_full_cluster_keeps_a_part_of_the_load(tmp_path):
     assert (list_release_times(run), sum(rescale.decided_s > FAULT_AT_S for rescale in run.rescales)) == ([], 1)
 
 
-def test_survivors_catch_up_before_the_replacement_of_a_lost_node_arrives(tmp_path):
-    # Two groups then share three workers, the busiest of which reaches 98% of saturation.
-    run = simulate_job(tmp_path, [1400 * MAX_BUSY_FRACTION] * 10, build_event(FAULT_AT_S, "wipe", "node"))
+@pytest.mark.parametrize("cost_us", [1400 * MAX_BUSY_FRACTION, 1430 * MAX_BUSY_FRACTION])
+def test_survivors_catch_up_before_the_replacement_of_a_lost_node_arrives(tmp_path, cost_us):
+    # Two groups then share three workers, the busiest of which reaches 98% of saturation at the lower cost_us.
+    run = simulate_job(tmp_path, [cost_us] * 10, build_event(FAULT_AT_S, "wipe", "node"))
     assert run.freshness_s[run.times_s > FAULT_AT_S + 15].max() < 5
     assert [node.requested_s for node in run.nodes if node.requested_s] == [pytest.approx(FAULT_AT_S, abs=1)]
 
