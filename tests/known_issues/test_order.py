@@ -27,13 +27,17 @@ def run_live_and_replay(start_workers, arrivals, add_operators):  # noqa: F811
     return live.harness.output["output"]["a"], replay.harness.output["output"]["a"]
 
 
-@pytest.mark.xfail(reason="Equal times in different partitions can swap in a replay", strict=True)
+@pytest.mark.xfail(
+    reason="Equal times in different partitions can swap in a replay", strict=True, raises=AssertionError
+)
 def test_replay_keeps_the_order_of_equal_times(start_workers):  # noqa: F811
     live, replay = run_live_and_replay(start_workers, [("q", 1000), ("p", 1000)], lambda stream: stream)
     assert replay == live
 
 
-@pytest.mark.xfail(reason="Window and timer results can have another order in a replay", strict=True)
+@pytest.mark.xfail(
+    reason="Window and timer results can have another order in a replay", strict=True, raises=AssertionError
+)
 def test_sink_gets_results_and_records_in_one_order(start_workers):  # noqa: F811
     arrivals = [("p", time_ms) for time_ms in (1000, 10_000, 20_000)]
     live, replay = run_live_and_replay(start_workers, arrivals, lambda stream: stream.union(add_window(stream)))

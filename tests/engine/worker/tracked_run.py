@@ -27,6 +27,14 @@ class TrackedRun:
                 self.start_epoch()
             self.commit_checkpoint()
 
+    def run_until_unchanged(self):
+        """Run without faults until the sources are read and the watermarks are final."""
+        unchanged_count = 0
+        while unchanged_count < 3:
+            cut_count = len(self.cuts)
+            self.commit_checkpoint()
+            unchanged_count = (unchanged_count + 1) * (len(self.cuts) == cut_count)
+
     def has_partial_firing(self):
         return any(each.complete_time_ms < each.time_ms for cut in self.cuts for each in cut.watermarks.values())
 
