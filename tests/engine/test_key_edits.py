@@ -7,7 +7,8 @@ from streamscale.engine.program import create_import_directory, load_job
 from streamscale.engine.protocol import JobProgram
 
 HEADER = """
-import collections, dataclasses, datetime, decimal, enum, functools, logging, typing, zlib
+import asyncio, collections, configparser, contextlib, dataclasses, datetime, decimal, enum, functools, json, logging
+import os, struct, typing, zlib
 import msgspec, numpy as np
 from pathlib import Path
 from streamscale import Batch, Job
@@ -26,6 +27,8 @@ BY_ATTRIBUTE = "\nstream = source.map('parse', f).key_by(lambda event: event.id)
 BY_METHOD = BY_ATTRIBUTE.replace(".id", ".get_key()")
 
 CHANGES = [
+    ("C = configparser.ConfigParser()\nC['s'] = {'a': EDIT}\nf = lambda r: C['s'][r['a']].lower()" + KEY, "1", "2"),
+    ("f = lambda r: {'id': r[EDIT], 'n': os.environ[r['n']].strip()}" + MAP, "'a'", "'b'"),
     ("f = lambda r: (x := r['a'] % EDIT) and x" + KEY, "2", "3"),
     ("f = lambda r: int(r['a'].startswith(('x', EDIT)))" + KEY, "'y'", "'z'"),
     ("def f(r):\n h = zlib.compressobj()\n h.update(r[EDIT])\n return h.flush()" + KEY, "'a'", "'b'"),
@@ -167,6 +170,18 @@ def test_edit_changes_the_key_and_loading_the_same_code_again_does_not(code, old
 @pytest.mark.parametrize(("code", "old", "new"), HARMLESS_EDITS)
 def test_edit_keeps_the_key(code, old, new):
     assert list_changed_operators(code, old, new) == []
+
+
+@pytest.mark.parametrize("table", ["10**5000", "functools.reduce(lambda tail, _: [tail], range(20_000), [])"])
+def test_failed_analysis_leaves_only_the_affected_keys_undescribed(table):
+    code = f"""{HEADER}
+TABLE = {table}
+source.key_by(lambda r: TABLE[r['a']]).process('first', print, state=int)
+source.key_by(lambda r: TABLE[r['b']]).process('second', print, state=int)
+source.process('third', print, state=int)
+"""
+    graph = load_job(JobProgram("job.py", code, dropped_state=())).build_graph()
+    assert graph.list_undescribed_keys() == ("first", "second")
 
 
 @pytest.mark.parametrize("statement", ["import helpers as module; g = module.g", "from helpers import g"])

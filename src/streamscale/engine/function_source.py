@@ -50,7 +50,9 @@ def import_names(node: ast.Import | ast.ImportFrom, namespace: Mapping[str, obje
 def get_member(value: object, name: object) -> object:
     """Return an item or an attribute of value, or UNKNOWN. No property runs."""
     if isinstance(value, Mapping):
-        return value[name] if name in value else UNKNOWN
+        with suppress(Exception):  # Some mappings, such as os.environ, raise for a name of another type.
+            return value[name] if name in value else UNKNOWN
+        return UNKNOWN
     if value is UNKNOWN or not isinstance(name, str):
         return UNKNOWN
     if isinstance(value, ModuleType):

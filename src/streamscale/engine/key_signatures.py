@@ -38,8 +38,6 @@ class KeyDescriber:
         self._analysis = CodeAnalysis()
         self._get_origins = cache(self._describe_fields)
         self._keys: dict[str, _Keys] = {}  # of each operator's output
-        for name, vertex in self._vertices.items():
-            self._keys[name] = self._describe_output_keys(vertex)
 
     def describe_keys(self, name: str) -> tuple[KeyDescription, ...]:
         inputs = self._vertices[name].inputs
@@ -57,14 +55,19 @@ class KeyDescriber:
             return f"field {description.path[0]!r}", read_paths
         return f"function {compute_digest(description)}", read_paths
 
+    def _get_output_keys(self, name: str) -> _Keys:
+        if name not in self._keys:
+            self._keys[name] = self._describe_output_keys(self._vertices[name])
+        return self._keys[name]
+
     def _describe_input_keys(self, input_: "Input") -> _Keys:
         if input_.get_keys is None:
-            return self._keys[input_.upstream]
+            return self._get_output_keys(input_.upstream)
         is_batch = not isinstance(input_.get_keys, tuple)
         selector, read_paths = self.describe_selector(
             input_.get_keys[0] if isinstance(input_.get_keys, tuple) else input_.get_keys
         )
-        keys = self._keys[input_.upstream] if is_batch and select_paths(("keys",), read_paths) else set()
+        keys = self._get_output_keys(input_.upstream) if is_batch and select_paths(("keys",), read_paths) else set()
         origins = self._get_origins(input_.upstream, _select_columns(read_paths) if is_batch else read_paths)
         return {(source, selector, origin) for source, origin in _add_keys(origins, keys).items()}
 
@@ -118,12 +121,17 @@ class KeyDescriber:
 
 
 def describe_operator_keys(vertices: "Sequence[Vertex]") -> dict[str, tuple[KeyDescription, ...]]:
-    """Return the keys of each stateful operator."""
+    """Return the keys of each stateful operator. They are empty, which counts as changed, if their analysis fails."""
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(max(limit, _RECURSION_LIMIT))
     try:
-        describer = KeyDescriber(vertices)
-        return {each.spec.name: describer.describe_keys(each.spec.name) for each in vertices if each.spec.is_stateful}
+        describer, keys = KeyDescriber(vertices), {}
+        for name in (each.spec.name for each in vertices if each.spec.is_stateful):
+            try:
+                keys[name] = describer.describe_keys(name)
+            except Exception:  # The job's objects can raise anything, or be nested beyond _RECURSION_LIMIT.
+                describer, keys[name] = KeyDescriber(vertices), ()  # The old caches have incomplete entries.
+        return keys
     finally:
         sys.setrecursionlimit(limit)
 
