@@ -25,8 +25,37 @@ WINDOW = "stream = source.window('first', size_s=1, state=int, add=lambda s, r: 
 EVENT = "@dataclasses.dataclass\nclass Event:\n id: int\n size: int = 0\n"
 BY_ATTRIBUTE = "\nstream = source.map('parse', f).key_by(lambda event: event.id)"
 BY_METHOD = BY_ATTRIBUTE.replace(".id", ".get_key()")
+ITEM_LOOP = "def f(r):\n items = r['items']\n for {}: x['id'] = EDIT\n return items" + FLAT_MAP
+HANDLER = "\ndef f(r):\n try: return g(r['a'])\n except Exception: return 0" + KEY
+LOOKUP = "\nstream = source.map('parse', lambda r: {'id': T[r['a']]}, setup=g).key_by('id')"
+# EDIT is 1 and 2.
+INDIRECT_CHANGES = [
+    ITEM_LOOP.format("i, x in enumerate(items)"),
+    ITEM_LOOP.format("i, (x, n) in enumerate(zip(items, r['n']))"),
+    ITEM_LOOP.format("x in sorted(items, key=len)"),
+    ITEM_LOOP.format("x in items[1:]"),
+    ITEM_LOOP.format("x in [y for y in items if y]"),
+    ITEM_LOOP.format("x in collections.deque(items)"),
+    "def f(r):\n alias = r or {}\n alias['id'] = EDIT\n return r" + MAP,
+    "def f(r):\n match r:\n  case {'a': x}: x['id'] = EDIT\n return r['a']" + MAP,
+    "def g(x):\n if x > EDIT: raise ValueError\n return x" + HANDLER,
+    "def h(x): assert x > EDIT\ndef g(x):\n h(x)\n return x" + HANDLER,
+    "def f(r):\n k = 0\n with contextlib.suppress(KeyError):\n  x = r[EDIT]\n  k = 1\n return k" + KEY,
+    "class E(enum.Enum):\n A = 0\n def g(self): return EDIT\nT = [E.A]\nf = lambda r: T[r['a']].g()" + KEY,
+    "T = {}\ndef g(x): T[x] = EDIT\ndef f(r):\n g(r['a'])\n return T[r['a']]" + KEY,
+    "T = {}\ndef g(x): T[0] = x\ndef f(r):\n g(EDIT)\n return T[r['a']]" + KEY,
+    "T = {}\ndef g(): T.update(a=EDIT)" + LOOKUP,
+    "def g():\n global T\n T = [EDIT]" + LOOKUP,
+    "def f(r):\n p = iter(r['a'])\n if r['n'] > EDIT: x = next(p)\n return next(p)" + KEY,
+    "def g(r): r['id'] = EDIT\nasync def f(r):\n await asyncio.wait_for(asyncio.to_thread(g, r), 1)\n return r" + MAP,
+    "def g(r): r['id'] = EDIT\nT = [g]\ndef f(r):\n r['n'] = T[r['a']](r)\n return r" + MAP,
+    "@np.vectorize\ndef g(x): return x % EDIT\nf = lambda b: b.with_columns(id=g(b['a']))" + BATCHES,
+    "@functools.singledispatch\ndef f(r): return 0\n@f.register\ndef g(r: dict): return EDIT" + KEY,
+    "S = struct.Struct('EDITs')\nf = lambda r: S.unpack_from(r['a'])[0]" + KEY,
+]
 
 CHANGES = [
+    *((code, "1", "2") for code in INDIRECT_CHANGES),
     ("C = configparser.ConfigParser()\nC['s'] = {'a': EDIT}\nf = lambda r: C['s'][r['a']].lower()" + KEY, "1", "2"),
     ("f = lambda r: {'id': r[EDIT], 'n': os.environ[r['n']].strip()}" + MAP, "'a'", "'b'"),
     ("f = lambda r: (x := r['a'] % EDIT) and x" + KEY, "2", "3"),
@@ -129,6 +158,9 @@ CHANGES = [
     ),
 ]
 HARMLESS_EDITS = [
+    (ITEM_LOOP.format("i, x in enumerate(sorted(items))").replace("x['id']", "x['n']"), "1", "2"),
+    ("def f(r):\n out = json.loads(r['a'])\n out['n'] = EDIT\n return out" + MAP, "1", "2"),
+    ("T = {}\ndef g(r): return T[r['n']] + EDIT\nf = lambda r: T[r['a']]" + KEY, "1", "2"),
     ("def f(EDIT): return str(EDIT['a']).lower()" + KEY, "r", "record"),
     ("def f(r)EDIT\n return str(r['a'])" + KEY, ":", " -> str:\n 'A docstring.'\n print(r)"),
     ("def f(r):\n EDIT.lower()" + KEY, "return r['a']", "name: str = r['a']\n return name"),

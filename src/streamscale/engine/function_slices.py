@@ -4,15 +4,22 @@ The names of functions and variables, comments and positions do not matter.
 """
 
 import ast
+import datetime
+import heapq
 import inspect
+import itertools
 import logging
 import operator
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from functools import partial, reduce
-from types import FunctionType, MethodType
+from functools import cached_property, partial, reduce
+from types import FunctionType, MethodType, ModuleType
 from typing import NamedTuple
 
+import numpy as np
+
+from streamscale.engine.batch import Batch
 from streamscale.engine.expression_slices import (
     COPY_FUNCTIONS,
     Access,
@@ -47,6 +54,14 @@ from streamscale.engine.value_digests import ValueDescriber, compute_digest
 # They modify their receiver even where their result is used.
 _FIELD_METHODS = ("pop", "setdefault")
 _REMOVAL_METHODS = ("popitem", "popleft")
+_CONSUMING_FUNCTIONS = (next, anext, itertools.islice, heapq.heappop, heapq.heappushpop, heapq.heapreplace)
+# Apart from those above, a method of these types either modifies its receiver or has a result.
+_KNOWN_METHODS = {
+    name for each in (str, bytes, dict, list, set, datetime.datetime, re.Match, np.ndarray, Batch) for name in dir(each)
+} | {"_replace"}
+# The results of these functions and methods share no mutable part with their arguments or receiver.
+_CONVERSION_FUNCTIONS = (str, bytes, int, float, bool, len, range, round, abs, hash, repr)
+_CONVERSION_METHODS = {*dir(str), "decode", "loads", "dumps", "tolist"}
 
 
 class Argument(NamedTuple):
@@ -63,11 +78,47 @@ class FunctionSlice(NamedTuple):
 class CodeAnalysis:
     """Caches the results for one loaded job."""
 
-    def __init__(self) -> None:
+    def __init__(self, setup_functions: Sequence[object] = (), includes_exceptions: bool = False) -> None:
+        self.includes_exceptions = includes_exceptions  # if true, every statement matters, because it can raise
+        self.setup_functions = setup_functions
+        self._writes: dict[tuple[FunctionType, str, FieldPaths], Description] = {}
         self.values = ValueDescriber(self._describe_function)
         self._slices: dict[object, FunctionSlice] = {}
         self._active_functions: list[FunctionType] = []
         self._bindings: list[object] = []  # They keep the IDs in the keys of _slices unique.
+
+    @cached_property
+    def exception_analysis(self) -> "CodeAnalysis":
+        """The analysis of code whose exceptions a caller handles."""
+        return self if self.includes_exceptions else CodeAnalysis(self.setup_functions, includes_exceptions=True)
+
+    def describe_writes(self, function: object, name: str, value: object, paths: FieldPaths) -> Description:
+        """Describe how function modifies paths of the global or enclosing variable name, which now holds value."""
+        if not (
+            isinstance(function, FunctionType)
+            and name in (*function.__code__.co_names, *function.__code__.co_freevars)
+            and is_job_code(function)
+            and (namespace := get_namespace(function)).get(name) is value
+            and (node := find_function_node(function.__code__))
+        ):
+            return None
+        if isinstance(value, str | bytes | int | float | frozenset) and name not in _list_outer_names(node):
+            return None
+        if (key := (function, name, paths)) not in self._writes:
+            self._writes[key] = None
+            bindings = dict.fromkeys(inspect.signature(function, follow_wrapped=False).parameters, Argument())
+            bindings[name] = Argument(observed_paths=paths)
+            self._writes[key] = _FunctionSlicer(self, node, namespace, bindings).describe_result(NOTHING)
+        return self._writes[key]
+
+    def modifies_arguments(self, function: object) -> bool:
+        """Return whether function is the job's, and can modify a positional argument."""
+        if isinstance(function, partial | MethodType):
+            return self.modifies_arguments(function.func if isinstance(function, partial) else function.__func__)
+        if not (isinstance(function, FunctionType) and is_job_code(function)):
+            return False
+        arguments = [Argument(observed_paths=WHOLE)] * function.__code__.co_argcount
+        return bool(self.slice_call(function, arguments, NOTHING).description)
 
     def slice_call(self, function: object, arguments: Sequence[Argument], paths: FieldPaths) -> FunctionSlice:
         """Describe paths of the result of a call."""
@@ -156,9 +207,7 @@ class _FunctionSlicer(ExpressionSlicer):
         self._body: list[ast.stmt] = [ast.Return(node.body)] if isinstance(node, ast.Lambda) else node.body
         self._nodes = [each for statement in self._body for each in ast.walk(statement)]
         self._binding_counts = Counter(name for each in self._nodes if (name := _get_bound_name(each)))
-        outer_names = {
-            name for each in self._nodes if isinstance(each, ast.Global | ast.Nonlocal) for name in each.names
-        }
+        self._outer_names = outer_names = _list_outer_names(node)
         known = {name: each.value for name, each in bindings.items() if each.value is not UNKNOWN}
         # A variable that starts with a known value, and is then assigned.
         self._initial_values = {
@@ -170,6 +219,8 @@ class _FunctionSlicer(ExpressionSlicer):
         self._analysis = analysis
         self._bindings = bindings
         self._assignments = [assignment for each in self._nodes for assignment in _iterate_assignments(each)]
+        self._aliases = [alias for each in self._nodes for alias in _iterate_aliases(each)]
+        self._aliased_paths: dict[str, FieldPaths] = {}  # by name: the parts that are read through other variables
         self._definitions: dict[str, tuple[FieldPath, ast.expr]] = {}  # of the variables that are substituted
         self._substitutions: dict[tuple[str, FieldPaths], Description] = {}
         self._indexes: dict[str, int] = {}
@@ -219,20 +270,45 @@ class _FunctionSlicer(ExpressionSlicer):
 
     def _describe_body(self) -> list[object]:
         self.read_paths = {name: each.observed_paths for name, each in self._bindings.items()}
+        self._aliased_paths = {}
         while True:
-            read_paths, self._substitutions = dict(self.read_paths), {}
+            read_paths, aliased_paths, self._substitutions = dict(self.read_paths), dict(self._aliased_paths), {}
+            for name, prefix, value in self._aliases:
+                paths = select_paths(prefix, self._find_read_paths(value))
+                self._aliased_paths[name] = prefix_paths((), self._aliased_paths.get(name, NOTHING) | paths)
             self._indexes = {
                 name: index for index, name in enumerate(each for each in self._bindings if each in self._local_names)
             }
             if self._results:
                 self._results.clear()
             parts = self._describe_block(self._body)
-            if self.read_paths == read_paths:
+            if self.read_paths == read_paths and self._aliased_paths == aliased_paths:
+                parts += self._describe_global_writes([*self._namespace.values(), *self._analysis.setup_functions])
                 return parts + [
                     self._values.describe_value(value)
                     for name, value in self._initial_values.items()
                     if read_paths.get(name)
                 ]
+
+    def _describe_global_writes(self, functions: Sequence[object]) -> list[str]:
+        """Describe how functions modify the global and enclosing variables that this function reads."""
+        writes = {
+            str(description)
+            for name, paths in self.read_paths.items()
+            if name in self._outer_names or name not in (*self._local_names, *self._bindings)
+            if not (isinstance(value := self._namespace.get(name), ModuleType) or callable(value))
+            for function in functions
+            if (description := self._analysis.describe_writes(function, name, value, paths))
+        }
+        return sorted(writes)
+
+    def _describe_guarded_block(self, nodes: list[ast.stmt]) -> Description:
+        """Any statement can raise, also in a called function, and so skip the later ones."""
+        analysis, self._analysis = self._analysis, self._analysis.exception_analysis
+        self._values = self._analysis.values
+        description = self._describe_syntax(nodes)
+        self._analysis, self._values = analysis, analysis.values
+        return description
 
     def _describe_block(self, nodes: Sequence[ast.AST], in_loop: bool = False) -> list[object]:
         return [parts for node in nodes if (parts := self._describe_statement(node, in_loop))]
@@ -259,6 +335,12 @@ class _FunctionSlicer(ExpressionSlicer):
         parts: list[object] = [
             part for each in (node, *inner) for part in self._describe_effects(each, each is discarded)
         ]
+        is_inert = isinstance(node, ast.Expr) and (
+            isinstance(node.value, ast.Constant)
+            or _is_logging_function(self.resolve_value(getattr(node.value, "func", None)))
+        )
+        if self._analysis.includes_exceptions and self._result_paths and not is_inert:
+            parts.append(self._describe_syntax(header))
         is_loop = isinstance(node, ast.For | ast.AsyncFor | ast.While)
         nested = [self._describe_block(block, in_loop and not is_loop) for block in blocks]
         if isinstance(node, ast.Assign | ast.AnnAssign | ast.Expr | ast.Return):
@@ -280,8 +362,8 @@ class _FunctionSlicer(ExpressionSlicer):
             parts += [
                 self._describe_members(value, paths) for name, value in imported if (paths := self.read_paths.get(name))
             ]
-        if isinstance(node, ast.Try) and node.handlers:  # Any statement can raise, and so skip the later ones.
-            header += node.body
+        if isinstance(node, ast.With | ast.AsyncWith) or (isinstance(node, ast.Try | ast.TryStar) and node.handlers):
+            parts.append(self._describe_guarded_block(node.body))
         return [type(node).__name__, self._describe_syntax(header), parts, nested]
 
     def _describe_effects(self, node: ast.AST, is_discarded: bool) -> list[object]:
@@ -327,8 +409,13 @@ class _FunctionSlicer(ExpressionSlicer):
         return parts if parts[0] != parts[1] else None
 
     def _describe_modification(self, node: ast.Call, is_discarded: bool) -> list[object]:
-        """A library's function is taken to modify its receiver or arguments only if its result is discarded."""
+        """A library's function is taken to modify its receiver or arguments only if its result is discarded.
+
+        A function or method that is not known can modify them in any case.
+        """
         function = self.resolve_value(node.func)
+        if self._describe_global_writes([function]):
+            return [self._describe_syntax(node)]
         if isinstance(node.func, ast.Attribute) and (paths := self._find_read_paths(node.func.value)):
             receiver, method = node.func.value, node.func.attr
             if method == "update" or (method == "append" and list_fields(paths) == [EACH]):
@@ -339,13 +426,21 @@ class _FunctionSlicer(ExpressionSlicer):
                 return [method, self.describe_expression(receiver, paths), added] if added else []
             if method in _FIELD_METHODS and node.args and isinstance(field := self._get_constant(node.args[0]), str):
                 return [self._describe_syntax(node)] if select_paths((field,), paths) else []
-            if is_discarded or method in (*_FIELD_METHODS, *_REMOVAL_METHODS):
+            is_unknown = function is UNKNOWN and method not in _KNOWN_METHODS
+            if is_discarded or is_unknown or method in (*_FIELD_METHODS, *_REMOVAL_METHODS):
                 return [self._describe_syntax(node)]
-        observed = [self._find_read_paths(each) for each in (*node.args, *(keyword.value for keyword in node.keywords))]
+        arguments = [*node.args, *(keyword.value for keyword in node.keywords)]
+        observed = list(map(self._find_read_paths, arguments))
         if not any(observed) or _is_logging_function(function):
             return []
         if isinstance(function, FunctionType | MethodType) and is_job_code(function):
             return list(filter(None, [self._describe_function_call(node, NOTHING, observed)]))
+        if (
+            (function is UNKNOWN and not isinstance(node.func, ast.Attribute))
+            or any(function is each for each in _CONSUMING_FUNCTIONS)
+            or any(map(self._analysis.modifies_arguments, (function, *map(self.resolve_value, arguments))))
+        ):
+            return [self._describe_syntax(node)]
         is_container_method = isinstance(node.func, ast.Attribute) and node.func.attr in (
             "append",
             "extend",
@@ -381,21 +476,80 @@ class _FunctionSlicer(ExpressionSlicer):
             self._substitutions[name, paths] = compute_digest("element", description) if prefix else description
         return self._substitutions[name, paths]
 
-    def _find_read_paths(self, node: ast.AST, visited_names: frozenset[str] = frozenset()) -> FieldPaths:
-        """Return the parts of the object that node names that are read, also through a variable that contains it."""
+    def _find_read_paths(self, node: ast.AST) -> FieldPaths:
+        """Return the parts of the value of node that are read, also through another variable that shares them."""
+        find = self._find_read_paths
         match node:
+            case ast.Name(name):
+                return merge_paths(self.read_paths.get(name, NOTHING), self._aliased_paths.get(name, NOTHING))
+            case ast.Subscript(value, ast.Slice()):
+                return prefix_paths((EACH,), select_paths((EACH,), find(value)))
             case ast.Attribute(value) | ast.Subscript(value):
-                return select_paths((self._get_field(node),), self._find_read_paths(value, visited_names))
-            case ast.Call(ast.Attribute(value, "get" | "setdefault"), [key, *_]):
-                return select_paths((self._get_constant(key),), self._find_read_paths(value, visited_names))
-            case ast.Name(name) if name not in visited_names:
-                aliased = (
-                    select_paths(prefix, self._find_read_paths(value, visited_names | {name}))
-                    for target, prefix, value in self._assignments
-                    if isinstance(target, ast.Name) and target.id == name
-                )
-                return merge_paths(self.read_paths.get(name, NOTHING), *aliased)
-        return NOTHING
+                return select_paths((self._get_field(node),), find(value))
+            case ast.Call(ast.Attribute(value, "get" | "setdefault" | "pop"), [key, *defaults]):
+                return merge_paths(select_paths((self._get_constant(key),), find(value)), *map(find, defaults))
+            case ast.Call():
+                return self._find_result_paths(node)
+            case ast.IfExp(_, first, second) | ast.BinOp(first, _, second):
+                return merge_paths(find(first), find(second))
+            case ast.BoolOp() | ast.Await() | ast.NamedExpr():
+                return merge_paths(*map(find, ast.iter_child_nodes(node)))
+            case ast.Dict(keys, values):
+                prefixes = [(self._get_constant(key),) if key else () for key in keys]
+                return merge_paths(*map(prefix_paths, prefixes, map(find, values)))
+            case ast.List(values) | ast.Tuple(values):
+                return prefix_paths((EACH,), merge_paths(*map(find, values)))
+            case ast.ListComp(value) | ast.GeneratorExp(value):
+                return prefix_paths((EACH,), find(value))
+            case ast.JoinedStr() | ast.Compare():
+                return NOTHING
+        return WHOLE if any(map(find, ast.iter_child_nodes(node))) else NOTHING
+
+    def _find_result_paths(self, node: ast.Call) -> FieldPaths:
+        """The result of a function that is not known can be, or contain, any part of its receiver and arguments."""
+        function, method = self.resolve_value(node.func), getattr(node.func, "attr", None)
+        if method in _CONVERSION_METHODS or any(function is each for each in _CONVERSION_FUNCTIONS):
+            return NOTHING
+        receivers = [getattr(node.func, "value", node.func)] if function is UNKNOWN else []
+        operands = list(map(self._find_read_paths, (*receivers, *node.args)))
+        elements = [select_paths((EACH,), each) for each in operands]
+        if method in ("copy", "with_columns", "take") or any(function is each for each in COPY_FUNCTIONS):
+            return merge_paths(*operands[:1])
+        if method == "to_records":
+            return NOTHING
+        if any(function is each for each in (sorted, reversed, list, tuple, iter, filter)):
+            return prefix_paths((EACH,), merge_paths(*elements))
+        if (function is enumerate or function is zip) and not has_unpacking(node.args):
+            indexed = enumerate(elements, start=function is enumerate)
+            return merge_paths(*(prefix_paths((EACH, index), paths) for index, paths in indexed))
+        return WHOLE if any(operands) or any(map(self._find_read_paths, node.keywords)) else NOTHING
+
+
+def _list_outer_names(node: FunctionNode) -> set[str]:
+    return {name for each in ast.walk(node) if isinstance(each, ast.Global | ast.Nonlocal) for name in each.names}
+
+
+def _iterate_aliases(node: ast.AST) -> Iterator[tuple[str, FieldPath, ast.expr]]:
+    """Yield each name that node binds, with the path and the expression of its value."""
+    pending = list(_iterate_assignments(node))
+    match node:
+        case ast.comprehension(target, value) | ast.AsyncFor(target, value):
+            pending.append((target, (EACH,), value))
+        case ast.withitem(value, ast.expr() as target):
+            pending.append((target, (), value))
+        case ast.Match(subject, cases):  # Starred stands for an unknown part of subject.
+            names = (_get_bound_name(each) for case in cases for each in ast.walk(case.pattern))
+            yield from ((name, (), ast.Starred(subject)) for name in names if name)
+    while pending:
+        target, prefix, value = pending.pop()
+        match target:
+            case ast.Name(name):
+                yield name, prefix, value
+            case ast.Starred(inner):
+                pending.append((inner, (), ast.Starred(value)))
+            case ast.Tuple(targets) | ast.List(targets):
+                for index, each in enumerate(targets):
+                    pending.append((each, (*prefix, EACH if has_unpacking(targets) else index), value))
 
 
 def _iterate_assignments(node: ast.AST) -> Iterator[tuple[ast.expr, FieldPath, ast.expr]]:

@@ -35,7 +35,7 @@ _Keys = set[tuple[str, str, str]]  # source, selector and origin
 class KeyDescriber:
     def __init__(self, vertices: "Iterable[Vertex]" = ()) -> None:
         self._vertices = {vertex.spec.name: vertex for vertex in vertices}
-        self._analysis = CodeAnalysis()
+        self._analysis = CodeAnalysis([vertex.setup for vertex in self._vertices.values()])
         self._get_origins = cache(self._describe_fields)
         self._keys: dict[str, _Keys] = {}  # of each operator's output
 

@@ -2,10 +2,11 @@
 
 import hashlib
 import re
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from enum import Enum
-from functools import partial
+from functools import cached_property, partial
+from struct import Struct
 from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType
 from typing import get_args, get_origin
 
@@ -16,6 +17,7 @@ from streamscale.engine.function_source import get_member, is_job_code
 # The repr of these modules' objects has their whole value. Those of _NAMESPACE_MODULES have it in their attributes.
 _VALUE_MODULES = {"datetime", "decimal", "fractions", "ipaddress", "numpy", "operator", "pathlib", "uuid", "zoneinfo"}
 _NAMESPACE_MODULES = {"argparse", "string", "types"}
+_METHOD_TYPES = (FunctionType, property, cached_property, staticmethod, classmethod)
 _DECLARATION_ATTRIBUTES = (
     "__annotations__",
     "__bases__",
@@ -57,7 +59,15 @@ class ValueDescriber:
         describe = self.describe_value
         match value:
             case Enum():
-                return value.name, describe(value.value)
+                methods = [
+                    {name: each for name, each in vars(base).items() if isinstance(each, _METHOD_TYPES)}
+                    for base in filter(is_job_code, type(value).__mro__)
+                ]
+                return value.name, describe(value.value), describe(methods)
+            case Struct():
+                return value.format
+            case np.vectorize():
+                return describe((value.pyfunc, value.otypes))
             case re.Pattern():
                 return value.pattern, value.flags
             case np.ndarray():
@@ -65,7 +75,7 @@ class ValueDescriber:
                     describe(value.tolist()) if value.dtype.hasobject else hashlib.sha256(value.tobytes()).digest()
                 )
                 return str(value.dtype), value.shape, content
-            case tuple() | list():
+            case tuple() | list() | deque():
                 return list(map(describe, value))
             case set() | frozenset():
                 return sorted(map(describe, value))
@@ -81,7 +91,7 @@ class ValueDescriber:
             case CodeType():
                 return value.co_code, value.co_names, describe(value.co_consts)
             case FunctionType() if is_job_code(value):
-                return self._describe_function(value)
+                return self._describe_function(value), describe(getattr(value, "registry", None))  # of singledispatch
         return self._describe_object(value)
 
     def _describe_object(self, value: object) -> object:
