@@ -30,6 +30,9 @@ HANDLER = "\ndef f(r):\n try: return g(r['a'])\n except Exception: return 0" + K
 LOOKUP = "\nstream = source.map('parse', lambda r: {'id': T[r['a']]}, setup=g).key_by('id')"
 # EDIT is 1 and 2.
 INDIRECT_CHANGES = [
+    "def f(r, c): yield {'n': c.state.advance(EDIT), 'id': c.state.total}" + PROCESS,
+    "def f(r, c):\n c.state = x = []\n x.append(EDIT)\n yield {'id': c.state[0]}" + PROCESS,
+    "def g(c): c.state = EDIT\ndef f(r, c): yield {'id': c.state}" + PROCESS.replace("int", "int, on_timer=g"),
     ITEM_LOOP.format("i, x in enumerate(items)"),
     ITEM_LOOP.format("i, (x, n) in enumerate(zip(items, r['n']))"),
     ITEM_LOOP.format("x in sorted(items, key=len)"),
@@ -158,6 +161,7 @@ CHANGES = [
     ),
 ]
 HARMLESS_EDITS = [
+    ("N = EDIT\ndef f(r, c):\n c.state = c.state or r['a']\n yield {'id': c.state, 'n': N}" + PROCESS, "1", "2"),
     (ITEM_LOOP.format("i, x in enumerate(sorted(items))").replace("x['id']", "x['n']"), "1", "2"),
     ("def f(r):\n out = json.loads(r['a'])\n out['n'] = EDIT\n return out" + MAP, "1", "2"),
     ("T = {}\ndef g(r): return T[r['n']] + EDIT\nf = lambda r: T[r['a']]" + KEY, "1", "2"),

@@ -114,10 +114,19 @@ class KeyDescriber:
             return [], paths, False
         attributes = {path[0] if path else EACH for read in others for path in read}
         if attributes.difference(_KEY_ATTRIBUTES, _TIME_ATTRIBUTES):  # Any of the functions can write the state.
-            return [*descriptions, self._analysis.values.describe_value(functions)], WHOLE, True
+            return [*descriptions, self._describe_state_writes(vertex, functions)], WHOLE, True
         if _has_batch_function(vertex):
             return descriptions, _select_columns(read_paths), bool(attributes or select_paths(("keys",), read_paths))
         return descriptions, read_paths, not attributes.isdisjoint(_KEY_ATTRIBUTES)
+
+    def _describe_state_writes(self, vertex: "Vertex", functions: Sequence[object]) -> object:
+        if vertex.spec.kind != "keyed" or _has_batch_function(vertex):
+            return self._analysis.values.describe_value(functions)
+        context = Argument(observed_paths=WHOLE)
+        return [
+            self._analysis.slice_call(function, arguments, NOTHING).description
+            for function, arguments in zip(functions, ([Argument(), context], [context]), strict=False)
+        ]
 
 
 def describe_operator_keys(vertices: "Sequence[Vertex]") -> dict[str, tuple[KeyDescription, ...]]:
