@@ -535,6 +535,8 @@ def _iterate_aliases(node: ast.AST) -> Iterator[tuple[str, FieldPath, ast.expr]]
     match node:
         case ast.comprehension(target, value) | ast.AsyncFor(target, value):
             pending.append((target, (EACH,), value))
+        case ast.Assign(targets):  # All targets of `a = b = []` name one object.
+            pending += ((target, (), other) for target, other in itertools.permutations(targets, 2))
         case ast.withitem(value, ast.expr() as target):
             pending.append((target, (), value))
         case ast.Match(subject, cases):  # Starred stands for an unknown part of subject.

@@ -179,9 +179,9 @@ def _find_returning_operators(
 def _describe_key_change(before: Collection[KeyDescription], after: Collection[KeyDescription]) -> str:
     """Return an empty string only if the keys are shown to be the same. Adding or removing an input changes no key."""
     if not before:
-        return "cannot be compared unless a client of this release runs the previous code"
+        return "cannot be compared unless a client of this release runs the previous code and can analyze it"
     if not after:
-        return "cannot be compared unless a client of this release runs the new code"
+        return "cannot be compared unless a client of this release runs the new code and can analyze it"
     old_inputs, new_inputs = ({key[:2] for key in keys} for keys in (before, after))
     # The remaining inputs may be the same ones under other names.
     for inputs in (*({each} for each in sorted(old_inputs & new_inputs)), old_inputs ^ new_inputs):
