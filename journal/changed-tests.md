@@ -24,3 +24,6 @@ A reviewer who wrote none of the changes read every hunk that removes a line fro
 
 The other changes follow a signature, extend a harness or add cases. Two cases that are newer than 0.4.0 became expected failures when their
 fixes were undone: six-digit months in `test_file_order.py`, and a leaderless start at `latest` in `test_kafka.py`.
+
+Undoing the time merges removed a helper of `tests/known_issues/test_order.py`, whose expected failures then hid an `AttributeError`.
+The helper is restored, and only an `AssertionError` is expected.

@@ -18,7 +18,7 @@ failure in `tests/known_issues/test_policy_limits.py` or `test_reservations.py`,
 | K53 | Overload outlasts its transfer | Delays of 7, 38 and 106 s | **The old limit was arbitrary:** 30 s only separated two delays of a worker that is 81% busy, below saturation. 60 s loosened one side and tightened the other. The upper limit is now 45 s |
 | K53 | Saturated worker's transfer | 48 s at 0.9, and 120 s when saturated (limit 60) | **Restored** at 0.9, and **open** when saturated. The limit of 200 s is now 120 s. Equality of the two was wrong, since 0.9 leaves idle time |
 | K53 | Random placements stay within 1.0 | Fails for all 10 seeds, as with a load of 1.005 | **Open.** The scheduler treats loads within 1% as equal |
-| K54 | Promise check at 1,000 events/s | No completed run | **Undecided**, and still 500. Costs per record scale inversely, so the jobs sleep as long, but there are half as many records |
+| K54 | Promise check at 1,000 events/s | One run of seed 0 on 8 shared cores passed, with no timing violation | **Restored** |
 | K54 | Early timers | | **The old check was wrong:** the manual lets a record that is `max_delay_s` past a timer fire it. The exception needs such a record next to the firing, and tests reject one that is 1 ms short |
 | K55 | `many-keys.toml` | Not run: it needs 16 VMs | Unchanged. The cost per record rose as the rate fell, for the same utilization, but a quarter of the records is easier on the engine and its checkpoints. `many-keys-fast.toml` keeps 150,000 events/s. Neither met the target, so the change hides no failure |
 | K55 | Random incidents, at the benchmark's limits | 22 of 24 hold | **Restored** for those. **Open:** seed 8 adds 29% of node time (limit 18%), and seed 6 is 92 s late (limit 71) |

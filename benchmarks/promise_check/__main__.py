@@ -66,7 +66,7 @@ def main():
     parser.add_argument("--faults-per-run", type=int, default=105, help="overlapping faults")
     parser.add_argument("--fault-interval-s", type=float, default=3, help="the mean time between them")
     parser.add_argument("--isolated-faults-per-run", type=int, default=7, help="further faults, about 15 s each")
-    parser.add_argument("--rate", type=int, default=500, help="steady events/s; the peak is twice that")
+    parser.add_argument("--rate", type=int, default=1000, help="steady events/s; the peak is twice that")
     parser.add_argument("--first-seed", type=int, default=0)
     arguments = parser.parse_args()
     extend_path()
