@@ -30,6 +30,9 @@ HANDLER = "\ndef f(r):\n try: return g(r['a'])\n except Exception: return 0" + K
 LOOKUP = "\nstream = source.map('parse', lambda r: {'id': T[r['a']]}, setup=g).key_by('id')"
 # EDIT is 1 and 2.
 INDIRECT_CHANGES = [
+    "def f(r):\n t = {}\n t['r'] = r\n t['r']['id'] = EDIT\n return r" + MAP,
+    "def f(r):\n t = {}\n t.setdefault(r['a'], []).append(r)\n for x in t[0]: x['id'] = EDIT\n return r" + MAP,
+    "g = lambda p: p.insert(0, EDIT)\ndef f(r):\n p = r['a'].split()\n g(p)\n return p[0]" + KEY,
     "def f(r, c): yield {'n': c.state.advance(EDIT), 'id': c.state.total}" + PROCESS,
     "def f(r, c):\n c.state = x = []\n x.append(EDIT)\n yield {'id': c.state[0]}" + PROCESS,
     "def g(c): c.state = EDIT\ndef f(r, c): yield {'id': c.state}" + PROCESS.replace("int", "int, on_timer=g"),
@@ -161,6 +164,7 @@ CHANGES = [
     ),
 ]
 HARMLESS_EDITS = [
+    (EVENT + "def f(r):\n event = Event(r['a'])\n event.size = EDIT\n return event" + BY_ATTRIBUTE, "1", "2"),
     ("N = EDIT\ndef f(r, c):\n c.state = c.state or r['a']\n yield {'id': c.state, 'n': N}" + PROCESS, "1", "2"),
     (ITEM_LOOP.format("i, x in enumerate(sorted(items))").replace("x['id']", "x['n']"), "1", "2"),
     ("def f(r):\n out = json.loads(r['a'])\n out['n'] = EDIT\n return out" + MAP, "1", "2"),

@@ -53,7 +53,7 @@ from streamscale.engine.value_digests import ValueDescriber, compute_digest
 
 # They modify their receiver even where their result is used.
 _FIELD_METHODS = ("pop", "setdefault")
-_REMOVAL_METHODS = ("popitem", "popleft")
+_MUTATING_METHODS = ("popitem", "popleft", "append", "extend", "insert", "remove", "reverse", "sort", "clear", "add")
 _CONSUMING_FUNCTIONS = (next, anext, itertools.islice, heapq.heappop, heapq.heappushpop, heapq.heapreplace)
 # Apart from those above, a method of these types either modifies its receiver or has a result.
 _KNOWN_METHODS = {
@@ -273,8 +273,7 @@ class _FunctionSlicer(ExpressionSlicer):
         self._aliased_paths = {}
         while True:
             read_paths, aliased_paths, self._substitutions = dict(self.read_paths), dict(self._aliased_paths), {}
-            for name, prefix, value in self._aliases:
-                paths = select_paths(prefix, self._find_read_paths(value))
+            for name, paths in self._iterate_aliased_paths():
                 self._aliased_paths[name] = prefix_paths((), self._aliased_paths.get(name, NOTHING) | paths)
             self._indexes = {
                 name: index for index, name in enumerate(each for each in self._bindings if each in self._local_names)
@@ -289,6 +288,32 @@ class _FunctionSlicer(ExpressionSlicer):
                     for name, value in self._initial_values.items()
                     if read_paths.get(name)
                 ]
+
+    def _iterate_aliased_paths(self) -> Iterator[tuple[str, FieldPaths]]:
+        """Yield the read paths of each variable that names a part of another, or is a local container of a record."""
+        for name, prefix, value in self._aliases:
+            yield name, select_paths(prefix, self._find_read_paths(value))
+        stores = [(target, self._find_record_paths(value)) for target, prefix, value in self._assignments if not prefix]
+        for node in self._nodes:
+            match node:
+                case ast.Call(ast.Attribute(target, "append" | "appendleft" | "add" | "insert"), [*_, value]):
+                    stores.append((target, prefix_paths((EACH,), self._find_record_paths(value))))
+                case ast.Call(ast.Attribute(target, "extend"), [value]):
+                    stores.append((target, self._find_record_paths(value)))
+                case ast.Call(ast.Attribute(_, "setdefault"), [_, value]):
+                    stores.append((node, self._find_record_paths(value)))
+        while stores:
+            target, paths = stores.pop()
+            match target:
+                case ast.Name(name) if name in self._local_names and name not in self._bindings:
+                    yield name, paths
+                case ast.Attribute(value) | ast.Subscript(value):
+                    stores.append((value, prefix_paths((self._get_field(target),), paths)))
+                case ast.Call(ast.Attribute(value, "get" | "setdefault"), [key, *_]):
+                    stores.append((value, prefix_paths((self._get_constant(key),), paths)))
+
+    def _find_record_paths(self, node: ast.expr) -> FieldPaths:
+        return paths if list_fields(paths := self._find_read_paths(node)) else NOTHING
 
     def _describe_global_writes(self, functions: Sequence[object]) -> list[str]:
         """Describe how functions modify the global and enclosing variables that this function reads."""
@@ -427,7 +452,8 @@ class _FunctionSlicer(ExpressionSlicer):
             if method in _FIELD_METHODS and node.args and isinstance(field := self._get_constant(node.args[0]), str):
                 return [self._describe_syntax(node)] if select_paths((field,), paths) else []
             is_unknown = function is UNKNOWN and method not in _KNOWN_METHODS
-            if is_discarded or is_unknown or method in (*_FIELD_METHODS, *_REMOVAL_METHODS):
+            is_module = isinstance(self.resolve_value(receiver), ModuleType)
+            if is_discarded or is_unknown or (method in (*_FIELD_METHODS, *_MUTATING_METHODS) and not is_module):
                 return [self._describe_syntax(node)]
         arguments = [*node.args, *(keyword.value for keyword in node.keywords)]
         observed = list(map(self._find_read_paths, arguments))
@@ -437,7 +463,7 @@ class _FunctionSlicer(ExpressionSlicer):
             return list(filter(None, [self._describe_function_call(node, NOTHING, observed)]))
         if (
             (function is UNKNOWN and not isinstance(node.func, ast.Attribute))
-            or any(function is each for each in _CONSUMING_FUNCTIONS)
+            or any(function is each for each in (setattr, *_CONSUMING_FUNCTIONS))
             or any(map(self._analysis.modifies_arguments, (function, *map(self.resolve_value, arguments))))
         ):
             return [self._describe_syntax(node)]
@@ -515,6 +541,8 @@ class _FunctionSlicer(ExpressionSlicer):
         elements = [select_paths((EACH,), each) for each in operands]
         if method in ("copy", "with_columns", "take") or any(function is each for each in COPY_FUNCTIONS):
             return merge_paths(*operands[:1])
+        if isinstance(function, type) and (members := self._list_members(node, [])):
+            return merge_paths(*(prefix_paths((field,), self._find_read_paths(value)) for field, value in members))
         if method == "to_records":
             return NOTHING
         if any(function is each for each in (sorted, reversed, list, tuple, iter, filter)):
