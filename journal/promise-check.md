@@ -295,3 +295,9 @@ Each run had an 8-core machine and 500 events/s, at a median CPU utilization of 
 | `68c412f` | 2 | 8 power losses | Nothing |
 
 In the last two sets, no record took over 4.5 s under steady load, and `status` was never below the lag in the log.
+
+## Totals of release 0.3
+
+17 runs on 8-core VMs had 1,904 faults. In one, 169 join rows differed from a replay, and in two the last windows had not fired after 8 s. Four coordinator
+faults stopped output for 6 to 9 s, readers stalled once, and one exited. Nine more runs had 1,008 faults and eight timing findings. One of them reported
+1,367 missing records, which were later traced to a delay.
