@@ -7,3 +7,9 @@ Fix: both follow a forward step of over 10 minutes only once it has lasted 10 mi
 uses `CLOCK_BOOTTIME`. Open: a clock that stays wrong for longer, or is wrong when the process starts, looks like elapsed time.
 
 Test: `test_clock_ignores_a_large_step_that_is_corrected`. Cost: a large forward correction reaches commit times 10 minutes late.
+
+## Undone
+
+An independent check (retest5 1) showed that this cost loses data. After a slow clock was corrected, as NTP does after a boot, new commits kept the old
+time, and retention deleted 200 records that were 22 s old. That fault is more common than a brief step ahead, so commit 8bdab9e is reverted. The next
+attempt should store the later of the two clocks as a creation time, and compare expiry with the earlier one.

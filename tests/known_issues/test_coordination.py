@@ -14,9 +14,7 @@ from tests.cluster.coordinator.test_freshness import record_checkpoint
 from tests.support.reported_jobs import send_request
 
 
-@pytest.mark.xfail(
-    reason="A coordinator's clock that stays ahead expires data early", raises=AssertionError, strict=True
-)
+@pytest.mark.xfail(reason="A coordinator's clock that is ahead expires data early", raises=AssertionError, strict=True)
 def test_savepoint_survives_a_coordinator_that_starts_with_a_wrong_clock():
     job = CommittedJob()
     job.add_savepoint(1, [], time.time())

@@ -11,7 +11,6 @@ import structlog
 
 from streamscale.checkpoint.garbage import GarbageCollector
 from streamscale.checkpoint.versioning import StoredFormatError
-from streamscale.cluster.coordinator.clock import SteadyClock
 from streamscale.logs import configure_logging
 from streamscale.storage.base import StoreError
 from streamscale.storage.factory import open_store
@@ -43,12 +42,11 @@ def collect_until_parent_exits(store_url: str) -> None:
     configure_logging("garbage-collector")
     os.nice(_NICENESS)
     store, collector, delay_s = open_store(store_url), None, COLLECTION_INTERVAL_S
-    clock = SteadyClock()
     # The parent writes nothing, so standard input becomes readable only when the parent's end closes.
     while not select.select([sys.stdin], [], [], delay_s)[0]:
         started_s, delay_s = time.monotonic(), COLLECTION_INTERVAL_S
         try:
-            collector = collector or GarbageCollector(store, lambda: min(clock.get_time_s(), time.time()))
+            collector = collector or GarbageCollector(store)
             collector.collect_garbage()
             # At a fixed rate, a pass reads the entries of a busy shard before they are truncated.
             remaining_s = 0.0 if collector.has_backlog else started_s + COLLECTION_INTERVAL_S - time.monotonic()
