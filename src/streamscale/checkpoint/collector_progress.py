@@ -5,6 +5,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from streamscale.checkpoint.expiry_clock import ExpiryClockState
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 
@@ -31,6 +32,7 @@ class CollectorProgress(ExpiryMarks):
     expired_history: set[tuple[str, int]] = set()
     listing_cursors: dict[str, str] = {}
     tracked_paths: set[str] = set()  # bundles that hold live state, or that may still be committed
+    clock: ExpiryClockState | None = None
 
 
 Stored = TypeVar("Stored", bound=ExpiryMarks)
@@ -63,6 +65,7 @@ class ProgressStore:
         progress.expired_history |= other.expired_history
         progress.tracked_paths |= other.tracked_paths
         progress.listing_cursors |= other.listing_cursors
+        progress.clock = max(filter(None, (progress.clock, other.clock)), default=None)
         for shard, other_marks in other.marks.items():
             _merge_marks(progress.marks.setdefault(shard, {}), other_marks)
 

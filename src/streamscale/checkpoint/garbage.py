@@ -24,6 +24,7 @@ from streamscale.checkpoint.bundle import (
     read_bundle_owners,
 )
 from streamscale.checkpoint.collector_progress import ExpiryMark, ProgressStore
+from streamscale.checkpoint.expiry_clock import ExpiryClock, ExpiryClockState
 from streamscale.checkpoint.garbage_roots import ShardRoots
 from streamscale.checkpoint.layout import ShardObjects, list_shards
 from streamscale.checkpoint.reader import CommitReader
@@ -72,12 +73,13 @@ class _Job(NamedTuple):
 class GarbageCollector:
     """Bundles are shared by the jobs of a node, so one collector reads the logs of all shards."""
 
-    def __init__(self, store: ObjectStore, get_time_s: Callable[[], float] = time.time) -> None:
+    def __init__(self, store: ObjectStore, get_time_s: Callable[[], float] | None = None) -> None:
         self.has_backlog = False  # whether the latest pass stopped at a limit
         self._store = store
-        self._get_time_s = get_time_s
         self._progress_store = ProgressStore(store)
         self._progress = self._progress_store.progress
+        self._clock = ExpiryClock(self._progress.clock or ExpiryClockState(time.time()))
+        self._get_time_s = get_time_s or self._clock.get_time_s
         self._shards: dict[str, _Shard] = {}
         self._listed_at_s: float | None = None
         self._freed_attempts: dict[str, int] = {}  # by deleted job; see _free_deleted_jobs
@@ -93,6 +95,7 @@ class GarbageCollector:
         self._read_logs()
         if self._listed_at_s is None or abs(now_s - self._listed_at_s) >= _LISTING_INTERVAL_S:
             self._list_new_bundles(now_s)
+            progress.clock = self._clock.state  # A listing changes the progress anyway, so this costs no write.
         # Deleting comes before every write, so that a pass frees space in a full store.
         deleted_count = self._free_deleted_jobs() + self._delete_garbage()
         while progress.expired_history:
