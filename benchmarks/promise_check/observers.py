@@ -54,7 +54,8 @@ class Observer:
     @contextmanager
     def follow_output(self, job, sink):
         output = self._recording.outputs[f"{job}/{sink}"] = Output()
-        follower = Follower(partial(self._start_reader, job, sink, "--follow"), output, JOBS[job].output_retention_s)
+        start_reader = partial(self._start_reader, job, sink, "--follow")
+        follower = Follower(start_reader, output, JOBS[job].output_retention_s, self._get_log_path(job, sink))
         self._followers.append(follower)
         follower.start()
         try:
@@ -159,9 +160,12 @@ class Observer:
     def _list_files(self):
         return sorted(self._deployment.output_directory.glob("*.jsonl"))
 
+    def _get_log_path(self, job, sink):
+        return self._deployment.cluster.directory.logs / f"read-{job}-{sink}.log"
+
     def _start_reader(self, job, sink, *options):
         directory = self._deployment.cluster.directory
         command = [sys.executable, "-m", "streamscale", "read", job, "--with-metadata", "--directory", directory.root]
         command += ["--dead-letters"] if sink == DEAD_LETTERS else ["--sink", sink]
-        with (directory.logs / f"read-{job}-{sink}.log").open("a") as log:
+        with self._get_log_path(job, sink).open("a") as log:
             return subprocess.Popen([*command, *options], stdout=subprocess.PIPE, stderr=log)

@@ -183,9 +183,11 @@ def check_retention(recording):
             expired = decode_records(recording, name)[: count_expired_records(name, output)]
             if not expired and output.reread_at_s - output.received_at_s[0] > 2 * retention_s:
                 yield "retention", f"{name}: no record expired within twice the retention of {retention_s} s"
-            for record in expired:
-                if (age_s := output.reread_at_s - recording.appended_at_s[record["id"]]) < retention_s:
-                    yield "retention", f"{name}: {record} expired within {age_s:.1f} s; retention {retention_s} s"
+            skipped = [(time_s, decode_lines(lines)) for time_s, lines in output.expired]
+            for time_s, records in [(output.reread_at_s, expired), *skipped]:
+                for record in records:
+                    if (age_s := time_s - recording.appended_at_s[record["id"]]) < retention_s:
+                        yield "retention", f"{name}: {record} expired within {age_s:.1f} s; retention {retention_s} s"
 
 
 def check_immutability(recording):

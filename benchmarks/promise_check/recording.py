@@ -89,6 +89,7 @@ class Output(msgspec.Struct):
     reread_checksums: list[int] = []  # of the lines of a new `read` at the end
     reread_at_s: float = 0.0  # when that `read` printed its first line
     abandoned: list[AbandonedOutput] = []
+    expired: list[tuple[float, list[bytes]]] = []  # when a restarted reader skipped old lines, and those lines
 
 
 class Recording(msgspec.Struct):
