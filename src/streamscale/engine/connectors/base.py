@@ -195,6 +195,7 @@ class OutputPart:
     max_rejection_count: int = 1  # a sink need not search for more rejected records than this
     previous: PreviousOutput | None = None  # see Sink.get_receipt_destination_id
     report_progress: Callable[[], None] = lambda: None  # a long publish calls it, so that it is not taken for a hang
+    is_for_builtin_sink: bool = False  # False if a custom publish method may divide or repeat the part
 
 
 class RejectedRecordsError(ValueError):

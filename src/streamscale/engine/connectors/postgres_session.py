@@ -74,11 +74,21 @@ _REWIND_CURSORS = f"""
 UPDATE {{cursors}} SET epoch = least(epoch, {{epoch}})
 WHERE {_IS_OWN_CURSOR} AND split_part(cluster_id, '/', 2) = {{term_id}};
 """
+# A custom sink can write a key group's records to several tables, so its key groups have a cursor for each table, under
+# "CLUSTER_ID/TERM_ID/SCHEMA.TABLE". Both kinds are read, because another version of the job may have written the other.
+_SINK_CURSOR_ID = "concat_ws('/', {cluster_id}, nullif({term_id}, ''))"
+_TABLE_CURSOR_ID = """(
+    SELECT concat_ws('/', {cluster_id}, {term_id}, identity)
+    FROM pg_identify_object('pg_class'::regclass, to_regclass({name}), 0)
+)"""
 _ADVANCE_CURSORS = """
 WITH advanced AS (
     INSERT INTO {cursors} AS stored (cluster_id, job, sink, key_group, epoch)
-    SELECT concat_ws('/', {cluster_id}, nullif({term_id}, '')), {job}, {sink}, key_group, {epoch}
-    FROM unnest({key_groups}::integer[]) AS key_group WHERE {is_intact}
+    SELECT CASE WHEN key_group < 0 THEN {sink_cursor_id} ELSE {cursor_id} END, {job}, {sink}, key_group, {epoch}
+    FROM unnest({key_groups}::integer[]) AS key_group WHERE {is_intact} AND key_group <> ALL(ARRAY(
+        SELECT key_group FROM {cursors}
+        WHERE cluster_id = {other_cursor_id} AND job = {job} AND sink = {sink} AND key_group >= 0 AND epoch >= {epoch}
+    ))
     ON CONFLICT (cluster_id, job, sink, key_group)
     DO UPDATE SET epoch = excluded.epoch WHERE stored.epoch < excluded.epoch
     RETURNING key_group
@@ -87,7 +97,7 @@ SELECT {is_intact}, set_config({setting}, ARRAY(TABLE advanced)::text, true);
 """
 _IS_PUBLISHED = """
 EXISTS (
-    SELECT FROM {cursors} WHERE cluster_id = concat_ws('/', {cluster_id}, nullif({term_id}, ''))
+    SELECT FROM {cursors} WHERE cluster_id IN ({cursor_id}, {other_cursor_id})
     AND job = {job} AND sink = {sink} AND key_group = ANY({key_groups}::integer[]) AND epoch >= {epoch}
 )
 """
@@ -134,12 +144,6 @@ def compute_destination_id(dsn: str, table: str) -> str:
 def _get_part_cursor(part_index: int) -> int:
     """Return the value of the column key_group in the row with the latest epoch that had a part of this index."""
     return -1 - part_index
-
-
-def _build_cursor_values(part: OutputPart) -> dict[str, Any]:
-    # Sorted, so that concurrent publishers lock the rows in the same order.
-    key_groups = [_get_part_cursor(part.part_index), *np.unique(part.key_groups).tolist()]
-    return {"term_id": part.term_id, "epoch": part.epoch, "key_groups": key_groups}
 
 
 def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
@@ -189,7 +193,7 @@ class PostgresSession:
             self._connection.execute(rewind + builder.build_deletion(*commit_ids))
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
-        values = _build_cursor_values(part)
+        values = self._build_cursor_values(part)
         # A custom sink can divide a part's key groups among several calls, and the first advances the part's row.
         values["key_groups"] = values["key_groups"][1:] or values["key_groups"]
         published_check = self._compose_sql(_IS_PUBLISHED, part, **values)
@@ -247,6 +251,21 @@ class PostgresSession:
         is_copy = self._compose_sql(_HAS_EPOCH_BETWEEN, part, max(1, previous.first_epoch), part.epoch - 1)
         return SQL("({} OR NOT {})").format(check, is_copy)
 
+    def _build_cursor_values(self, part: OutputPart) -> dict[str, Any]:
+        sink_cursor_id, table_cursor_id = (
+            self._compose_sql(text, part, term_id=part.term_id, name=self._table.as_string())
+            for text in (_SINK_CURSOR_ID, _TABLE_CURSOR_ID)
+        )
+        return {
+            "term_id": part.term_id,
+            "epoch": part.epoch,
+            # Sorted, so that concurrent publishers lock the rows in the same order.
+            "key_groups": [_get_part_cursor(part.part_index), *np.unique(part.key_groups).tolist()],
+            "sink_cursor_id": sink_cursor_id,
+            "cursor_id": sink_cursor_id if part.is_for_builtin_sink else table_cursor_id,
+            "other_cursor_id": table_cursor_id if part.is_for_builtin_sink else sink_cursor_id,
+        }
+
     def _build_advance(self, part: OutputPart, cursor_values: dict[str, Any], condition: Composable) -> bytes:
         return self._format_query(
             _ADVANCE_CURSORS, part, **cursor_values, setting=KEY_GROUPS_SETTING, is_intact=condition
@@ -272,7 +291,7 @@ class PostgresSession:
     def _insert_part(self, part: OutputPart, builder: InsertBuilder, lock_statements: bytes = b"") -> None:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
-        advance_cursors = self._build_advance(part, _build_cursor_values(part), self._build_intact_check(part))
+        advance_cursors = self._build_advance(part, self._build_cursor_values(part), self._build_intact_check(part))
         advance_cursors += lock_statements
         accepted_statements = []
 

@@ -30,6 +30,8 @@ from streamscale.engine.connectors.base import (
     Sink,
     SinkBehindError,
 )
+from streamscale.engine.connectors.file_sinks import FileSink
+from streamscale.engine.connectors.postgres import PostgresSink
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
@@ -215,6 +217,7 @@ class Publisher:
             return False
         sink = self._sinks[part.sink]
         destination_id = sink.get_receipt_destination_id()
+        part.is_for_builtin_sink = getattr(sink.publish, "__func__", None) in (FileSink.publish, PostgresSink.publish)
         part.previous = self._get_previous_output(part, destination_id)
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)

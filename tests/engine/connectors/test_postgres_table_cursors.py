@@ -1,0 +1,68 @@
+"""A custom sink that writes records of one key group to several tables of one database."""
+
+import dataclasses
+
+import pytest
+
+from streamscale import Sink
+from streamscale.checkpoint.lineage import Lineage
+from streamscale.connectors import PostgresSink
+from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.support.services import run_sql
+
+
+def select_key(part, key):
+    mask = part.batch.keys == key
+    return dataclasses.replace(part, batch=part.batch.take(mask), key_groups=part.key_groups[mask])
+
+
+class RoutingSink(Sink):
+    def __init__(self, dsn, tables):
+        self.sinks = {key: PostgresSink(dsn, table) for key, table in tables.items()}
+
+    def publish(self, part):
+        for key, sink in self.sinks.items():
+            sink.publish(select_key(part, key))
+
+
+@pytest.fixture(params=["", "a1"])
+def lineage(request, postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int); CREATE SCHEMA us; CREATE TABLE us.events (id int)")
+    return Lineage("id").enter_term(request.param, 0)
+
+
+def select_rows(dsn):
+    return run_sql(dsn, "TABLE events"), run_sql(dsn, "TABLE us.events")
+
+
+def test_each_table_gets_its_records_of_a_key_group_once(postgres_dsn, lineage):
+    # The first attempt crashes between the tables, and the second has another order.
+    for tables in ({1: "events"}, {2: "us.events", 1: "public.events"}, {1: "events", 2: "us.events"}):
+        assert publish_ids(create_publisher(RoutingSink(postgres_dsn, tables), lineage), 1, 1, 2) == 1
+    assert select_rows(postgres_dsn) == ([(1,)], [(2,)])
+
+
+def test_subclass_can_copy_a_part_to_another_table(postgres_dsn, lineage):
+    class CopyingSink(PostgresSink):
+        def publish(self, part):
+            super().publish(part)
+            PostgresSink(postgres_dsn, "us.events").publish(part)
+
+    for epoch in (1, 2, 1, 2):
+        assert publish_ids(create_publisher(CopyingSink(postgres_dsn, "events"), lineage), epoch, epoch) == epoch
+    assert select_rows(postgres_dsn) == ([(1,), (2,)],) * 2
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_adding_or_removing_a_custom_sink_repeats_no_part(postgres_dsn, lineage, step):
+    """The cursors of a plain PostgresSink are also those that release 0.4 wrote for a custom sink."""
+    for sink in [PostgresSink(postgres_dsn, "events"), RoutingSink(postgres_dsn, {1: "events"})][::step]:
+        assert publish_ids(create_publisher(sink, lineage), 1, 1) == 1
+    assert select_rows(postgres_dsn) == ([(1,)], [])
+
+
+def test_renamed_table_gets_no_part_again(postgres_dsn, lineage):
+    publish_ids(create_publisher(PostgresSink(postgres_dsn, "events"), lineage), 1, 1)
+    run_sql(postgres_dsn, "ALTER TABLE events RENAME TO renamed")
+    assert publish_ids(create_publisher(PostgresSink(postgres_dsn, "renamed"), lineage), 1, 1) == 1
+    assert run_sql(postgres_dsn, "TABLE renamed") == [(1,)]
