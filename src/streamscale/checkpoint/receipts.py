@@ -1,11 +1,21 @@
 """What the log holds about the output that each external sink has published. No I/O."""
 
 from collections.abc import Iterable, Mapping
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 
 from streamscale.checkpoint.references import OutputRef
+
+_MAX_PERIOD_COUNT = 32
+
+
+class DestinationPeriod(NamedTuple):
+    """The output from a sink's move to a destination until its next move. A move to a copy continues the period."""
+
+    first_epoch: int
+    earlier_part_indexes: tuple[int, ...] = ()  # the parts of first_epoch that the previous destination received
+    stored_epoch: int = 0  # the latest that the destination had at the move, from an earlier period
 
 
 class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
@@ -14,14 +24,47 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
     epoch: int = 0
     part_indexes: tuple[int, ...] = ()
     destination_id: str = ""  # see Sink.get_receipt_destination_id
-    first_epoch: int = 0  # the first that this destination received
+    first_epoch: int = 0  # from it on, this destination received all output
+    periods: tuple[DestinationPeriod, ...] = ()  # oldest first; a worker reports only the one that it starts
 
     def merge_receipt(self, later: Self) -> Self:
-        if (later.epoch, later.destination_id) != (self.epoch, self.destination_id):
-            return later
-        first_epoch = min(self.first_epoch, later.first_epoch)
-        part_indexes = self.part_indexes + later.part_indexes
-        return msgspec.structs.replace(self, part_indexes=part_indexes, first_epoch=first_epoch)
+        first_epoch, part_indexes = later.first_epoch, later.part_indexes
+        if (later.epoch, later.destination_id) == (self.epoch, self.destination_id):
+            first_epoch, part_indexes = min(self.first_epoch, first_epoch), self.part_indexes + part_indexes
+        periods = [*self.periods, *later.periods]
+        if self.epoch and later.periods and not self.periods:
+            periods.append(DestinationPeriod(self.first_epoch))
+        # Only the first worker of a period is sure to read the cursors before they advance, so the highest one counts.
+        by_start = {period[:2]: period for period in sorted(periods) if period.first_epoch <= first_epoch}
+        recent = tuple(by_start.values())[-_MAX_PERIOD_COUNT:]
+        return msgspec.structs.replace(later, part_indexes=part_indexes, first_epoch=first_epoch, periods=recent)
+
+    def find_earliest_epoch(self) -> int:
+        """Return the first epoch that the destination received in any of its periods."""
+        return min([self.first_epoch, *(period.first_epoch for period in self._find_own_periods())])
+
+    def select_own_output(self, outputs: list[OutputRef], stored_epoch: int) -> list[OutputRef]:
+        """Return outputs without those of other destinations. stored_epoch is the latest that this one still has."""
+        own = self._find_own_periods()
+        if self._find_period(stored_epoch) not in own and all(each.first_epoch != stored_epoch for each in own):
+            return outputs  # It was restored from another destination's backup.
+        return [each for each in outputs if self._find_period(each.info.epoch, each.info.part_index) in own]
+
+    def _find_own_periods(self) -> set[DestinationPeriod]:
+        own = set(self.periods[-1:])
+        for period in reversed(self.periods):
+            if period in own and period.stored_epoch:
+                own.add(self._find_period(period.stored_epoch))
+        return own
+
+    def _find_period(self, epoch: int, part_index: int | None = None) -> DestinationPeriod:
+        """Without part_index, return the period of the part of epoch that was published first."""
+        for period in reversed(self.periods):
+            indexes = period.earlier_part_indexes
+            is_earlier_part = bool(indexes) if part_index is None else part_index in indexes
+            if period.first_epoch + is_earlier_part <= epoch:
+                return period
+        return DestinationPeriod(0)
 
 
 def select_unpublished(outputs: Iterable[OutputRef], receipts: Mapping[str, SinkReceipt]) -> list[OutputRef]:

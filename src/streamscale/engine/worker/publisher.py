@@ -17,7 +17,7 @@ from streamscale.backoff import compute_backoff_s
 from streamscale.checkpoint.identity import load_cluster_id
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.reader import read_output
-from streamscale.checkpoint.receipts import SinkReceipt
+from streamscale.checkpoint.receipts import DestinationPeriod, SinkReceipt
 from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.engine.batch import Array, Batch
@@ -109,6 +109,7 @@ class Publisher:
         # By sink: the last epoch of its latest repetition, and what replaces its receipt up to that epoch.
         self._repetition_receipts: dict[str, tuple[int, SinkReceipt]] = {}
         self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
+        self._stored_epochs: dict[str, int] = {}  # by sink; see DestinationPeriod
         self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
         self._monitors: dict[str, DestinationMonitor] = {}  # by sink, since its latest part
         self._unavailable_epoch = 0  # the latest search has reported that output up to it may be gone
@@ -286,10 +287,14 @@ class Publisher:
         return PreviousOutput(term_id, receipt.epoch, receipt.part_indexes, receipt.first_epoch, is_same)
 
     def _record_receipt(self, part: OutputPart, destination_id: str) -> None:
-        first_epoch = part.epoch
+        first_epoch, periods = part.epoch, list[DestinationPeriod]()
         if part.previous and (part.previous.is_same_destination or part.sink in self._continued_sinks):
             first_epoch = part.previous.first_epoch
-        receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch)
+        elif part.previous:
+            earlier_indexes = part.previous.part_indexes if part.previous.epoch == part.epoch else ()
+            first_epoch += bool(earlier_indexes)
+            periods.append(DestinationPeriod(part.epoch, earlier_indexes, self._stored_epochs[part.sink]))
+        receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch, tuple(periods))
         if part.sink in self._repetition_receipts:
             self._repetition_receipts[part.sink] = self._repetition_receipts[part.sink][0], receipt
         if self._parts[0].info not in self._repeated_infos:
@@ -323,6 +328,8 @@ class Publisher:
         sink, receipt = self._sinks[part.sink], self.receipts.get(part.sink, SinkReceipt())
         cursors = sink.list_cursors(part).values()
         rewound_epoch = max(cursors, default=error.first_epoch) or receipt.first_epoch
+        if not any(cursors) and rewound_epoch <= receipt.first_epoch:
+            rewound_epoch = receipt.find_earliest_epoch()
         error = SinkBehindError(min(error.first_epoch, rewound_epoch), error.incident_id)
         self._incidents.add((part.sink, error.incident_id))
         # If a repetition is interrupted by another, part is an earlier one than the worker's own.
@@ -349,6 +356,7 @@ class Publisher:
                 f"skip its output with {self._format_dead_letter_command(sink)}"
             )
         self._dead_letters += [DeadLetter(f"{error}, and {gap}", None, operator=sink) for gap in gaps]
+        parts = self.receipts.get(sink, SinkReceipt()).select_own_output(parts, error.first_epoch)
         queued_infos = {part.info for part in self._parts}
         parts = [part for part in parts if part.info not in queued_infos]
         self._repeated_infos.update(part.info for part in parts)
@@ -404,7 +412,8 @@ class Publisher:
         last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
         cursors = sink.list_cursors(part)
         first_epoch = max(1, part.previous.first_epoch if part.previous else 0)
-        if any(first_epoch <= epoch < part.epoch for epoch in cursors.values()):
+        self._stored_epochs[part.sink] = max((epoch for epoch in cursors.values() if epoch < part.epoch), default=0)
+        if first_epoch <= self._stored_epochs[part.sink]:
             self._continued_sinks.add(part.sink)
         if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
             self._rewind_sink(part, ahead, last_epochs)

@@ -1,0 +1,65 @@
+"""A PostgreSQL sink that moves between databases, one of which then loses rows."""
+
+import pytest
+
+from streamscale.engine.connectors import postgres
+from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
+from tests.support.services import run_sql
+
+
+@pytest.fixture
+def job(object_store, postgres_dsn, monkeypatch):
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 0)
+    job = PublishingJob(object_store, postgres_dsn)
+    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
+    return job
+
+
+def move_sink(job, suffix, epoch_count):
+    job.dsn = f"{job.server_url}/{job.database}{suffix}"
+    job.restart_workers()
+    job.run_epochs(epoch_count)
+
+
+@pytest.mark.parametrize("copied_epoch_count", [0, 1, 2])
+@pytest.mark.parametrize(("return_count", "expected"), [(1, [1, 2, 5, 6, 7]), (2, [1, 2, 5, 6, 9, 10, 11])])
+def test_restored_database_gets_exactly_its_own_output(job, copied_epoch_count, return_count, expected):
+    job.run_epochs(copied_epoch_count)
+    job.create_replica()
+    job.run_epochs(2 - copied_epoch_count)
+    for suffix in ["_other", ""] * return_count:
+        move_sink(job, suffix, 2)
+    job.promote_replica()
+    job.run_epochs(1)
+    assert (job.list_epochs(), job.dead_letters) == ([expected] * WORKER_COUNT, [])
+
+
+def test_epoch_that_two_databases_share_is_restored_by_part(job):
+    job.run_epochs(1)
+    job.create_replica()
+    outputs = job.commit_epoch()
+    job.publish_part(job.publishers[0])
+    move_sink(job, "_other", 0)
+    job.announced_receipts = dict(job.queue.receipts)
+    job.publishers[1].add_inherited_part(outputs[1])
+    job.publish_part(job.publishers[1])
+    job.run_epochs(1)
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    job.run_epochs(1)
+    assert job.list_epochs() == [[3, 4], [2, 3, 4]]
+    move_sink(job, "", 1)
+    assert job.list_epochs() == [[1, 2, 5], [1, 5]]
+    job.promote_replica()
+    job.run_epochs(1)
+    assert job.list_epochs() == [[1, 2, 5, 6], [1, 5, 6]]
+
+
+def test_dump_of_the_previous_database_is_completed_in_the_new_one(job):
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    move_sink(job, "_other", 1)
+    name = f"{job.database}_other"
+    job.run_statements(f"DROP DATABASE {name} WITH (FORCE)", f"ALTER DATABASE {job.database}_replica RENAME TO {name}")
+    job.run_epochs(1)
+    assert job.list_epochs() == [[1, 2, 3, 4]] * WORKER_COUNT
