@@ -59,3 +59,18 @@ def test_arrival_rate_follows_the_traffic_through_consecutive_rescales():
             source = OperatorMetrics(subtask_count=1, elapsed_s=elapsed_s, records_arrived=rate * elapsed_s)
             meter.add_metrics(JobMetrics(0, 1, generation, {"events": source}), ("events",))
     assert meter.rate == 700
+
+
+@pytest.mark.parametrize(
+    ("lagging_s", "load_slots", "expected_slots"), [(60, 15, 2), (30, 15, 11), (0, 15, 20), (60, 1, 20)]
+)
+def test_stated_slots_that_a_lagging_job_lacks_are_no_saving(lagging_s, load_slots, expected_slots):
+    points = [
+        TimelinePoint(t_s=time_s, freshness_s=40 * (time_s < lagging_s), load_slots=load_slots, reserved_slots=2)
+        for time_s in range(60)
+    ]
+    allocation = estimate_allocation(Timeline(1, points), 20, None, True, 60, freshness_target_s=5)
+    assert allocation.slots == expected_slots
+    fleet = Timeline(1, [TimelinePoint(t_s=time_s, mean_node_count=1) for time_s in range(60)])
+    basis = measure_saving(fleet, [allocation], 2, 60)
+    assert (basis.mean_static_slots, basis.stated_slots) == (expected_slots, 20)

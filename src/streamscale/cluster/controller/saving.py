@@ -24,6 +24,7 @@ class StaticAllocation(msgspec.Struct, frozen=True):
     slots: float
     is_stated: bool
     spans_s: list[tuple[float, float]]  # (start, end) of each time for which the job ran
+    lacked_slots: float = 0.0  # the stated slots that are left out of slots
 
 
 def estimate_allocation(
@@ -50,8 +51,16 @@ def estimate_allocation(
         return point
 
     served = Timeline(timeline.interval_s, list(map(limit_load, timeline.points)))
-    slots = stated_slots or estimate_peak_load(served, now_s) / utilization
-    return StaticAllocation(slots, bool(stated_slots), spans_s)
+    if not stated_slots:
+        return StaticAllocation(estimate_peak_load(served, now_s) / utilization, False, spans_s)
+    stated_slots = min(stated_slots, MAX_STATIC_SLOTS)
+    lacked = [
+        max(0.0, stated_slots - point.reserved_slots) * (limited != point)
+        for point, limited in zip(timeline.points, served.points, strict=True)
+        if point.reserved_slots and point.t_s > now_s - DAY_S
+    ]
+    lacked_slots = sum(lacked) / max(len(lacked), 1)
+    return StaticAllocation(stated_slots - lacked_slots, True, spans_s, lacked_slots)
 
 
 def estimate_peak_load(timeline: Timeline, now_s: float) -> float:
@@ -86,7 +95,9 @@ def measure_saving(
         for start_s, end_s in allocation.spans_s:
             slot_changes[bisect.bisect_left(times_s, start_s)] += slots
             slot_changes[bisect.bisect_right(times_s, end_s)] -= slots
-            running_slots[allocation.is_stated] += slots * (end_s == math.inf)
+            running_slots[allocation.is_stated] += min(slots + allocation.lacked_slots, MAX_STATIC_SLOTS) * (
+                end_s == math.inf
+            )
     if not (sample_count := sum(point.sample_count for point in points)):
         return SavingBasis()
     node_sum = static_sum = slot_sum = 0.0
