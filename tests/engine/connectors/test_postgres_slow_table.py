@@ -1,13 +1,16 @@
 """A part that takes longer than the statement timeout."""
 
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import psycopg
 import pytest
 
 from streamscale.connectors import PostgresSink
+from streamscale.engine.connectors import postgres_session
 from tests.engine.connectors.test_sinks import build_part
 from tests.support.services import run_sql
+from tests.support.waiting import wait_until
 
 # The trigger stands in for the timeout, so that the result does not depend on the machine's speed.
 SCHEMA = """
@@ -42,3 +45,33 @@ def test_large_part_reports_progress_without_plpgsql(postgres_dsn):
     part.report_progress = mock.Mock()
     PostgresSink(f"{postgres_dsn}?options=-cclient_min_messages%3Derror", "events").publish(part)
     assert (run_sql(postgres_dsn, "SELECT count(*) FROM events"), part.report_progress.call_count) == ([(2500,)], 2)
+
+
+@pytest.fixture
+def upsert_sink(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY)")
+    sink = PostgresSink(f"{postgres_dsn}?options=-clock_timeout%3D50", "events", upsert_on="id")
+    sink.publish(build_part(1, [{"id": 1}]))
+    return sink
+
+
+def test_upsert_waits_for_another_worker_beyond_the_statement_timeout(postgres_dsn, monkeypatch):
+    monkeypatch.setattr(postgres_session, "_APPLY_SETTINGS", postgres_session._APPLY_SETTINGS.replace("40s", "5s"))
+    monkeypatch.setattr(postgres_session, "_ADVISORY_LOCK_TIMEOUT", "200ms")
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY)")
+    part = build_part(1, [{"id": 1}])
+    part.report_progress = mock.Mock()
+    with ThreadPoolExecutor() as pool, psycopg.connect(postgres_dsn) as other_worker:
+        other_worker.execute("SELECT pg_advisory_xact_lock(hashtext('streamscale'), 'events'::regclass::integer)")
+        publication = pool.submit(PostgresSink(postgres_dsn, "events", upsert_on="id").publish, part)
+        wait_until(lambda: run_sql(postgres_dsn, "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"))
+        other_worker.execute("SELECT pg_sleep(5.5)")
+    publication.result()
+    assert (run_sql(postgres_dsn, "TABLE events"), part.report_progress.called) == ([(1,)], True)
+
+
+def test_upsert_reports_a_lock_of_another_client(postgres_dsn, upsert_sink):
+    with psycopg.connect(postgres_dsn) as client:
+        client.execute("SELECT FROM events FOR UPDATE")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            upsert_sink.publish(build_part(2, [{"id": 1}]))

@@ -14,7 +14,7 @@ from psycopg import errors
 from psycopg.sql import SQL, Composable, Identifier
 
 from streamscale.engine.connectors.base import CursorsLostError, OutputPart, RejectedRecordsError, SinkBehindError
-from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, InsertBuilder
+from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
 from streamscale.engine.connectors.rejections import find_rejections
 
 _CONNECTION_DEFAULTS = {
@@ -127,10 +127,13 @@ SELECT EXISTS (
 # Workers write rows in source order, so those that upsert the same rows would deadlock. They write in parallel until
 # one waits for a lock, and then one at a time. lock_timeout is below the server's default deadlock_timeout of 1 s.
 _LOCK_SHARED = """
-SELECT pg_advisory_xact_lock_shared(hashtext('streamscale'), {}::regclass::integer);
-SELECT set_config('lock_timeout', '100ms', true);
+SELECT pg_advisory_xact_lock_shared(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout = '100ms';
 """
-_LOCK_EXCLUSIVE = "SELECT pg_advisory_xact_lock(hashtext('streamscale'), {}::regclass::integer);"
+_LOCK_EXCLUSIVE = """
+SELECT pg_advisory_xact_lock(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
+"""
+# Other workers' transactions can outlast the statement timeout, so the wait for them is repeated at this interval.
+_ADVISORY_LOCK_TIMEOUT = "10s"
 _EXCLUSIVE_DURATION_S = 60.0
 
 
@@ -170,6 +173,7 @@ class PostgresSession:
         self._table = Identifier(*table.split("."))
         self._require_restore_delay = require_restore_delay
         self._exclusive_until_s = 0.0  # monotonic
+        self._has_notice = False  # in the latest transaction of _insert_part
         self._connection = psycopg.connect(autocommit=True, prepare_threshold=None, **options)
         try:
             self._locate_cursors(part)
@@ -205,7 +209,7 @@ class PostgresSession:
             values["key_groups"] = [_get_part_cursor(part.part_index)]
             self._commit_message(self._build_advance(part, values, published_check))
         elif is_intact:
-            self._connection.add_notice_handler(handler := lambda _: part.report_progress())
+            self._connection.add_notice_handler(handler := lambda _: self._handle_notice(part))
             try:
                 write_part = self._upsert_part if conflict_columns else self._insert_part
                 write_part(part, InsertBuilder(self._connection, table, conflict_columns, max_row_count))
@@ -217,6 +221,10 @@ class PostgresSession:
     def verify_previous_output(self, part: OutputPart) -> None:
         if not self._select_row("SELECT {}", part, self._build_intact_check(part))[0]:
             raise self._build_loss_error(part, is_idempotent=False)
+
+    def _handle_notice(self, part: OutputPart) -> None:
+        self._has_notice = True
+        part.report_progress()
 
     def _build_loss_error(self, part: OutputPart, is_idempotent: bool) -> SinkBehindError:
         cursors, incident_id = self.list_cursors(part), secrets.token_hex(8)
@@ -273,20 +281,28 @@ class PostgresSession:
 
     def _commit_message(self, message: bytes) -> None:
         """message starts with a result of _build_advance."""
+        self._has_notice = False
         # One message is one transaction: the server never holds a cursor's lock while it waits for a paused worker.
         if not self._fetch_rows(message)[0][0]:
             raise ConnectionError("the server has changed, or has lost published output")
 
     def _upsert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
-        def insert_with_lock(query: str) -> None:
-            self._insert_part(part, builder, SQL(query).format(self._table.as_string()).as_bytes(self._connection))
-
         if time.monotonic() >= self._exclusive_until_s:
             with suppress(errors.LockNotAvailable, errors.DeadlockDetected):
-                insert_with_lock(_LOCK_SHARED)
+                self._insert_with_lock(part, builder, _LOCK_SHARED)
                 return
             self._exclusive_until_s = time.monotonic() + _EXCLUSIVE_DURATION_S
-        insert_with_lock(_LOCK_EXCLUSIVE)
+        self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)
+
+    def _insert_with_lock(self, part: OutputPart, builder: InsertBuilder, lock_query: str) -> None:
+        query = SQL("SET LOCAL lock_timeout = {};" + lock_query).format(_ADVISORY_LOCK_TIMEOUT, self._table.as_string())
+        while True:
+            try:
+                return self._insert_part(part, builder, query.as_bytes(self._connection) + SEND_NOTICE)
+            except errors.LockNotAvailable:
+                if self._has_notice:
+                    raise  # The transaction had the advisory lock, and waited for another one.
+                part.report_progress()
 
     def _insert_part(self, part: OutputPart, builder: InsertBuilder, lock_statements: bytes = b"") -> None:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
@@ -304,6 +320,7 @@ class PostgresSession:
             with _convert_row_check_errors():
                 self._commit_message(advance_cursors + builder.build_statements(records, key_groups, commit_id))
         except _RECORD_ERRORS:
+            self._has_notice = False
             with connection.transaction(force_rollback=True):
                 connection.execute(advance_cursors + b"SET CONSTRAINTS ALL IMMEDIATE")
                 reasons = find_rejections(part, try_rows, _RECORD_ERRORS)

@@ -61,7 +61,7 @@ SELECT ARRAY(
 _NULL_DISCRIMINATOR = 'CASE WHEN num_nulls({values}) > 0 THEN part."streamscale.index" END'
 # The server sends a notice at once, but the results of a message's statements only at its end.
 # An empty tsquery causes one. RAISE would need the privilege to use PL/pgSQL.
-_SEND_NOTICE = b"SET LOCAL client_min_messages = notice; SELECT ''::tsquery;"
+SEND_NOTICE = b"SET LOCAL client_min_messages = notice; SELECT ''::tsquery;"
 _SELECT_HEAD = 'WITH merged AS (SELECT {distinct} *, {position} AS "streamscale.position" FROM ROWS FROM '
 _SELECT_TAIL = """
 AS ({definitions})) WITH ORDINALITY AS part ("streamscale.key_group", {names}, "streamscale.index")
@@ -124,7 +124,7 @@ class InsertBuilder:
         if COMMIT_COLUMN in self._columns:
             records = [{**record, COMMIT_COLUMN: commit_id} for record in records]
         chunks = (slice(start, start + self._max_row_count) for start in range(0, len(records), self._max_row_count))
-        return _SEND_NOTICE.join(self._build_chunk(records[rows], key_groups[rows]) for rows in chunks)
+        return SEND_NOTICE.join(self._build_chunk(records[rows], key_groups[rows]) for rows in chunks)
 
     def _build_chunk(self, records: Sequence[Any], key_groups: Sequence[int]) -> bytes:
         statements, start = [], 0
