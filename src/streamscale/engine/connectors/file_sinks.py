@@ -12,6 +12,7 @@ from typing import Any
 from streamscale.buffers import Buffer
 from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, Sink
 from streamscale.engine.connectors.extras import require_extra
+from streamscale.engine.connectors.file_cursors import FileCursors
 from streamscale.engine.connectors.rejections import find_rejections
 from streamscale.engine.encoding import encode_json_lines
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
@@ -31,18 +32,14 @@ class FileSink(Sink):
         path = self._directory / f"{stem}{self._suffix}"
         if not self._directory.is_dir():
             create_directory(self._directory)
-        if not path.exists():
-            # pandas skips hidden files, and a glob on the suffix does not match this name.
-            temporary_path = self._directory / f".{stem}.{secrets.token_hex(4)}.tmp"
-            try:
-                write_new_file(temporary_path, [self._encode_part(part)])
-                os.replace(temporary_path, path)
-            finally:
-                temporary_path.unlink(missing_ok=True)
+        if part.is_for_builtin_sink:
+            self._publish_with_cursor(part, path)
+        elif not path.exists():
+            self._write_file(part, stem, path)
         sync_directory(self._directory)
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
-        cursors: dict[str, int] = {}
+        cursors = dict(sorted(self._get_cursors(part).list_epochs()))
         for _, term_id, epoch in self._list_files(part):
             cursors[term_id] = max(epoch, cursors.get(term_id, 0))
         return cursors
@@ -52,6 +49,8 @@ class FileSink(Sink):
             if epoch > last_epochs.get(term_id, epoch):
                 with suppress(FileNotFoundError):  # Every worker of the sink does this.
                     os.replace(self._directory / name, self._directory / f".{name}.abandoned")
+        # They are not lowered, because the directory's files may have been restored without them.
+        self._get_cursors(part).remove_terms(last_epochs)
         sync_directory(self._directory)
 
     def restore_withdrawn_output(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
@@ -61,6 +60,33 @@ class FileSink(Sink):
                 with suppress(FileNotFoundError):
                     os.replace(self._directory / f".{name}.abandoned", self._directory / name)
             sync_directory(self._directory)
+
+    def _get_cursors(self, part: OutputPart) -> FileCursors:
+        return FileCursors(self._directory, _format_prefix(part) + self._suffix)
+
+    def _publish_with_cursor(self, part: OutputPart, path: Path) -> None:
+        """The cursor advances while the file is hidden. From then on, the hidden file's absence shows the rename."""
+        cursors, pending_path = self._get_cursors(part), path.with_name(f".{path.stem}.pending")
+        is_new = not path.exists() and cursors.read_epoch(part.part_index, part.term_id) < part.epoch
+        if is_new:
+            self._write_file(part, path.stem, pending_path)
+            sync_directory(self._directory)
+            cursors.write_epoch(part.part_index, part.term_id, part.epoch)
+        try:
+            os.replace(pending_path, path)
+        except FileNotFoundError:
+            if is_new and not path.exists():
+                cursors.write_epoch(part.part_index, part.term_id, part.epoch - 1)
+                raise
+
+    def _write_file(self, part: OutputPart, stem: str, path: Path) -> None:
+        # pandas skips hidden files, and a glob on the suffix does not match this name.
+        temporary_path = self._directory / f".{stem}.{secrets.token_hex(4)}.tmp"
+        try:
+            write_new_file(temporary_path, [self._encode_part(part)])
+            os.replace(temporary_path, path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
 
     def _list_files(self, part: OutputPart, is_abandoned: bool = False) -> Iterator[tuple[str, str, int]]:
         """Yield the published name, the term ID and the epoch of each file of the job and sink of part."""

@@ -1,0 +1,97 @@
+"""A file sink whose consumer removes the files."""
+
+import errno
+import json
+import os
+from contextlib import suppress
+from unittest import mock
+
+import pytest
+
+from streamscale import get_context
+from streamscale.checkpoint.lineage import Lineage
+from streamscale.connectors import JsonLinesSink
+from streamscale.engine.sink_repair import get_rewind_variable
+from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+
+LINEAGE = Lineage("id").enter_term("a1", 0)
+
+
+def publish_epoch(directory, epoch, lineage=LINEAGE):
+    return publish_ids(create_publisher(JsonLinesSink(directory), lineage), epoch, epoch)
+
+
+def consume_ids(directory):
+    paths = sorted(directory.glob("*.jsonl"))
+    ids = [json.loads(path.read_text())["id"] for path in paths]
+    for path in paths:
+        path.unlink()
+    return ids
+
+
+def test_file_that_a_consumer_has_taken_is_not_written_again(tmp_path):
+    publish_ids(create_publisher(JsonLinesSink(tmp_path), Lineage("id")), 1, 1)
+    next(tmp_path.glob("*.jsonl")).unlink()
+    # The attempt crashes before the part's receipt is logged.
+    publish_ids(create_publisher(JsonLinesSink(tmp_path), Lineage("id")), 1, 1)
+    assert list(tmp_path.glob("*.jsonl")) == []
+
+
+def test_consumed_files_of_two_terms_are_not_written_again(tmp_path):
+    for expected in ([1, 2, 3], []):
+        for epoch in (1, 2, 3):
+            assert publish_epoch(tmp_path, epoch, LINEAGE.enter_term("b2", 2)) == epoch
+        assert (consume_ids(tmp_path), os.listdir(tmp_path)) == (expected, [])
+
+
+@pytest.mark.parametrize("crash_index", range(8))
+def test_consumer_gets_a_part_once_after_a_crash_at_any_step(tmp_path, monkeypatch, crash_index):
+    def wrap_call(function):
+        def call_or_crash(*arguments):
+            if next(call_indexes) == crash_index:
+                raise SystemExit
+            return function(*arguments)
+
+        return call_or_crash
+
+    call_indexes = iter(range(100))
+    with monkeypatch.context() as patch, suppress(SystemExit):
+        for name in ("fsync", "replace", "setxattr"):
+            patch.setattr(os, name, wrap_call(getattr(os, name)))
+        publish_epoch(tmp_path, 1)
+    ids = consume_ids(tmp_path)
+    assert publish_epoch(tmp_path, 1) == 1
+    assert (ids + consume_ids(tmp_path), os.listdir(tmp_path)) == ([1], [])
+
+
+def test_pending_file_that_is_deleted_under_a_worker_is_written_again(tmp_path):
+    def delete_and_set(*arguments):
+        for path in tmp_path.iterdir():
+            path.unlink()
+        set_attribute(*arguments)
+
+    set_attribute = os.setxattr
+    with mock.patch("os.setxattr", delete_and_set):
+        assert publish_epoch(tmp_path, 1) is None
+    assert (publish_epoch(tmp_path, 1), consume_ids(tmp_path)) == (1, [1])
+
+
+@pytest.mark.parametrize("code", [errno.ENOTSUP, errno.ENOSPC, errno.EPERM])
+def test_directory_without_extended_attributes_gets_every_part(tmp_path, monkeypatch, code):
+    for name in ("setxattr", "getxattr", "listxattr") if code == errno.ENOTSUP else ("setxattr",):
+        monkeypatch.setattr(os, name, mock.Mock(side_effect=OSError(code, os.strerror(code))))
+    assert [publish_epoch(tmp_path, epoch) for epoch in (1, 2, 1)] == [1, 2, 1]
+    assert (consume_ids(tmp_path), os.listdir(tmp_path)) == ([1, 2], [])
+
+
+def test_consumed_output_of_lost_commits_stalls_the_sink(tmp_path, monkeypatch):
+    for epoch in (1, 2):
+        publish_epoch(tmp_path, epoch)
+    consume_ids(tmp_path)
+    restored = LINEAGE.enter_term("b2", 1)
+    assert publish_epoch(tmp_path, 2, restored) is None
+    with monkeypatch.context() as patch:
+        patch.setattr(get_context(), "variables", {get_rewind_variable("output"): "a1"})
+        # The directory's files may have been restored too, so an unpublished part of the backup is written.
+        assert publish_epoch(tmp_path, 1, restored) == 1
+    assert (publish_epoch(tmp_path, 2, restored), consume_ids(tmp_path)) == (2, [1, 2])
