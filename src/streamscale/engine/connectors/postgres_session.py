@@ -15,6 +15,7 @@ from psycopg.sql import SQL, Composable, Identifier
 
 from streamscale.engine.connectors.base import CursorsLostError, OutputPart, RejectedRecordsError, SinkBehindError
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
+from streamscale.engine.connectors.postgres_transactions import IS_NOT_TRANSACTION_ROW, TransactionHistory
 from streamscale.engine.connectors.rejections import find_rejections
 
 _CONNECTION_DEFAULTS = {
@@ -66,7 +67,9 @@ CREATE TABLE streamscale_cursors (
 )
 """
 # The column cluster_id holds "CLUSTER_ID/TERM_ID". A column for the term would need an ALTER TABLE by the owner.
-_IS_OWN_CURSOR = "split_part(cluster_id, '/', 1) = {cluster_id} AND job = {job} AND sink = {sink}"
+_IS_OWN_CURSOR = f"""
+{IS_NOT_TRANSACTION_ROW} AND split_part(cluster_id, '/', 1) = {{cluster_id}} AND job = {{job}} AND sink = {{sink}}
+"""
 _SELECT_CURSORS = (
     f"SELECT split_part(cluster_id, '/', 2), max(epoch) FROM {{cursors}} WHERE {_IS_OWN_CURSOR} GROUP BY 1"
 )
@@ -180,6 +183,12 @@ class PostgresSession:
         except Exception:
             self.close()
             raise
+        self._transactions = TransactionHistory(
+            self._connection,
+            self._table,
+            self._cursor_table,
+            lambda query: self._fetch_rows(_APPLY_SETTINGS.encode() + query),
+        )
 
     def close(self) -> None:
         self._connection.close()
@@ -194,7 +203,11 @@ class PostgresSession:
         for term_id, epoch in last_epochs.items():
             rewind = self._format_query(_REWIND_CURSORS, part, term_id=term_id, epoch=epoch)
             commit_ids = (_format_commit_id(part, term_id, each) for each in (epoch + 1, sys.maxsize))
-            self._connection.execute(rewind + builder.build_deletion(*commit_ids))
+            deletion = builder.build_deletion(*commit_ids)
+            if not conflict_columns:
+                deletion += b";" + self._transactions.build_deletion(part, term_id, epoch)
+            with self._report_notices(part):
+                self._connection.execute(rewind + deletion)
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = self._build_cursor_values(part)
@@ -209,12 +222,9 @@ class PostgresSession:
             values["key_groups"] = [_get_part_cursor(part.part_index)]
             self._commit_message(self._build_advance(part, values, published_check))
         elif is_intact:
-            self._connection.add_notice_handler(handler := lambda _: self._handle_notice(part))
-            try:
+            with self._report_notices(part):
                 write_part = self._upsert_part if conflict_columns else self._insert_part
                 write_part(part, InsertBuilder(self._connection, table, conflict_columns, max_row_count))
-            finally:
-                self._connection.remove_notice_handler(handler)
         else:
             raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
@@ -222,9 +232,17 @@ class PostgresSession:
         if not self._select_row("SELECT {}", part, self._build_intact_check(part))[0]:
             raise self._build_loss_error(part, is_idempotent=False)
 
-    def _handle_notice(self, part: OutputPart) -> None:
-        self._has_notice = True
-        part.report_progress()
+    @contextmanager
+    def _report_notices(self, part: OutputPart) -> Iterator[None]:
+        def handle_notice(_: object) -> None:
+            self._has_notice = True
+            part.report_progress()
+
+        self._connection.add_notice_handler(handle_notice)
+        try:
+            yield
+        finally:
+            self._connection.remove_notice_handler(handle_notice)
 
     def _build_loss_error(self, part: OutputPart, is_idempotent: bool) -> SinkBehindError:
         cursors, incident_id = self.list_cursors(part), secrets.token_hex(8)
@@ -309,6 +327,7 @@ class PostgresSession:
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
         advance_cursors = self._build_advance(part, self._build_cursor_values(part), self._build_intact_check(part))
         advance_cursors += lock_statements
+        record_transaction = b"" if builder.has_row_identity() else self._transactions.build_record(part)
         accepted_statements = []
 
         def try_rows(rows: slice) -> None:
@@ -318,7 +337,8 @@ class PostgresSession:
 
         try:
             with _convert_row_check_errors():
-                self._commit_message(advance_cursors + builder.build_statements(records, key_groups, commit_id))
+                inserts = builder.build_statements(records, key_groups, commit_id)
+                self._commit_message(advance_cursors + inserts + record_transaction)
         except _RECORD_ERRORS:
             self._has_notice = False
             with connection.transaction(force_rollback=True):
@@ -327,7 +347,7 @@ class PostgresSession:
             if reasons:
                 raise RejectedRecordsError(reasons) from None
             # One statement merges upserts, which can violate a constraint that the records' own order does not.
-            self._commit_message(advance_cursors + b"".join(accepted_statements))
+            self._commit_message(advance_cursors + b"".join(accepted_statements) + record_transaction)
 
     def _locate_cursors(self, part: OutputPart) -> None:
         """Search every schema, because search_path may have changed since the cursors were written."""

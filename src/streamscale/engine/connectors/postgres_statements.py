@@ -141,6 +141,10 @@ class InsertBuilder:
             start += len(run)
         return b"".join(statements)
 
+    def has_row_identity(self) -> bool:
+        """Return whether a rewind can overwrite or delete rows by their columns."""
+        return bool(self._conflict_columns) or COMMIT_COLUMN in self._columns
+
     def build_deletion(self, first_commit_id: str, last_commit_id: str) -> bytes:
         """Return a statement that deletes the rows of these commits, unless rows are upserted or name no commit."""
         if self._conflict_columns or COMMIT_COLUMN not in self._columns:

@@ -426,8 +426,9 @@ class Publisher:
                 f"is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
                 f"epoch {max(ahead.values())} from commits that the store lacks. To publish that input again, run "
                 f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(names))}`. "
-                "Output that the sink cannot withdraw is then repeated, as in a PostgreSQL table without upsert_on or "
-                "a streamscale_commit column"
+                "That withdraws the output of those commits, so copy it first if its input is gone. Output that the "
+                "sink cannot identify is repeated, as in some PostgreSQL tables without upsert_on or a "
+                "streamscale_commit column"
             )
         rewound_epochs = {term: last_epochs.get(term, 0) for term in ahead}
         _require_synchronous_call(self._sinks[part.sink].rewind_cursors, part, rewound_epochs)
