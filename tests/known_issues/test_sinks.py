@@ -1,4 +1,6 @@
+import errno
 import math
+from unittest import mock
 
 import pytest
 
@@ -17,19 +19,23 @@ from tests.support.services import run_sql
 from tests.support.waiting import wait_until
 
 
-@pytest.mark.xfail(reason="A rewind repeats rows of a plain table", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="A rewind repeats rows that it cannot identify", strict=True, raises=AssertionError)
 def test_rewind_repeats_no_row(postgres_dsn, monkeypatch):
     monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "a1"})
     run_sql(postgres_dsn, "CREATE TABLE output (id int)")
     sink, lineage = PostgresSink(postgres_dsn, "output"), Lineage("id").enter_term("a1", 0)
     for epoch in (1, 2):
         publish_ids(create_publisher(sink, lineage), epoch, epoch)
+    run_sql(postgres_dsn, "CREATE TABLE dump AS TABLE output; TRUNCATE output; INSERT INTO output TABLE dump")
     publish_ids(create_publisher(sink, lineage.enter_term("b2", 1)), 2, 2)
     assert run_sql(postgres_dsn, "TABLE output") == [(1,), (2,)]
 
 
-@pytest.mark.xfail(reason="A moved output file can return after a crash", strict=True, raises=AssertionError)
-def test_file_that_a_consumer_has_taken_is_not_written_again(tmp_path):
+@pytest.mark.xfail(
+    reason="Without extended attributes, a moved output file can return", strict=True, raises=AssertionError
+)
+def test_file_that_a_consumer_has_taken_is_not_written_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.setxattr", mock.Mock(side_effect=OSError(errno.ENOTSUP, "Operation not supported")))
     publish_ids(create_publisher(JsonLinesSink(tmp_path), Lineage("id")), 1, 1)
     next(tmp_path.glob("*.jsonl")).unlink()
     # The attempt crashes before the part's receipt is logged.
