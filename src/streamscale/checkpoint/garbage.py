@@ -28,7 +28,7 @@ from streamscale.checkpoint.expiry_clock import ExpiryClock, ExpiryClockState
 from streamscale.checkpoint.garbage_roots import ShardRoots
 from streamscale.checkpoint.layout import ShardObjects, list_shards
 from streamscale.checkpoint.reader import CommitReader
-from streamscale.checkpoint.references import ObjectRange
+from streamscale.checkpoint.references import ObjectRange, list_bundle_paths
 from streamscale.checkpoint.retention import OutputRetention, Revision
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.checkpoint.versioning import StoredFormatError
@@ -209,6 +209,9 @@ class GarbageCollector:
         candidates = self._progress.tracked_paths.difference(
             *(shard.roots.iterate_paths() for shard in self._shards.values())
         )
+        # Retention can pass the output of a removed sink. Its bundles stay tracked until it is published.
+        for job in self._get_jobs().values():
+            candidates -= set(list_bundle_paths(job.committed.unpublished + job.committed.removed_sink_outputs))
         self._owners = {path: owners for path, owners in self._owners.items() if path in candidates}
         jobs, paths, deleted_count = self._get_jobs(), sorted(candidates), 0
         for start in range(0, len(paths), _BATCH_SIZE):

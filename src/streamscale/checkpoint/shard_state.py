@@ -90,6 +90,7 @@ class CommittedJob(msgspec.Struct):
     # Slots that joined the assignment after it. What a worker there has on disk may be out of date.
     cold_slots: set[Slot] = set()
     unpublished: list[OutputRef] = []  # oldest first
+    removed_sink_outputs: list[OutputRef] = []  # Savepoint.unpublished of the savepoints that have ended
     receipts: dict[str, SinkReceipt] = {}  # by sink
 
     @property
@@ -110,7 +111,7 @@ class CommittedJob(msgspec.Struct):
         return attempt > self.deleted_attempt and (attempt < min(last_epochs) or epoch <= last_epochs.get(attempt, 0))
 
     def get_published_epoch(self) -> int:
-        """Return the epoch up to which no sink, current or removed, has unpublished output."""
+        """Return the epoch up to which neither a sink nor a savepoint has unpublished output."""
         queues = [self.unpublished, *(savepoint.unpublished for savepoint in self.savepoints)]
         return min((output.info.epoch - 1 for queue in queues for output in queue), default=self.epoch)
 
@@ -134,12 +135,10 @@ class CommittedJob(msgspec.Struct):
             covered_until_s=self.covered_until_s,
             needs_initial_state=self.needs_initial_state,
         )
-        self.savepoints = [*self.savepoints, savepoint][-MAX_SAVEPOINT_COUNT:]
+        self._replace_savepoints([*self.savepoints, savepoint][-MAX_SAVEPOINT_COUNT:])
 
     def restore_savepoint(self, savepoint: Savepoint) -> None:
         """The epoch does not decrease, and committed output stays."""
-        if savepoint not in self.savepoints:
-            self.unpublished += savepoint.unpublished
         self.watermark_ms, self.watermarks = savepoint.watermark_ms, savepoint.watermarks
         self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
         self.partition_states = deepcopy(savepoint.partition_states)
@@ -189,15 +188,22 @@ class CommittedJob(msgspec.Struct):
                 ended = [*self.last_epochs.items(), (self.checkpoint_attempt, self.epoch)]
                 self.last_epochs = dict(ended[-_MAX_ENDED_ATTEMPT_COUNT:])
             if self.savepoints and self.savepoints[0].expires_at_s < commit.time_s:
-                self.savepoints = [each for each in self.savepoints if each.expires_at_s >= commit.time_s]
+                self._replace_savepoints([each for each in self.savepoints if each.expires_at_s >= commit.time_s])
             self.checkpoint_attempt, self.checkpoint_time_s = commit.attempt, commit.time_s
             self._apply_checkpoint(commit.checkpoint)
         if commit.published_epoch:
             self.unpublished = [output for output in self.unpublished if output.info.epoch > commit.published_epoch]
 
+    def _replace_savepoints(self, savepoints: list[Savepoint]) -> None:
+        for savepoint in self.savepoints:
+            if savepoint not in savepoints:
+                self.removed_sink_outputs += savepoint.unpublished
+        self.savepoints = savepoints
+
     def _assign_unpublished(self, sinks: tuple[str, ...]) -> None:
         """Queue the unpublished output of sinks, and move that of removed sinks to the latest savepoint."""
-        queued = [output for output in self.unpublished if output.info.sink in sinks]
+        queued = [output for output in self.removed_sink_outputs + self.unpublished if output.info.sink in sinks]
+        self.removed_sink_outputs = [output for output in self.removed_sink_outputs if output.info.sink not in sinks]
         for index, savepoint in enumerate(self.savepoints):
             queued += [output for output in savepoint.unpublished if output.info.sink in sinks]
             outputs = savepoint.unpublished + (self.unpublished if index == len(self.savepoints) - 1 else [])
