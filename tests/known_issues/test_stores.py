@@ -5,25 +5,10 @@ from unittest import mock
 import pytest
 
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
-from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.repair import repair_log
-from streamscale.checkpoint.versioning import UnknownVersionError
 from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.factory import open_store
-from tests.checkpoint.logs import SHARD, commit_epochs, get_entry_path
 from tests.checkpoint.test_full_store import fill_disk
 from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
-from tests.support.manifest_log import take_over_log
-
-
-@pytest.mark.xfail(reason="Damage can look like a later release", strict=True, raises=UnknownVersionError)
-def test_only_entry_of_a_term_with_a_damaged_low_version_byte_is_repaired(object_store):
-    commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
-    take_over_log(objects)
-    content = bytearray(object_store.get(path := get_entry_path(objects, 1, 4)))
-    content[0] ^= 16
-    object_store.put(path, content)
-    assert repair_log(objects).epochs["a"] == 2
 
 
 @pytest.mark.xfail(reason="A deletion frees nothing under a full quota", strict=True, raises=AssertionError)

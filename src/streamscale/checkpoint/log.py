@@ -193,7 +193,7 @@ class ManifestLog:
 def _claim_term_number(objects: ShardObjects, used_number: int) -> int:
     """Only an acknowledged creation counts. One that times out leaves its number unused, since all claims are equal."""
     number = max([used_number, *objects.list_numbers("terms", used_number)]) + 1
-    while not objects.store.create(objects.get_path("terms", number), b""):
+    while not objects.store.create(objects.get_path("terms", number), bytes([FORMAT_VERSION])):
         number += 1
     return number
 

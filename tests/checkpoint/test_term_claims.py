@@ -1,0 +1,28 @@
+"""A term's claim tells a damaged format version from that of a later release."""
+
+import pytest
+
+from streamscale.checkpoint import log
+from streamscale.checkpoint.layout import ShardObjects
+from streamscale.checkpoint.repair import repair_log
+from streamscale.checkpoint.versioning import UnknownVersionError
+from tests.checkpoint.logs import SHARD, commit_epochs, get_entry_path
+from tests.support.manifest_log import take_over_log
+
+
+def test_only_entry_of_a_term_with_a_damaged_low_version_byte_is_repaired(object_store):
+    commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
+    take_over_log(objects)
+    content = bytearray(object_store.get(path := get_entry_path(objects, 1, 4)))
+    content[0] ^= 16
+    object_store.put(path, content)
+    assert repair_log(objects).epochs["a"] == 2
+
+
+def test_only_entry_of_a_later_release_is_not_repaired(object_store, monkeypatch):
+    commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
+    with monkeypatch.context() as patch:
+        patch.setattr(log, "FORMAT_VERSION", log.FORMAT_VERSION + 1)
+        take_over_log(objects)
+    with pytest.raises(UnknownVersionError):
+        repair_log(objects)
