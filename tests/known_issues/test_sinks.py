@@ -11,12 +11,10 @@ from streamscale.cluster.logged_records import recover_record
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from streamscale.engine.sink_repair import get_rewind_variable
-from streamscale.engine.worker import destination_monitor
 from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
-from tests.support.waiting import wait_until
 
 
 @pytest.mark.xfail(reason="A rewind repeats rows that it cannot identify", strict=True, raises=AssertionError)
@@ -70,15 +68,9 @@ def test_load_after_the_restore_delay_duplicates_no_row(truncated_job):
 
 
 @pytest.mark.xfail(reason="Freshness omits lost rows until the sink notices them", strict=True, raises=AssertionError)
-def test_idle_sink_reports_rows_that_were_lost_with_its_cursors(truncated_job, monkeypatch):
-    def is_loss_reported():
-        publisher.verify_idle_sinks()
-        if publisher.get_due_time_s() < math.inf:
-            publisher.publish_next()
-        return publisher.lost_since_s < math.inf
-
-    monkeypatch.setattr(destination_monitor, "VERIFICATION_INTERVAL_S", 0)
+def test_idle_sink_reports_lost_rows_at_once(truncated_job, monkeypatch):
     monkeypatch.setattr(get_context(), "subtask_indexes", {"output": [0]})
     publisher = truncated_job.publishers[0]
     publisher.receipts, publisher.publish_epoch = truncated_job.queue.receipts, truncated_job.epoch
-    wait_until(is_loss_reported, timeout_s=2)
+    publisher.verify_idle_sinks()
+    assert publisher.lost_since_s < math.inf

@@ -19,9 +19,11 @@ class RecentOutput(NamedTuple):
     gaps: list[str]  # describes each damaged history object that may have had more parts
 
 
-def find_output(store: ObjectStore, job: str, sink: str, epochs: range) -> RecentOutput:
+def find_output(store: ObjectStore, job: str, sink: str, epochs: range, stops_at_first: bool = False) -> RecentOutput:
+    """With stops_at_first, the search ends at the first checkpoint with such output."""
     results = [
-        _search_shard(ShardObjects(store, shard), job, sink, epochs) for shard in list_candidate_shards(store, job)
+        _search_shard(ShardObjects(store, shard), job, sink, epochs, stops_at_first)
+        for shard in list_candidate_shards(store, job)
     ]
     parts = [part for result in results for part in result.parts]
     expired_epoch = max((result.expired_epoch for result in results), default=0)
@@ -41,7 +43,7 @@ def _read_checkpoints(reader: CommitReader, gaps: list[str]) -> Iterator[Checkpo
             gaps.append(str(error))
 
 
-def _search_shard(objects: ShardObjects, job: str, sink: str, epochs: range) -> RecentOutput:
+def _search_shard(objects: ShardObjects, job: str, sink: str, epochs: range, stops_at_first: bool) -> RecentOutput:
     truncation_sequence, distance = objects.read_truncation_sequence(), 0
     while True:
         after_sequence = max(0, truncation_sequence - distance)
@@ -61,7 +63,7 @@ def _search_shard(objects: ShardObjects, job: str, sink: str, epochs: range) -> 
                 ]:
                     parts += found
                     covered_until_s = min(covered_until_s, checkpoint.covered_until_s or checkpoint.cut_time_s)
-                if checkpoint.epoch >= epochs.stop - 1:
+                if checkpoint.epoch >= epochs.stop - 1 or (stops_at_first and parts):
                     break
             return RecentOutput(parts, mark.epoch, covered_until_s, gaps)
         distance = 4 * distance + objects.snapshot_interval

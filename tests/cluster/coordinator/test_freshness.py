@@ -43,3 +43,12 @@ def test_summary_is_outdated_once_a_lagging_job_is_within_its_target():
     tracker.report_freshness_s(9.5)
     record_checkpoint(tracker, 10)
     assert not tracker.is_report_outdated(5, 10.5)
+
+
+def test_loss_of_an_idle_sink_counts_until_a_checkpoint_without_its_report():
+    tracker = FreshnessTracker(0)
+    tracker.record_lost_output(2, latest_epoch=10)
+    record_checkpoint(tracker, 10)
+    assert tracker.report_freshness_s(11) == 9
+    record_checkpoint(tracker, 11)
+    assert tracker.report_freshness_s(12) == 1

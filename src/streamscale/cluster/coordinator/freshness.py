@@ -22,6 +22,8 @@ class FreshnessTracker:
         self._checkpoints = deque([_Coverage(0, covered_until_s)])
         # The due_since_s that the attempt reports for the results that were due before it started.
         self._inherited_due_since_s: float | None = None
+        # A sink without new output holds no checkpoint back, so it reports its loss again in each.
+        self._latest_loss = _Coverage(-1, 0.0)
 
     @property
     def covered_until_s(self) -> float:
@@ -34,6 +36,8 @@ class FreshnessTracker:
     def report_freshness_s(self, now_s: float) -> float:
         """Like get_freshness_s, for a summary."""
         self._reported_until_s = self.covered_until_s
+        if self._checkpoints[0].epoch <= self._latest_loss.epoch:
+            return max(self.get_freshness_s(now_s), now_s - self._latest_loss.until_s)
         return self.get_freshness_s(now_s)
 
     def is_report_outdated(self, target_s: float, now_s: float) -> bool:
@@ -53,8 +57,9 @@ class FreshnessTracker:
             until_s = min(until_s, self._checkpoints[-1].until_s if is_inherited else draft.due_since_s)
         self._checkpoints.append(_Coverage(draft.epoch, until_s))
 
-    def record_lost_output(self, covered_until_s: float) -> None:
+    def record_lost_output(self, covered_until_s: float, latest_epoch: int) -> None:
         """A sink lacks later output. It publishes that before it completes the oldest unpublished checkpoint."""
+        self._latest_loss = _Coverage(latest_epoch, covered_until_s)
         self._checkpoints[0] = self._checkpoints[0]._replace(until_s=min(self.covered_until_s, covered_until_s))
 
     def record_publication(self, oldest_unpublished_epoch: int | None) -> None:

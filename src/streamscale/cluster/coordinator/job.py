@@ -234,8 +234,8 @@ class JobMachine:
                 attempt.handle_deploy_request(slot)
             case protocol.PartPublished() as published, WithAttempt(attempt=attempt):
                 attempt.handle_part_published(published)
-            case protocol.OutputLost(covered_until_s=covered_until_s), WithAttempt():
-                self.context.freshness.record_lost_output(covered_until_s)
+            case protocol.OutputLost(covered_until_s=covered_until_s), WithAttempt(attempt=attempt):
+                self.context.freshness.record_lost_output(covered_until_s, attempt.last_checkpoint_epoch)
                 self.context.instructions.changed_jobs.add(self.context.name)
             case protocol.Published(epoch=epoch), WithAttempt(attempt=attempt):
                 attempt.handle_published(slot, epoch)

@@ -221,6 +221,10 @@ class CursorsLostError(SinkBehindError):
     """The destination has records but no cursors, so a repetition may duplicate them. The user must allow it."""
 
 
+class RestorePendingError(ConnectionError):
+    """The destination has lost all of its cursors, and the sink waits for a restore before it repeats any output."""
+
+
 class Sink(ABC):
     @abstractmethod
     def publish(self, part: OutputPart) -> None:

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.connectors.base import OutputPart, Sink, SinkBehindError
+from streamscale.engine.connectors.base import OutputPart, RestorePendingError, Sink, SinkBehindError
 from streamscale.engine.connectors.extras import require_extra
 
 if TYPE_CHECKING:
@@ -100,12 +100,16 @@ class PostgresSink(Sink):
 
     def _require_restore_delay(self, part: OutputPart) -> None:
         """Call it if the database has no cursors. It raises until a restore has had RESTORE_DELAY_S to add them."""
+        is_lost = part.previous is not None and part.previous.is_same_destination
         if self._is_read_only:
-            raise ConnectionError("the database has no cursors; a restore may add them before the sink's next output")
-        if part.previous and part.previous.is_same_destination:
+            error_type = RestorePendingError if is_lost else ConnectionError
+            raise error_type("the database has no cursors; a restore may add them before the sink's next output")
+        if is_lost:
             self._cursors_lost_at_s = self._cursors_lost_at_s or time.monotonic()
             if time.monotonic() - self._cursors_lost_at_s < RESTORE_DELAY_S:
-                raise ConnectionError(f"the database has lost the cursors; waiting {RESTORE_DELAY_S:g} s for a restore")
+                raise RestorePendingError(
+                    f"the database has lost the cursors; waiting {RESTORE_DELAY_S:g} s for a restore"
+                )
 
     def _close_session(self) -> None:
         session, self._session = self._session, None

@@ -13,7 +13,13 @@ import xxhash
 from psycopg import errors
 from psycopg.sql import SQL, Composable, Identifier
 
-from streamscale.engine.connectors.base import CursorsLostError, OutputPart, RejectedRecordsError, SinkBehindError
+from streamscale.engine.connectors.base import (
+    CursorsLostError,
+    OutputPart,
+    RejectedRecordsError,
+    RestorePendingError,
+    SinkBehindError,
+)
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
 from streamscale.engine.connectors.postgres_transactions import IS_NOT_TRANSACTION_ROW, TransactionHistory
 from streamscale.engine.connectors.rejections import find_rejections
@@ -353,7 +359,12 @@ class PostgresSession:
         """Search every schema, because search_path may have changed since the cursors were written."""
         if not (schemas := self._connection.execute(_LIST_CURSOR_SCHEMAS).fetchall()):
             # Raise if the sink's table is absent too: a dump that is about to be restored creates both.
-            self._connection.execute(SQL("SELECT {}::regclass").format(self._table.as_string()))
+            try:
+                self._connection.execute(SQL("SELECT {}::regclass").format(self._table.as_string()))
+            except (errors.UndefinedTable, errors.InvalidSchemaName) as error:
+                if part.previous and part.previous.is_same_destination:
+                    raise RestorePendingError(str(error)) from error
+                raise
             self._require_restore_delay(part)
             with suppress(errors.DuplicateTable, errors.DuplicateObject, errors.UniqueViolation):
                 self._connection.execute(_APPLY_SETTINGS + _CREATE_CURSOR_TABLE)

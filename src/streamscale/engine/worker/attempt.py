@@ -147,6 +147,8 @@ class Attempt:
                 self._dead_letters += self._publisher.take_dead_letters(command.epoch)
             self._dead_letters = []
         self._publisher.verify_idle_sinks()
+        if command.is_checkpoint:
+            self._report_lost_output()
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
         self._epoch_started_at_s = now_s
@@ -310,6 +312,10 @@ class Attempt:
             self._publishing_s.clear()
             self._executor.finish_epoch(epoch)
 
+    def _report_lost_output(self) -> None:
+        if self._publisher.lost_since_s < math.inf:
+            self._environment.emit(OutputLost(self.number, self._publisher.lost_since_s))
+
     def _publish_next(self, start_s: float) -> None:
         info = self._publisher.get_next_part_info()
         index = list(self._environment.graph.operators_by_name).index(info.sink)
@@ -319,8 +325,7 @@ class Attempt:
         )
         self._start_task(info.sink, counters, start_s)
         completed_epoch = self._publisher.publish_next()
-        if self._publisher.lost_since_s < math.inf:
-            self._environment.emit(OutputLost(self.number, self._publisher.lost_since_s))
+        self._report_lost_output()
         if self._publisher.new_receipt:
             self._environment.emit(PartPublished(self.number, *self._publisher.new_receipt))
         if completed_epoch is not None:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from streamscale.engine.connectors.base import SinkBehindError
+from streamscale.engine.connectors.base import RestorePendingError, SinkBehindError
 
 VERIFICATION_INTERVAL_S = 3.0
 
@@ -24,6 +24,7 @@ class DestinationMonitor:
     """One sink's periodic verification. An unreachable destination is no error while there is nothing to publish."""
 
     def __init__(self) -> None:
+        self.is_restore_pending = False  # according to the latest verification that reached the destination
         self._due_at_s = time.monotonic() + VERIFICATION_INTERVAL_S
         self._verification: Future[None] | None = None
 
@@ -35,5 +36,7 @@ class DestinationMonitor:
         elif self._verification.done():
             error, self._verification = self._verification.exception(), None
             self._due_at_s = time.monotonic() + VERIFICATION_INTERVAL_S
+            if isinstance(error, RestorePendingError | SinkBehindError | None):
+                self.is_restore_pending = isinstance(error, RestorePendingError)
             return error if isinstance(error, SinkBehindError) else None
         return None

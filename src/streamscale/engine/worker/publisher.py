@@ -27,6 +27,7 @@ from streamscale.engine.connectors.base import (
     OutputPart,
     PreviousOutput,
     RejectedRecordsError,
+    RestorePendingError,
     Sink,
     SinkBehindError,
 )
@@ -88,7 +89,7 @@ class Publisher:
         """repetitions has the worker's unfinished ones, by sink."""
         self.stall_reason = ""
         self.receipts: Mapping[str, SinkReceipt] = {}  # see Commit
-        # The results of the latest publish_next call, for PartPublished and OutputLost.
+        # The results of the latest publish_next or verify_idle_sinks call, for PartPublished and OutputLost.
         self.new_receipt: tuple[str, SinkReceipt] | None = None
         self.lost_since_s = math.inf
         self._job_name = job_name
@@ -111,6 +112,7 @@ class Publisher:
         self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
         self._stored_epochs: dict[str, int] = {}  # by sink; see DestinationPeriod
         self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
+        self._first_output_searches: dict[str, Future[RecentOutput]] = {}  # by sink
         self._monitors: dict[str, DestinationMonitor] = {}  # by sink, since its latest part
         self._unavailable_epoch = 0  # the latest search has reported that output up to it may be gone
         # The records that are left out, once the checkpoint with their dead letters is committed.
@@ -141,6 +143,8 @@ class Publisher:
 
     def verify_idle_sinks(self) -> None:
         """Start a repetition for each sink that has lost output but has none to publish. One worker does it."""
+        if not self._repeated_infos:
+            self.lost_since_s = math.inf
         for name, receipt in self.receipts.items():
             is_responsible = 0 in get_context().subtask_indexes.get(name, ())
             is_idle = self.get_due_time_s() == math.inf and all(part.info.sink != name for part in self._parts)
@@ -152,6 +156,9 @@ class Publisher:
             if error and self._unavailable_epoch < receipt.epoch <= self.publish_epoch:
                 self._add_repetition(name, error, receipt.epoch)
                 self.add_part(placeholder)
+        for name, monitor in self._monitors.items():
+            if monitor.is_restore_pending and 0 in get_context().subtask_indexes.get(name, ()):
+                self._report_total_loss(name)
 
     def take_dead_letters(self, checkpoint_epoch: int) -> list[DeadLetter]:
         """Return the dead letters that the caller must add to the checkpoint."""
@@ -177,6 +184,8 @@ class Publisher:
         except _SearchFailedError:
             raise
         except Exception as error:
+            if isinstance(error, RestorePendingError):
+                self._report_total_loss(info.sink)
             if isinstance(error, _RepairRequiredError):
                 self.stall_reason = f"sink {info.sink!r} {error}"
             else:
@@ -258,6 +267,20 @@ class Publisher:
         merged = SinkBehindError(min(error.first_epoch, previous.error.first_epoch), error.incident_id)
         self._repetitions[sink] = Repetition(merged, max(last_epoch, previous.last_epoch))
         self._verified_sinks.discard(sink)  # It may also have lost a rewind.
+
+    def _report_total_loss(self, sink: str) -> None:
+        """Lower lost_since_s to the destination's first output, once a thread has found that in the log."""
+        if sink not in self._first_output_searches:
+            receipt = self.receipts.get(sink, SinkReceipt())
+            epochs = range(receipt.find_earliest_epoch(), receipt.epoch + 1)
+            self._first_output_searches[sink] = start_thread(
+                lambda: find_output(self._store, self._job_name, sink, epochs, stops_at_first=True)
+            )
+        if (search := self._first_output_searches[sink]).done():
+            if search.exception():
+                del self._first_output_searches[sink]
+            else:
+                self.lost_since_s = min(self.lost_since_s, search.result().covered_until_s)
 
     def _verify_destination(self, placeholder: OutputRef, receipt: SinkReceipt) -> None:
         part, sink = self._build_part(placeholder.info, None), self._sinks[placeholder.info.sink]
