@@ -1,29 +1,13 @@
 import asyncio
-import time
 from unittest import mock
 
 import pytest
 
-from streamscale.checkpoint.manifest import Checkpoint, JobCommit
-from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.controller import successor
-from streamscale.cluster.coordinator.clock import SteadyClock
 from streamscale.cluster.coordinator.freshness import FreshnessTracker
 from tests.cluster.controller.test_successor import disconnect_metadata, run_controllers, wait_for_readiness
 from tests.cluster.coordinator.test_freshness import record_checkpoint
 from tests.support.reported_jobs import send_request
-
-
-@pytest.mark.xfail(reason="A coordinator's clock that is ahead expires data early", raises=AssertionError, strict=True)
-def test_savepoint_survives_a_coordinator_that_starts_with_a_wrong_clock():
-    job = CommittedJob()
-    job.add_savepoint(1, [], time.time())
-    with mock.patch("time.time", return_value=time.time() + 8 * 86_400):
-        clock = SteadyClock()
-    job.apply_commit(
-        JobCommit("job", 1, clock.get_time_s(), Checkpoint(epoch=1, generation=1, cut_time_s=0.0, cuts=[]))
-    )
-    assert job.savepoints
 
 
 @pytest.mark.xfail(reason="A fully isolated leader serves old records", raises=AssertionError, strict=True)

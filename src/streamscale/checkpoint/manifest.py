@@ -102,6 +102,7 @@ class JobCommit(msgspec.Struct, frozen=True, omit_defaults=True):
     published_epoch: int = 0  # external sinks have published all output up to this epoch
     record_revision: int = 0  # of the job record that the coordinator acted on
     receipts: dict[str, SinkReceipt] = {}  # by sink, where it has changed
+    expiry_time_s: float | None = None  # if set, a checkpoint expires savepoints by this time instead of time_s
 
 
 class JobDefinition(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -187,8 +187,9 @@ class CommittedJob(msgspec.Struct):
             if commit.attempt != self.checkpoint_attempt:
                 ended = [*self.last_epochs.items(), (self.checkpoint_attempt, self.epoch)]
                 self.last_epochs = dict(ended[-_MAX_ENDED_ATTEMPT_COUNT:])
-            if self.savepoints and self.savepoints[0].expires_at_s < commit.time_s:
-                self._replace_savepoints([each for each in self.savepoints if each.expires_at_s >= commit.time_s])
+            expiry_time_s = commit.time_s if commit.expiry_time_s is None else commit.expiry_time_s
+            if self.savepoints and self.savepoints[0].expires_at_s < expiry_time_s:
+                self._replace_savepoints([each for each in self.savepoints if each.expires_at_s >= expiry_time_s])
             self.checkpoint_attempt, self.checkpoint_time_s = commit.attempt, commit.time_s
             self._apply_checkpoint(commit.checkpoint)
         if commit.published_epoch:

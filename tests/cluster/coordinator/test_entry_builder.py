@@ -15,7 +15,7 @@ from tests.cluster.test_logged_records import NEW_RECORD
 )
 def test_restore_without_its_savepoint_leaves_the_logged_record(version, delay_s, is_applied):
     state, record, now_s = ShardState(), NEW_RECORD, 0.0
-    builder = EntryBuilder(record.shard, state, CoordinatorCore(now_s), lambda: now_s)
+    builder = EntryBuilder(record.shard, state, CoordinatorCore(now_s), lambda: now_s, lambda: now_s)
     for number in range(1, 6):
         record = record_change(replace(record, version=number))
         assert builder.admit_record(record)
@@ -29,7 +29,7 @@ def test_restore_without_its_savepoint_leaves_the_logged_record(version, delay_s
 
 def test_later_version_stays_if_a_repair_has_returned_the_log_to_before_its_savepoint():
     state, record = ShardState(), record_change(replace(NEW_RECORD, version=1))
-    builder = EntryBuilder(record.shard, state, CoordinatorCore(0.0), lambda: 0.0)
+    builder = EntryBuilder(record.shard, state, CoordinatorCore(0.0), lambda: 0.0, lambda: 0.0)
     later = record_change(replace(record, version=4, restore=RestoreRequest("request", 1)))
     for sequence, each in enumerate((record, later), start=1):
         assert builder.admit_record(each)

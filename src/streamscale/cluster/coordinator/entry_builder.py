@@ -13,13 +13,22 @@ from streamscale.cluster.records import JobRecord, decode_record
 
 
 class EntryBuilder:
-    def __init__(self, shard: str, state: ShardState, core: CoordinatorCore, get_time_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        shard: str,
+        state: ShardState,
+        core: CoordinatorCore,
+        get_time_s: Callable[[], float],
+        get_expiry_time_s: Callable[[], float],
+    ) -> None:
         # The jobs whose stored records need correct_record. The driver removes what it has taken.
         self.outdated_names: set[str] = set()
         self._shard = shard
         self._state = state
         self._core = core
         self._get_time_s = get_time_s
+        self._get_expiry_time_s = get_expiry_time_s
+        self._expired_until_s = 0.0  # no collected commit expires a savepoint after this time
         self._commits: list[JobCommit] = []
         self._changes: list[DefinitionChange] = []
         self._definitions = {name: job.definition for name, job in state.jobs.items() if job.definition}  # or queued
@@ -72,15 +81,20 @@ class EntryBuilder:
             return False
         if logged.version <= restore.savepoint_version:
             return False  # A repair has returned the log to a state from before the savepoint.
+        self._collect_commits()
         return not any(
-            savepoint.version == restore.savepoint_version and savepoint.expires_at_s > self._get_time_s()
+            savepoint.version == restore.savepoint_version and savepoint.expires_at_s > self._expired_until_s
             for savepoint in self._state.get_job(record.name).savepoints
         )
 
     def _collect_commits(self) -> None:
         commits = self._core.instructions.commits.pop(self._shard, [])
         self._unconfirmed_counts.update(commit.job for commit in commits)
-        self._commits += commits
+        expiry_time_s = self._get_expiry_time_s()
+        self._expired_until_s = max(self._expired_until_s, expiry_time_s)
+        for commit in commits:
+            is_ahead = commit.checkpoint is not None and expiry_time_s < commit.time_s
+            self._commits.append(replace(commit, expiry_time_s=expiry_time_s) if is_ahead else commit)
 
     def _queue_definition(self, definition: JobDefinition) -> None:
         self._collect_commits()

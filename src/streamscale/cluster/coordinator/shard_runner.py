@@ -11,6 +11,7 @@ from typing import TypeVar
 import structlog
 
 from streamscale.checkpoint.chain import LogDamagedError
+from streamscale.checkpoint.expiry_clock import ExpiryClock, ExpiryClockState
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import FencedError, ManifestLog
 from streamscale.checkpoint.log_head import write_head
@@ -55,6 +56,7 @@ class ShardEnvironment:
 
     def __post_init__(self) -> None:
         self.standby = Standby(self.store)
+        self.get_expiry_time_s = ExpiryClock(ExpiryClockState()).get_time_s  # the clock at the start is unconfirmed
 
 
 class ShardRunner:
@@ -142,7 +144,9 @@ class ShardRunner:
 
     def _start_jobs(self, log: ManifestLog) -> EntryBuilder:
         environment = self._environment
-        builder = EntryBuilder(self._shard, log.state, self._core, environment.get_time_s)
+        builder = EntryBuilder(
+            self._shard, log.state, self._core, environment.get_time_s, environment.get_expiry_time_s
+        )
         admit_record = environment.records.filters[self._shard] = partial(self._admit_record, builder)
         for record in environment.records.list_records(self._shard):
             if not admit_record(record):
