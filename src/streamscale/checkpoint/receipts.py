@@ -43,6 +43,9 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
         """Return the first epoch that the destination received in any of its periods."""
         return min([self.first_epoch, *(period.first_epoch for period in self._find_own_periods())])
 
+    def has_own_epoch(self, epoch: int) -> bool:
+        return epoch > 0 and self._find_period(epoch) in self._find_own_periods()
+
     def select_own_output(self, outputs: list[OutputRef], stored_epoch: int) -> list[OutputRef]:
         """Return outputs without those of other destinations. stored_epoch is the latest that this one still has."""
         own = self._find_own_periods()

@@ -63,3 +63,14 @@ def test_dump_of_the_previous_database_is_completed_in_the_new_one(job):
     job.run_statements(f"DROP DATABASE {name} WITH (FORCE)", f"ALTER DATABASE {job.database}_replica RENAME TO {name}")
     job.run_epochs(1)
     assert job.list_epochs() == [[1, 2, 3, 4]] * WORKER_COUNT
+
+
+def test_copy_from_before_the_moves_is_completed_at_another_address(job):
+    job.run_epochs(1)
+    job.create_replica()
+    for suffix in ("", "_other", "", "_replica"):
+        move_sink(job, suffix, 1)
+    assert job.list_epochs() == [[1, 2, 4, 5]] * WORKER_COUNT
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    job.run_epochs(1)
+    assert job.list_epochs() == [[1, 2, 4, 5, 6]] * WORKER_COUNT

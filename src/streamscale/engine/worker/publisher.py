@@ -232,6 +232,9 @@ class Publisher:
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
             self._verified_sinks.add(part.sink)
+        if (previous := part.previous) and not previous.is_same_destination and part.sink in self._continued_sinks:
+            # A copy can be from before the previous destination's latest period.
+            part.previous = previous._replace(first_epoch=min(previous.first_epoch, self._stored_epochs[part.sink]))
         repetition = self._repetitions.get(part.sink)
         if repetition and (part.sink, repetition.error.incident_id) not in self._incidents:
             self._start_search(part, repetition.error)
@@ -312,7 +315,7 @@ class Publisher:
     def _record_receipt(self, part: OutputPart, destination_id: str) -> None:
         first_epoch, periods = part.epoch, list[DestinationPeriod]()
         if part.previous and (part.previous.is_same_destination or part.sink in self._continued_sinks):
-            first_epoch = part.previous.first_epoch
+            first_epoch = self.receipts.get(part.sink, SinkReceipt()).first_epoch
         elif part.previous:
             earlier_indexes = part.previous.part_indexes if part.previous.epoch == part.epoch else ()
             first_epoch += bool(earlier_indexes)
@@ -435,8 +438,9 @@ class Publisher:
         last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
         cursors = sink.list_cursors(part)
         first_epoch = max(1, part.previous.first_epoch if part.previous else 0)
-        self._stored_epochs[part.sink] = max((epoch for epoch in cursors.values() if epoch < part.epoch), default=0)
-        if first_epoch <= self._stored_epochs[part.sink]:
+        stored_epoch = max((epoch for epoch in cursors.values() if epoch < part.epoch), default=0)
+        self._stored_epochs[part.sink] = stored_epoch
+        if first_epoch <= stored_epoch or self.receipts.get(part.sink, SinkReceipt()).has_own_epoch(stored_epoch):
             self._continued_sinks.add(part.sink)
         if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
             self._rewind_sink(part, ahead, last_epochs)
