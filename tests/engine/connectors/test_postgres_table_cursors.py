@@ -7,6 +7,7 @@ import pytest
 from streamscale import Sink
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import PostgresSink
+from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
@@ -66,3 +67,23 @@ def test_renamed_table_gets_no_part_again(postgres_dsn, lineage):
     run_sql(postgres_dsn, "ALTER TABLE events RENAME TO renamed")
     assert publish_ids(create_publisher(PostgresSink(postgres_dsn, "renamed"), lineage), 1, 1) == 1
     assert run_sql(postgres_dsn, "TABLE renamed") == [(1,)]
+
+
+def test_failover_between_the_tables_of_a_part_is_detected(object_store, postgres_dsn):
+    class CopyingSink(PostgresSink):
+        def publish(self, part):
+            super().publish(part)
+            if (part.epoch, part.part_index, job.epoch) == (1, 1, 1):
+                run_sql(job.dsn, "CREATE TABLE backup AS TABLE streamscale_cursors")
+            PostgresSink(job.dsn, "copies").publish(part)
+
+    job = PublishingJob(object_store, postgres_dsn)
+    run_sql(job.dsn, "CREATE TABLE copies (worker int, epoch int)")
+    for sinks, _ in job.workers:
+        sinks["output"] = CopyingSink(job.dsn, "events")
+    job.run_epochs(1)
+    run_sql(job.dsn, "DELETE FROM copies WHERE worker = 1")
+    run_sql(job.dsn, "TRUNCATE streamscale_cursors; INSERT INTO streamscale_cursors TABLE backup")
+    job.run_epochs(1)
+    assert sorted(run_sql(job.dsn, "TABLE copies")) == [(0, 1), (0, 2), (1, 1), (1, 2)]
+    assert job.list_epochs() == [[1, 2]] * 2

@@ -196,6 +196,7 @@ class OutputPart:
     previous: PreviousOutput | None = None  # see Sink.get_receipt_destination_id
     report_progress: Callable[[], None] = lambda: None  # a long publish calls it, so that it is not taken for a hang
     is_for_builtin_sink: bool = False  # False if a custom publish method may divide or repeat the part
+    deferred_calls: list[Callable[[], None]] | None = None  # if a list, its calls follow a custom publish method
 
 
 class RejectedRecordsError(ValueError):

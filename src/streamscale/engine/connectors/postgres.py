@@ -41,8 +41,14 @@ class PostgresSink(Sink):
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
-        with self._use_session(part) as session:
-            session.publish_part(part, self._table, self._conflict_columns, self._max_row_count)
+        if len(part.batch) or part.deferred_calls is None:
+            with self._use_session(part) as session:
+                session.publish_part(part, self._table, self._conflict_columns, self._max_row_count)
+        if part.deferred_calls is not None:
+            # The part's cursor shows that every table has its rows, so a repetition of this call writes it last.
+            repeated_part = dataclasses.replace(part, deferred_calls=None)
+            part.deferred_calls.append(lambda: PostgresSink.publish(self, repeated_part))
+            return
         self._max_row_count = min(2 * self._max_row_count, _MAX_ROW_COUNT)
         self._cursors_lost_at_s = None
         self._published_identity = _get_part_identity(part)

@@ -218,11 +218,13 @@ class PostgresSession:
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = self._build_cursor_values(part)
         # A custom sink can divide a part's key groups among several calls, and the first advances the part's row.
-        values["key_groups"] = values["key_groups"][1:] or values["key_groups"]
+        values["key_groups"] = [each for each in values["key_groups"] if each >= 0] or values["key_groups"]
         published_check = self._compose_sql(_IS_PUBLISHED, part, **values)
         is_published, is_intact = self._select_row(
             "SELECT {}, {}", part, published_check, self._build_intact_check(part)
         )
+        if is_published and part.deferred_calls is not None:
+            return
         if is_published:
             # The table may no longer have the part's columns. An earlier release wrote no row for its index.
             values["key_groups"] = [_get_part_cursor(part.part_index)]
@@ -288,11 +290,12 @@ class PostgresSession:
             self._compose_sql(text, part, term_id=part.term_id, name=self._table.as_string())
             for text in (_SINK_CURSOR_ID, _TABLE_CURSOR_ID)
         )
+        part_cursors = [_get_part_cursor(part.part_index)] if part.deferred_calls is None else []
         return {
             "term_id": part.term_id,
             "epoch": part.epoch,
             # Sorted, so that concurrent publishers lock the rows in the same order.
-            "key_groups": [_get_part_cursor(part.part_index), *np.unique(part.key_groups).tolist()],
+            "key_groups": [*part_cursors, *np.unique(part.key_groups).tolist()],
             "sink_cursor_id": sink_cursor_id,
             "cursor_id": sink_cursor_id if part.is_for_builtin_sink else table_cursor_id,
             "other_cursor_id": table_cursor_id if part.is_for_builtin_sink else sink_cursor_id,

@@ -246,8 +246,7 @@ class Publisher:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
         try:
             if len(indexes) or destination_id:
-                _require_synchronous_call(sink.publish, part)
-                sink.record_publication(part)
+                _publish_part(sink, part)
         except RejectedRecordsError as error:
             if self._omit_earlier_rejections(part):
                 return self._publish_oldest_part()
@@ -473,6 +472,14 @@ class Publisher:
             self._rejected_indexes.append(offset := int(indexes[index]))
             letter = DeadLetter(reveal_text(reason), records[index], part_name, offset)
             self._dead_letters.append(complete_dead_letter(letter, part.sink))
+
+
+def _publish_part(sink: Sink, part: OutputPart) -> None:
+    calls: list[Callable[[], None]] | None = [] if part.previous and not part.is_for_builtin_sink else None
+    _require_synchronous_call(sink.publish, dataclasses.replace(part, deferred_calls=calls))
+    for call in calls or ():
+        call()
+    sink.record_publication(part)
 
 
 def _require_synchronous_call(method: Callable[..., object], *arguments: object) -> None:
