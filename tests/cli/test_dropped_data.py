@@ -38,3 +38,9 @@ def test_drop_state_with_other_operators_is_not_a_repetition(project):
     assert "not dropped again" in project.submit_job("--drop-state=count", "--drop-state=clicks", code=code)
     project.submit_job("--drop-state=clicks", code=code)
     project.assert_output("1 2 1 2", "counts")
+
+
+def test_operator_cannot_be_both_kept_and_dropped(project):
+    code = JOB.replace("events.process", "events.key_by('amount').process")
+    message = project.submit_job("--keep-state=sum", "--drop-state=sum", code=code, expected_status=2)
+    assert "--keep-state sum contradicts" in message

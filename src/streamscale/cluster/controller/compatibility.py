@@ -39,6 +39,8 @@ def plan_data_change(
     A rollback needs no --drop-state to remove operators, and keeps the offsets of sources. Their return needs it,
     as does the removal of held records.
     """
+    if names := sorted(set(kept_operators).intersection(dropped_paths)):
+        raise InvalidInputError(f"{_format_options('--keep-state', names)} contradicts --drop-state; pass one of them")
     old_names, new_names = record.graph.operators_by_name.keys(), graph.operators_by_name.keys()
     changes = list(find_data_losses(record.graph, graph))
     # The old code can still store data before it stops. The savepoint keeps that of a removed operator, but a changed
