@@ -44,3 +44,15 @@ def test_operator_cannot_be_both_kept_and_dropped(project):
     code = JOB.replace("events.process", "events.key_by('amount').process")
     message = project.submit_job("--keep-state=sum", "--drop-state=sum", code=code, expected_status=2)
     assert "--keep-state sum contradicts" in message
+
+
+def test_drop_state_is_obeyed_for_unchanged_code_whose_key_cannot_be_analyzed(project):
+    code = JOB.replace("events.process", "LIMIT = 10**5000\nevents.key_by(lambda r: int(LIMIT > 0)).process")
+    project.submit_job("--keep-state=sum", code=code)
+    project.wait_for_savepoint()
+    project.append_amount(2)
+    project.assert_output("1eur 2eur")
+    project.submit_job("--drop-state=sum", code=code)
+    project.wait_for_savepoint()
+    project.append_amount(3)
+    project.assert_output("1eur 2eur 3eur")

@@ -248,8 +248,8 @@ class Upgrades:
         dropped, kept = request.dropped_state, request.kept_state
         undescribed = (*base.graph.list_undescribed_keys(), *request.graph.list_undescribed_keys())
         if base.program.path and (dropped or undescribed) and await self._has_program(base, request.program):
-            kept += undescribed
             dropped = _remove_repeated_drops(base, dropped)
+            kept += tuple(name for name in undescribed if name not in dropped)
         if not base.program.path or (base.graph == request.graph and not undescribed and not dropped):
             return DataChange((), set(), get_removed_operators(base))
         return plan_data_change(base, await self._load_job(base), request.graph, dropped, kept, is_rollback=False)
