@@ -162,6 +162,7 @@ CHANGES = [
         "0",
         "1",
     ),
+    ("A, B = EDIT\nf = lambda r: [{'id': r[A], 'side': 0}, {'id': r[B], 'side': 1}]" + FLAT_MAP, "'ab'", "'ba'"),
 ]
 HARMLESS_EDITS = [
     (EVENT + "def f(r):\n event = Event(r['a'])\n event.size = EDIT\n return event" + BY_ATTRIBUTE, "1", "2"),

@@ -241,7 +241,8 @@ def has_unpacking(nodes: Sequence[ast.expr]) -> bool:
 
 
 def describe_each(elements: Sequence[Description]) -> Description:
-    return compute_digest("each", sorted(set(map(repr, filter(None, elements))))) if any(elements) else None
+    """Their order matters: two records that swap their keys each get the other's state."""
+    return compute_digest("each", list(dict.fromkeys(filter(None, elements)))) if any(elements) else None
 
 
 def select_field(value: Description, field: object) -> Description:
