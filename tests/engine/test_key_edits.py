@@ -163,8 +163,13 @@ CHANGES = [
         "1",
     ),
     ("A, B = EDIT\nf = lambda r: [{'id': r[A], 'side': 0}, {'id': r[B], 'side': 1}]" + FLAT_MAP, "'ab'", "'ba'"),
+    ("TABLE = dict.fromkeys(EDIT)\nf = lambda r: list(TABLE).index(r['a'])" + KEY, "'ab'", "'ba'"),
+    ("NAMES = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(NAMES, r['row']))" + MAP, "['id', 'n']", "['n', 'id']"),
+    ("T = dict.fromkeys(EDIT)\nf = lambda r: [*T.keys()][r['a']]" + KEY, "'ab'", "'ba'"),
 ]
 HARMLESS_EDITS = [
+    ("T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T).index(r['a']) % len(T)" + KEY, "'ab'", "'ba'"),
+    ("T = dict.fromkeys(EDIT)\ng = lambda t, x: t[x]\nf = lambda r: g(T, r['a'])" + KEY, "'ab'", "'ba'"),
     (EVENT + "def f(r):\n event = Event(r['a'])\n event.size = EDIT\n return event" + BY_ATTRIBUTE, "1", "2"),
     ("N = EDIT\ndef f(r, c):\n c.state = c.state or r['a']\n yield {'id': c.state, 'n': N}" + PROCESS, "1", "2"),
     (ITEM_LOOP.format("i, x in enumerate(sorted(items))").replace("x['id']", "x['n']"), "1", "2"),

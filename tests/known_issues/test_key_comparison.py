@@ -15,10 +15,9 @@ stream = job.source("typed", JsonLinesSource("input", schema=Event)).key_by(lamb
     ("code", "old", "new"),
     [
         (SCHEMA_PROPERTY, "2", "3"),
-        ("TABLE = dict.fromkeys(EDIT)\nf = lambda r: list(TABLE).index(r['a'])" + KEY, "'ab'", "'ba'"),
         ("from EDIT import basename\nf = lambda r: basename(r['a'])" + KEY, "posixpath", "ntpath"),
     ],
-    ids=["schema_property", "mapping_order", "library_function"],
+    ids=["schema_property", "library_function"],
 )
 def test_indirect_key_change_is_detected(code, old, new):
     assert list_changed_operators(code, old, new) == ["sum"]

@@ -62,6 +62,7 @@ _KNOWN_METHODS = {
 # The results of these functions and methods share no mutable part with their arguments or receiver.
 _CONVERSION_FUNCTIONS = (str, bytes, int, float, bool, len, range, round, abs, hash, repr)
 _CONVERSION_METHODS = {*dir(str), "decode", "loads", "dumps", "tolist"}
+_UNORDERED_FUNCTIONS = (len, sorted, set, frozenset, any, all, bool, isinstance)
 
 
 class Argument(NamedTuple):
@@ -214,8 +215,9 @@ class _FunctionSlicer(ExpressionSlicer):
             name: (namespace | known).get(name) for name in self._binding_counts if name in known or name in outer_names
         }
         super().__init__(namespace | known, {*self._binding_counts, *(bindings.keys() - known)}, analysis.values)
-        loops = (each for each in self._nodes if isinstance(each, ast.For | ast.comprehension))
-        self._iterated_nodes = {_get_iterated_node(loop.iter) for loop in loops}
+        self._iterated_nodes = {
+            _get_iterated_node(value) for each in self._nodes for value in self._list_iterables(each)
+        }
         self._analysis = analysis
         self._bindings = bindings
         self._assignments = [assignment for each in self._nodes for assignment in _iterate_assignments(each)]
@@ -256,11 +258,24 @@ class _FunctionSlicer(ExpressionSlicer):
         return compute_digest(parts) if (parts := self._describe_body()) else None
 
     def describe_expression(self, node: ast.AST, paths: FieldPaths = WHOLE) -> Description:
-        """The order of a mapping matters only to a loop over it. Elsewhere it may be that of a set, which varies."""
+        """The order of a mapping matters only where it is iterated. Elsewhere it may be that of a set, which varies."""
         description = super().describe_expression(node, paths)
         if description and node in self._iterated_nodes and isinstance(value := self.resolve_value(node), Mapping):
             return compute_digest(description, self._values.describe_value(list(value)))
         return description
+
+    def _list_iterables(self, node: ast.AST) -> list[ast.expr]:
+        """Return the operands whose order node can depend on. A function of the job is analyzed by itself."""
+        match node:
+            case ast.For(iter=value) | ast.comprehension(iter=value) | ast.Starred(value) | ast.YieldFrom(value):
+                return [value]
+            case ast.Assign([ast.Tuple() | ast.List()], value):
+                return [value]
+            case ast.Call():
+                function = self.resolve_value(node.func)
+                is_analyzed = isinstance(function, FunctionType) and is_job_code(function)
+                return [] if is_analyzed or any(function is each for each in _UNORDERED_FUNCTIONS) else node.args
+        return []
 
     def _is_used_only_in_its_loop(self, target: ast.Name) -> bool:
         loop = next(node for node in self._nodes if isinstance(node, ast.For) and node.target is target)
