@@ -166,6 +166,7 @@ CHANGES = [
     ("TABLE = dict.fromkeys(EDIT)\nf = lambda r: list(TABLE).index(r['a'])" + KEY, "'ab'", "'ba'"),
     ("NAMES = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(NAMES, r['row']))" + MAP, "['id', 'n']", "['n', 'id']"),
     ("T = dict.fromkeys(EDIT)\nf = lambda r: [*T.keys()][r['a']]" + KEY, "'ab'", "'ba'"),
+    ("from EDIT import basename\nf = lambda r: basename(r['a'])" + KEY, "posixpath", "ntpath"),
 ]
 HARMLESS_EDITS = [
     ("T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T).index(r['a']) % len(T)" + KEY, "'ab'", "'ba'"),

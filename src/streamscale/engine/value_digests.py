@@ -106,7 +106,8 @@ class ValueDescriber:
         ):
             return describe(wrapped)
         if isinstance(value, type | ModuleType | FunctionType):
-            return value.__name__
+            # An upgrade can move it within its package, and a module can lack __module__.
+            return str(getattr(value, "__module__", "")).partition(".")[0], value.__name__
         if is_job_code(type(value)) or module in _NAMESPACE_MODULES:
             names = [*getattr(value, "__dict__", ()), *getattr(type(value), "__slots__", ())]
             return describe((type(value), {name: get_member(value, name) for name in names}))
