@@ -416,3 +416,20 @@ def test_failover_between_a_rejection_and_the_rest_of_its_part_repeats_no_dead_l
     for publisher in job.publishers:
         job.publish_part(publisher)
     assert (job.list_epochs(), len(job.dead_letters)) == ([[1, 2]] * WORKER_COUNT, WORKER_COUNT)
+
+
+def test_second_failover_during_a_repetition_loses_no_part(job):
+    job.commit_epoch()
+    job.publish_part(job.publishers[1])
+    run_sql(job.dsn, "CREATE TABLE rows AS TABLE events; CREATE TABLE cursors AS TABLE streamscale_cursors")
+    restore = """TRUNCATE events, streamscale_cursors;
+        INSERT INTO events TABLE rows; INSERT INTO streamscale_cursors TABLE cursors"""
+    job.publish_part(job.publishers[0])
+    job.run_epochs(1)
+    run_sql(job.dsn, restore)
+    job.commit_epoch()
+    wait_until(lambda: job.publish_next(job.publishers[0]) == 1, interval_s=0)
+    run_sql(job.dsn, restore)
+    for publisher in job.publishers:
+        job.publish_part(publisher)
+    assert job.list_epochs() == [[1, 2, 3]] * WORKER_COUNT

@@ -321,7 +321,8 @@ class Publisher:
             periods.append(DestinationPeriod(part.epoch, earlier_indexes, self._stored_epochs[part.sink]))
         receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch, tuple(periods))
         if part.sink in self._repetition_receipts:
-            self._repetition_receipts[part.sink] = self._repetition_receipts[part.sink][0], receipt
+            last_epoch, repeated = self._repetition_receipts[part.sink]
+            self._repetition_receipts[part.sink] = last_epoch, repeated.merge_receipt(receipt)
         if self._parts[0].info not in self._repeated_infos:
             self.new_receipt = part.sink, receipt
 
