@@ -13,6 +13,8 @@ from streamscale.engine.connectors.postgres_values import encode_records
 KEY_GROUPS_SETTING = "streamscale.key_groups"
 # If the table has this column, it gets each row's commit, so that a rewind can delete exactly the abandoned rows.
 COMMIT_COLUMN = "streamscale_commit"
+# Multiplies max_row_count for upserts that are merged. Each update of a row visits its transaction's earlier versions.
+_MERGED_RECORD_FACTOR = 100
 
 # Parsing text as `timestamp` would ignore its offset, so it is parsed as `timestamptz` and converted on assignment.
 _SELECT_COLUMNS = """
@@ -123,12 +125,11 @@ class InsertBuilder:
             raise ValueError(f"a record for table {self._table_name} is not a dictionary")
         if COMMIT_COLUMN in self._columns:
             records = [{**record, COMMIT_COLUMN: commit_id} for record in records]
-        chunks = (slice(start, start + self._max_row_count) for start in range(0, len(records), self._max_row_count))
-        return SEND_NOTICE.join(self._build_chunk(records[rows], key_groups[rows]) for rows in chunks)
-
-    def _build_chunk(self, records: Sequence[Any], key_groups: Sequence[int]) -> bytes:
-        statements, start = [], 0
-        for columns, run in self._split_records(records):
+        statements, start, reported_count = [], 0, 0
+        for columns, run in self._split_runs(records):
+            if start - reported_count >= self._max_row_count:
+                statements.append(SEND_NOTICE)
+                reported_count = start
             if columns not in self._templates:
                 self._templates[columns] = [self._build_template(columns)]
                 if self._has_trigger and self._can_merge_upserts(columns):
@@ -154,8 +155,14 @@ class InsertBuilder:
             self._connection
         )
 
-    def _split_records(self, records: Sequence[Any]) -> Iterator[tuple[frozenset[str], list[Any]]]:
+    def _split_runs(self, records: Sequence[Any]) -> Iterator[tuple[frozenset[str], list[Any]]]:
         """Yield the columns and the records of each statement."""
+        for columns, run in self._split_records(records):
+            count = self._max_row_count * (_MERGED_RECORD_FACTOR if self._can_merge_upserts(columns) else 1)
+            yield from ((columns, run[start : start + count]) for start in range(0, len(run), count))
+
+    def _split_records(self, records: Sequence[Any]) -> Iterator[tuple[frozenset[str], list[Any]]]:
+        """Yield the columns and the records of each run that one statement could write."""
         for columns, group in groupby(records, self._constant_columns.union):
             if not self._conflict_columns or self._can_merge_upserts(columns):
                 yield columns, list(group)
