@@ -73,14 +73,18 @@ ORDER BY {order}), part AS (SELECT * FROM merged WHERE {row_filter})
 _IS_REPEATED_ROW = '"streamscale.position" < "streamscale.index"'
 _INSERT = 'INSERT INTO {table} {columns} SELECT {values} FROM part ORDER BY "streamscale.position" {conflict};'
 # An INSERT checks the proposed row's constraints before it looks for a conflict, and that row lacks omitted columns.
-_UPDATE_OR_INSERT = """
-, updated AS (
-    UPDATE {table} AS stored SET {columns} = ROW({values}) FROM part WHERE {key_condition}
+_UPDATE = """
+, {name} AS (
+    UPDATE {table} AS stored SET ({columns}) = ROW({values}) FROM part WHERE {key_condition}
     RETURNING part."streamscale.index"
-)
+)"""
+_UPDATE_OR_INSERT = """{updates}
 INSERT INTO {table} {columns} SELECT {values} FROM part WHERE "streamscale.index" NOT IN (TABLE updated)
 ORDER BY "streamscale.position" {conflict};
 """
+
+# Each element has the conflict columns that are null in some record.
+_NullPatterns = frozenset[frozenset[str]]
 
 
 class _Column(NamedTuple):
@@ -117,7 +121,7 @@ class InsertBuilder:
             timestamp_flags, self._are_nulls_equal = connection.execute(query).fetchall()[0]
             self._has_trigger, self._needs_every_record = bool(timestamp_flags), not all(timestamp_flags)
         self._verify_columns(self._constant_columns)
-        self._templates: dict[frozenset[str], list[tuple[bytes, bytes]]] = {}
+        self._templates: dict[tuple[frozenset[str], _NullPatterns], list[tuple[bytes, bytes]]] = {}
 
     def build_statements(self, records: Sequence[Any], key_groups: Sequence[int], commit_id: str) -> bytes:
         """Return a statement for each run of records with the same columns. Raise ValueError for an invalid record."""
@@ -130,14 +134,15 @@ class InsertBuilder:
             if start - reported_count >= self._max_row_count:
                 statements.append(SEND_NOTICE)
                 reported_count = start
-            if columns not in self._templates:
-                self._templates[columns] = [self._build_template(columns)]
+            shape = columns, self._find_null_patterns(columns, run)
+            if shape not in self._templates:
+                self._templates[shape] = [self._build_template(*shape)]
                 if self._has_trigger and self._can_merge_upserts(columns):
                     # A new row with several records must also fire the timestamp triggers for an update.
-                    self._templates[columns].append(self._build_template(columns, _IS_REPEATED_ROW))
+                    self._templates[shape].append(self._build_template(*shape, _IS_REPEATED_ROW))
             numbers = ",".join(map(str, key_groups[start : start + len(run)])).encode()
             content = Literal(encode_records(run).decode()).as_bytes(self._connection)
-            for head, tail in self._templates[columns]:
+            for head, tail in self._templates[shape]:
                 statements += [head, b"(unnest('{%b}'::integer[]), json_to_recordset(%b)" % (numbers, content), tail]
             start += len(run)
         return b"".join(statements)
@@ -185,13 +190,40 @@ class InsertBuilder:
     def _is_partial_upsert(self, columns: frozenset[str]) -> bool:
         return bool(self._conflict_columns and columns) and not self._constrained_columns <= columns
 
-    def _build_key_condition(self, name: str, columns: frozenset[str]) -> Composable:
+    def _find_null_patterns(self, columns: frozenset[str], run: list[Any]) -> _NullPatterns:
+        if not (self._are_nulls_equal and self._is_partial_upsert(columns)):
+            return frozenset([frozenset()])
+        names = columns.intersection(self._conflict_columns)
+        patterns = {frozenset(name for name in names if record.get(name) is None) for record in run}
+        for name in set(self._conflict_columns) - columns:  # Its default may be null.
+            patterns |= {pattern | {name} for pattern in patterns}
+        return frozenset(patterns)
+
+    def _build_updates(self, columns: frozenset[str], null_patterns: _NullPatterns) -> Composable:
+        """Each pattern has its own UPDATE, because a condition with OR is no index lookup."""
+        names = [Identifier(f"streamscale.updated_{index}") for index in range(len(null_patterns))]
+        updates = SQL("").join(
+            SQL(_UPDATE).format(
+                name=name,
+                table=self._table,
+                columns=_join_names(sorted(columns)),
+                values=_join_names(sorted(columns), "part"),
+                key_condition=SQL(" AND ").join(
+                    self._build_key_condition(column, columns, column in pattern) for column in self._conflict_columns
+                ),
+            )
+            for name, pattern in zip(names, null_patterns, strict=True)
+        )
+        return updates + SQL(", updated AS (TABLE {})").format(SQL(" UNION ALL TABLE ").join(names))
+
+    def _build_key_condition(self, name: str, columns: frozenset[str], is_null: bool) -> Composable:
         """Compare the conflict column name of a stored row with the value that an insert of columns would give it."""
         value: Composable = Identifier("part", name)
         if name not in columns:
             default = SQL(self._columns[name].default_expression)
             value = SQL("(SELECT {} FROM (SELECT part.*) AS proposed)").format(default)
-        condition = "({0} = {1} OR {0} IS NULL AND {1} IS NULL)" if self._are_nulls_equal else "{0} = {1}"
+        # IS NULL is also true for a composite value whose fields are null.
+        condition = "{0} IS NOT DISTINCT FROM NULL AND {1} IS NOT DISTINCT FROM NULL" if is_null else "{0} = {1}"
         return SQL(condition).format(Identifier("stored", name), value)
 
     def _verify_columns(self, columns: frozenset[str]) -> None:
@@ -201,7 +233,9 @@ class InsertBuilder:
                 f"names are case-sensitive and have at most 63 bytes: {', '.join(self._columns)}"
             )
 
-    def _build_template(self, column_set: frozenset[str], row_filter: str = "true") -> tuple[bytes, bytes]:
+    def _build_template(
+        self, column_set: frozenset[str], null_patterns: _NullPatterns, row_filter: str = "true"
+    ) -> tuple[bytes, bytes]:
         """Return the text before and after the records."""
         self._verify_columns(column_set)
         columns = sorted(column_set)
@@ -230,9 +264,7 @@ class InsertBuilder:
             table=self._table,
             columns=SQL("({})").format(_join_names(columns)) if columns else SQL(""),
             values=_join_names(columns, "part"),
-            key_condition=SQL(" AND ").join(
-                self._build_key_condition(name, column_set) for name in self._conflict_columns
-            ),
+            updates=self._build_updates(column_set, null_patterns),
             definitions=SQL(", ").join(definitions or [SQL("unused json")]),
             names=_join_names(columns or ["unused"]),
             setting=KEY_GROUPS_SETTING,
