@@ -135,8 +135,9 @@ SELECT EXISTS (
 """
 # Workers write rows in source order, so those that upsert the same rows would deadlock. They write in parallel until
 # one waits for a lock, and then one at a time. lock_timeout is below the server's default deadlock_timeout of 1 s.
+_SET_CONFLICT_TIMEOUT = "SET LOCAL lock_timeout = '100ms';"
 _LOCK_SHARED = """
-SELECT pg_advisory_xact_lock_shared(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout = '100ms';
+SELECT pg_advisory_xact_lock_shared(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
 """
 _LOCK_EXCLUSIVE = """
 SELECT pg_advisory_xact_lock(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
@@ -316,7 +317,9 @@ class PostgresSession:
     def _upsert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
         if time.monotonic() >= self._exclusive_until_s:
             with suppress(errors.LockNotAvailable, errors.DeadlockDetected):
-                self._insert_with_lock(part, builder, _LOCK_SHARED)
+                # A trigger would take the timeout for its own failure, so only a deadlock shows its table's conflicts.
+                timeout = "" if builder.may_catch_errors() else _SET_CONFLICT_TIMEOUT
+                self._insert_with_lock(part, builder, _LOCK_SHARED + timeout)
                 return
             self._exclusive_until_s = time.monotonic() + _EXCLUSIVE_DURATION_S
         self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)

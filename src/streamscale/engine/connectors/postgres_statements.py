@@ -147,6 +147,10 @@ class InsertBuilder:
             start += len(run)
         return b"".join(statements)
 
+    def may_catch_errors(self) -> bool:
+        """Return whether an upsert runs a trigger that could have an exception handler."""
+        return self._needs_every_record
+
     def has_row_identity(self) -> bool:
         """Return whether a rewind can overwrite or delete rows by their columns."""
         return bool(self._conflict_columns) or COMMIT_COLUMN in self._columns

@@ -1,0 +1,35 @@
+"""Upserts that wait for another client's lock."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from streamscale.connectors import PostgresSink
+from tests.engine.connectors.test_postgres_upserts import create_trigger
+from tests.engine.connectors.test_sinks import build_part
+from tests.support.services import run_sql
+from tests.support.waiting import wait_until
+
+LONG_WAITS = """
+SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)
+WHERE datname = current_database() AND waitstart < clock_timestamp() - interval '0.5 s'
+"""
+
+
+def publish_during_lock(dsn, sink, lock_statement):
+    with ThreadPoolExecutor() as pool, psycopg.connect(dsn) as client:
+        client.execute(lock_statement)
+        publication = pool.submit(sink.publish, build_part(1, [{"id": 1}]))
+        wait_until(lambda: publication.done() or run_sql(dsn, LONG_WAITS))
+    publication.result()
+
+
+@pytest.mark.parametrize("level", ["EXCEPTION", "WARNING"])
+def test_trigger_gets_no_lock_timeout(postgres_dsn, level):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY); CREATE TABLE totals AS SELECT 0 AS total")
+    create_trigger(
+        postgres_dsn, f"BEGIN UPDATE totals SET total = 1; EXCEPTION WHEN OTHERS THEN RAISE {level} 'failed'; END"
+    )
+    publish_during_lock(postgres_dsn, PostgresSink(postgres_dsn, "events", upsert_on="id"), "LOCK totals")
+    assert run_sql(postgres_dsn, "TABLE totals") == [(1,)]
