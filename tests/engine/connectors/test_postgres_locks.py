@@ -33,3 +33,17 @@ def test_trigger_gets_no_lock_timeout(postgres_dsn, level):
     )
     publish_during_lock(postgres_dsn, PostgresSink(postgres_dsn, "events", upsert_on="id"), "LOCK totals")
     assert run_sql(postgres_dsn, "TABLE totals") == [(1,)]
+
+
+@pytest.mark.parametrize("lock_statement", ["LOCK events IN SHARE MODE", "INSERT INTO events VALUES (1, '')"])
+def test_one_lock_wait_serializes_no_later_part(postgres_dsn, lock_statement):
+    run_sql(
+        postgres_dsn,
+        """CREATE FUNCTION get_mode() RETURNS text LANGUAGE sql AS
+            $$ SELECT mode FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() $$;
+        CREATE TABLE events (id int PRIMARY KEY, mode text DEFAULT get_mode())""",
+    )
+    sink = PostgresSink(postgres_dsn, "events", upsert_on="id")
+    publish_during_lock(postgres_dsn, sink, lock_statement)
+    sink.publish(build_part(2, [{"id": 2}]))
+    assert run_sql(postgres_dsn, "SELECT mode FROM events WHERE id = 2") == [("ShareLock",)]

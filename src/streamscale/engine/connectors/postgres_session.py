@@ -183,6 +183,7 @@ class PostgresSession:
         self._table = Identifier(*table.split("."))
         self._require_restore_delay = require_restore_delay
         self._exclusive_until_s = 0.0  # monotonic
+        self._exclusive_duration_s = 0.0  # after the next lock timeout
         self._has_notice = False  # in the latest transaction of _insert_part
         self._connection = psycopg.connect(autocommit=True, prepare_threshold=None, **options)
         try:
@@ -316,12 +317,18 @@ class PostgresSession:
 
     def _upsert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
         if time.monotonic() >= self._exclusive_until_s:
-            with suppress(errors.LockNotAvailable, errors.DeadlockDetected):
-                # A trigger would take the timeout for its own failure, so only a deadlock shows its table's conflicts.
-                timeout = "" if builder.may_catch_errors() else _SET_CONFLICT_TIMEOUT
+            # A trigger would take the timeout for its own failure, so only a deadlock shows its table's conflicts.
+            timeout = "" if builder.may_catch_errors() else _SET_CONFLICT_TIMEOUT
+            try:
                 self._insert_with_lock(part, builder, _LOCK_SHARED + timeout)
+                self._exclusive_duration_s = 0.0
                 return
-            self._exclusive_until_s = time.monotonic() + _EXCLUSIVE_DURATION_S
+            except errors.DeadlockDetected:
+                self._exclusive_until_s = time.monotonic() + _EXCLUSIVE_DURATION_S
+            except errors.LockNotAvailable:
+                # The lock may have been another client's, so only consecutive waits affect later parts.
+                self._exclusive_until_s = time.monotonic() + self._exclusive_duration_s
+                self._exclusive_duration_s = min(2 * self._exclusive_duration_s + 1, _EXCLUSIVE_DURATION_S)
         self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)
 
     def _insert_with_lock(self, part: OutputPart, builder: InsertBuilder, lock_query: str) -> None:
