@@ -167,8 +167,22 @@ CHANGES = [
     ("NAMES = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(NAMES, r['row']))" + MAP, "['id', 'n']", "['n', 'id']"),
     ("T = dict.fromkeys(EDIT)\nf = lambda r: [*T.keys()][r['a']]" + KEY, "'ab'", "'ba'"),
     ("from EDIT import basename\nf = lambda r: basename(r['a'])" + KEY, "posixpath", "ntpath"),
+    (
+        EVENT + " def get(self, name): return EDIT\nf = lambda r: Event(1)" + BY_ATTRIBUTE.replace(".id", ".get('id')"),
+        "1",
+        "2",
+    ),
+    (
+        EVENT
+        + " def update(self, r): self.id = r[EDIT]\ndef f(r):\n e = Event(0)\n e.update(r)\n return e"
+        + BY_ATTRIBUTE,
+        "'a'",
+        "'b'",
+    ),
+    (EVENT + " def copy(self): return Event(EDIT)\nf = lambda r: Event(0).copy()" + BY_ATTRIBUTE, "1", "2"),
 ]
 HARMLESS_EDITS = [
+    ("class Cache:\n def get(self, x): return x\nf = lambda r: {'id': r.get('a'), 'n': EDIT}" + MAP, "1", "2"),
     ("T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T).index(r['a']) % len(T)" + KEY, "'ab'", "'ba'"),
     ("T = dict.fromkeys(EDIT)\ng = lambda t, x: t[x]\nf = lambda r: g(T, r['a'])" + KEY, "'ab'", "'ba'"),
     (EVENT + "def f(r):\n event = Event(r['a'])\n event.size = EDIT\n return event" + BY_ATTRIBUTE, "1", "2"),

@@ -27,7 +27,7 @@ from streamscale.engine.field_paths import (
     prefix_paths,
     select_paths,
 )
-from streamscale.engine.function_source import UNKNOWN, find_function_node, get_member
+from streamscale.engine.function_source import UNKNOWN, find_function_node, get_member, list_record_methods
 from streamscale.engine.value_digests import ValueDescriber, compute_digest
 
 # They return their argument or receiver, with the fields that keywords name replaced.
@@ -54,6 +54,7 @@ class ExpressionSlicer(ABC):
         self._namespace = namespace
         self._local_names = local_names
         self._values = values
+        self._record_methods = list_record_methods(namespace)
 
     def describe_expression(self, node: ast.AST, paths: FieldPaths = WHOLE) -> Description:
         fields = list_fields(paths)
@@ -100,6 +101,10 @@ class ExpressionSlicer(ABC):
 
     @abstractmethod
     def _describe_function_call(self, node: ast.Call, paths: FieldPaths) -> Description: ...
+
+    def _is_record_method(self, node: ast.Call) -> bool:
+        """A record class can define a method such as get or update, which then differs from that of a dictionary."""
+        return getattr(node.func, "attr", None) in self._record_methods and self.resolve_value(node.func) is UNKNOWN
 
     def _get_field(self, node: ast.AST | None) -> object:
         """Return the name that an attribute, a subscript or an index stands for, or EACH if it is computed."""
@@ -149,6 +154,8 @@ class ExpressionSlicer(ABC):
         fields, function = list_fields(paths), self.resolve_value(node.func)
         has_columns = bool(fields) and all(isinstance(field, str) for field in fields)
         match node.func, node.args:
+            case _ if self._is_record_method(node):
+                return self._describe_syntax(node)
             case _ if function is get_context:
                 return self._describe_members({"parameters": dict(get_context().parameters)}, paths)
             case ast.Attribute(receiver, "get"), [key, *defaults] if (

@@ -458,6 +458,8 @@ class _FunctionSlicer(ExpressionSlicer):
             return [self._describe_syntax(node)]
         if isinstance(node.func, ast.Attribute) and (paths := self._find_read_paths(node.func.value)):
             receiver, method = node.func.value, node.func.attr
+            if self._is_record_method(node):
+                return [self._describe_syntax(node)]
             if method == "update" or (method == "append" and list_fields(paths) == [EACH]):
                 addition = (
                     ast.Call(ast.Name("dict"), node.args, node.keywords) if method == "update" else ast.List(node.args)

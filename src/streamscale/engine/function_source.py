@@ -76,6 +76,20 @@ def is_job_code(value: object) -> bool:
     return not (path or "").startswith(_list_installation_directories(tuple(sys.path)))
 
 
+def list_record_methods(namespace: Mapping[str, object]) -> set[str]:
+    """Return the methods that the job defines for the record classes in namespace, or in its modules there."""
+    modules = [vars(each) for each in namespace.values() if isinstance(each, ModuleType) and is_job_code(each)]
+    values = (value for names in (namespace, *modules) for value in names.values())
+    classes = (each for each in values if isinstance(each, type) and hasattr(each, "__match_args__"))
+    bases = {base for each in classes for base in each.__mro__ if is_job_code(base)}
+    return {
+        name
+        for base in bases
+        for name, member in vars(base).items()
+        if isinstance(member, FunctionType) and is_job_code(member)
+    }
+
+
 @lru_cache(maxsize=4)
 def _list_installation_directories(search_path: tuple[str, ...]) -> tuple[str, ...]:
     """Packages can also be installed elsewhere on the search path, as by `pip install --target`."""
