@@ -32,3 +32,5 @@ The design is in commit 4e4c7c5. An independent check (retest4) showed four regr
 
 They are worse than a replay that differs, for which `sort_by_time` is a remedy. A third attempt must delay every branch that meets a merged one,
 and drain merges before a new version.
+
+[The third design](in-band-watermarks.md) holds no records.

@@ -1,5 +1,6 @@
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport, SourceTime
+from streamscale.engine.protocol import DueRange, EpochDone, EpochWatermark, KeyGroupLoad, OriginReport, SourceTime
+from streamscale.graph.watermark import Watermark
 
 
 def build_report(*values):
@@ -11,6 +12,7 @@ def build_report(*values):
         work_s=max(values),
         origins={"events": OriginReport(max(values), max(values), sum(values), sum(values), max(values))},
         due_ranges={"count": [DueRange(5, 5, sum(values))]},
+        in_band_watermarks={"count": EpochWatermark(current=Watermark(max(values)))},
         total_records_read=sum(values),
         output_load=max(values),
         unread_count=sum(values),

@@ -2,29 +2,11 @@
 
 import pytest
 
-from streamscale import Job
+from streamscale.engine.connectors.event_clock import EventClock
 from tests.engine.conftest import immediate_confirmation, start_workers  # noqa: F401
-from tests.engine.worker.test_total_order import MergedSource, add_window
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.engine.worker.test_in_band_order import add_window_results, run_live_and_replay
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
-
-
-def run_live_and_replay(start_workers, arrivals, add_operators):  # noqa: F811
-    """arrivals are (partition, time_ms) pairs. Return the output of both runs."""
-    partitions = {name: [] for name, _ in sorted(arrivals)}
-
-    def build_job():
-        job = Job("job", key_groups=16)
-        add_operators(job.source("events", MergedSource(partitions))).key_by().sink("output")
-        return job
-
-    live = TrackedRun(start_workers(build_job, 1), record_limits=[100])
-    for name, time_ms in arrivals:
-        partitions[name].append(("a", time_ms, f"{name} {time_ms}"))
-        live.run_until_unchanged()
-    (replay := TrackedRun(start_workers(build_job, 1), record_limits=[100])).run_until_unchanged()
-    return live.harness.output["output"]["a"], replay.harness.output["output"]["a"]
 
 
 @pytest.mark.xfail(
@@ -35,10 +17,16 @@ def test_replay_keeps_the_order_of_equal_times(start_workers):  # noqa: F811
     assert replay == live
 
 
-@pytest.mark.xfail(
-    reason="Window and timer results can have another order in a replay", strict=True, raises=AssertionError
-)
-def test_sink_gets_results_and_records_in_one_order(start_workers):  # noqa: F811
+@pytest.mark.xfail(reason="A silent partition or a fast clock can reorder results", strict=True, raises=AssertionError)
+def test_results_have_one_order_beside_a_record_ahead_of_the_clock(start_workers, monkeypatch):  # noqa: F811
+    """The clock has passed all records only when the replay starts."""
+    clock_times_ms = iter([1500, 30_000])
+
+    def start_workers_with_clock(*arguments):
+        time_ms = next(clock_times_ms)
+        monkeypatch.setattr(EventClock, "get_time_ms", lambda _: time_ms)
+        return start_workers(*arguments)
+
     arrivals = [("p", time_ms) for time_ms in (1000, 10_000, 20_000)]
-    live, replay = run_live_and_replay(start_workers, arrivals, lambda stream: stream.union(add_window(stream)))
-    assert replay == live
+    live, replay = run_live_and_replay(start_workers_with_clock, arrivals, add_window_results)
+    assert replay[: len(live)] == live

@@ -104,6 +104,10 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     for operator, (record_count, late_count) in report.window_inputs.items():
         previous = total.window_inputs.get(operator, (0, 0))
         total.window_inputs[operator] = previous[0] + record_count, previous[1] + late_count
+    for operator, watermark in report.in_band_watermarks.items():
+        # A worker that has never owned a key group of the operator may have a lower one.
+        if watermark.current >= total.in_band_watermarks.get(operator, watermark).current:
+            total.in_band_watermarks[operator] = watermark
     for operator, ranges in report.due_ranges.items():
         total.due_ranges.setdefault(operator, []).extend(ranges)
     for group, part in report.loads.items():

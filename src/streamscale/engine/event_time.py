@@ -9,8 +9,10 @@ from typing import NamedTuple
 
 from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
+from streamscale.engine.in_band import InBandOperator
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.time_sort import release_records
+from streamscale.engine.operators.timed import TimedOperator
 
 _EMPTY_VALUE_INSTRUCTIONS = (("LOAD_CONST", None), ("LOAD_CONST", ()), ("BUILD_LIST", 0))
 
@@ -54,16 +56,42 @@ def find_marking_operators(job: Job) -> set[str]:
     return names
 
 
-def find_unordered_operators(job: Job) -> list[str]:
-    """Return the keyed operators without timers whose input has event times, but another order in a backlog."""
-    orders, untimed, names = _find_input_orders(job), set(), []
+def find_in_band_operators(job: Job) -> dict[str, InBandOperator]:
+    """Return the timed operators at or above each operator whose input order would otherwise depend on timing."""
+    names, related = _find_unordered_ancestors(job), find_related_sources(job)
+    operators: dict[str, InBandOperator] = {}
+    # By operator: the largest max_delay of its sources, and the nearest sources and timed operators of its output.
+    delays_ms: dict[str, int] = {}
+    origins: dict[str, set[str]] = {}
+    for index, vertex in enumerate(job.vertices):
+        name, operator = vertex.spec.name, vertex.implementation
+        if name not in names:
+            continue
+        if isinstance(operator, Source):
+            delays_ms[name], origins[name] = round(operator.max_delay_s * 1000), {name}
+            continue
+        origins[name] = {origin for each in vertex.inputs for origin in origins[each.upstream]}
+        delays_ms[name], related[name] = max(delays_ms[each] for each in origins[name]), related[min(origins[name])]
+        if isinstance(operator, TimedOperator):
+            size_ms = vertex.spec.window_size_ms
+            lags_ms = {each: 0 if size_ms else delays_ms[name] - delays_ms[each] for each in origins[name]}
+            operators[name], origins[name] = InBandOperator(index, size_ms, lags_ms, related[name]), {name}
+    return operators
+
+
+def _find_unordered_ancestors(job: Job) -> set[str]:
+    """Return the keyed operators and sinks whose input has event times but no _Order, and all operators above them."""
+    orders, untimed, names = _find_input_orders(job), set(), set()
     for vertex in job.vertices:
         name, operator = vertex.spec.name, vertex.implementation
         is_untimed_source = isinstance(operator, Source) and not operator.merges_by_event_time
         if is_untimed_source or any(each.upstream in untimed for each in vertex.inputs):
             untimed.add(name)
-        elif vertex.spec.kind == "keyed" and not (orders[name] or isinstance(operator, TimerOperator)):
-            names.append(name)
+        elif vertex.spec.kind in ("keyed", "sink", "window") and not (orders[name] or vertex.spec.holds_records):
+            names.add(name)
+    for vertex in reversed(job.vertices):
+        if vertex.spec.name in names:
+            names.update(each.upstream for each in vertex.inputs)
     return names
 
 

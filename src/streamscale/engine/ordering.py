@@ -2,7 +2,8 @@
 
 Records sort by position and then by derivation path. A position is (source, partition, offset),
 (merge key, source) for a source that merges by event time, or the firing time for a record that a
-window or timer produced when the watermark reached it. A path has one column per level; a
+window or timer produced when the watermark reached it. The results of an in-band watermark precede
+the records of the merge time at which they became due. A path has one column per level; a
 missing level is 0 for all records. Levels are numbered from operator indexes so that, in ascending
 order, they hold each operator's firing order, emission rank and branch rank (most upstream first).
 The operator at which two paths diverge therefore decides their order for all operators below it.
@@ -37,6 +38,9 @@ _LOCATION_LEVEL = -(2**15)
 _HIGH_INDEX_LEVEL = _LOCATION_LEVEL - 1
 # Above them, the rank and the source index of a record whose rank does not fit its position.
 _HIGH_RANK_LEVEL = _HIGH_INDEX_LEVEL - 1
+# Below them, the former position and the operator index of a result of an in-band watermark.
+_RESULT_POSITION_LEVEL, _RESULT_OPERATOR_LEVEL = _LOCATION_LEVEL + 1, _LOCATION_LEVEL + 2
+MAX_MERGE_TIME_MS = (MAX_SOURCE_COUNT << _SOURCE_SHIFT >> (_SOURCE_BITS + MERGE_RANK_BITS)) - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
 # The least significant levels, which never decide the order: by how much a record's reached time trails its position,
 _LAG_LEVEL = 2**15
@@ -119,10 +123,25 @@ class OrderedBatch:
         zeros = np.zeros(len(self), np.uint64)
         return self.paths.get(_ORIGIN_LEVEL, zeros), self.paths.get(_FIRING_LEVEL, zeros)
 
+    def set_step_positions(self, merge_times_ms: Array, operator_index: int) -> None:
+        """Move the operator's fired records before the source records of merge_times_ms. They sort by time there."""
+        times_ms, operator_indexes = self.get_reached_times_ms(), np.full(len(self), operator_index, np.uint64)
+        self.paths = self.paths | {_RESULT_POSITION_LEVEL: self.positions, _RESULT_OPERATOR_LEVEL: operator_indexes}
+        self.positions = merge_times_ms.view(np.uint64) << np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)
+        self.set_reached_times(times_ms)
+
+    def get_step_positions(self) -> tuple[Array, Array]:
+        """Return each record's merge time, and the time of its result, or MAX_MERGE_TIME_MS for a source record."""
+        positions = self.paths.get(_RESULT_POSITION_LEVEL, np.zeros(len(self), np.uint64))
+        result_times_ms = np.where(positions, (positions - _FIRED_POSITION_BASE).view(np.int64), MAX_MERGE_TIME_MS)
+        return (self.positions >> np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)).view(np.int64), result_times_ms
+
     def locate_record(self, index: int) -> tuple[int, int, int] | None:
         """Return a record's (source index, partition index, offset), or None if it derives from a window or timer."""
         position = int(self.positions[index])
         if (source_index := position >> _SOURCE_SHIFT) == MAX_SOURCE_COUNT:
+            return None
+        if _RESULT_POSITION_LEVEL in self.paths and self.paths[_RESULT_POSITION_LEVEL][index]:
             return None
         if _LOCATION_LEVEL in self.paths and (location := int(self.paths[_LOCATION_LEVEL][index])):
             low_bits = (location >> _OFFSET_BITS) % 2**_LOCATION_INDEX_BITS
@@ -142,6 +161,8 @@ class OrderedBatch:
     def get_watermarks_ms(self, max_delay_ms: int) -> Array:
         """Return the watermark at each record. At a window's or timer's result, others of its time may follow."""
         is_read = self.positions >> np.uint64(_SOURCE_SHIFT) != MAX_SOURCE_COUNT
+        if _RESULT_POSITION_LEVEL in self.paths:
+            is_read &= self.paths[_RESULT_POSITION_LEVEL] == 0
         return np.asarray(self.get_reached_times_ms() - np.where(is_read, max_delay_ms, 1))
 
     def set_reached_times(self, times_ms: Array) -> None:
@@ -201,6 +222,8 @@ def count_source_records(records: OrderedBatch, source_index: int) -> int:
         high_ranks = records.paths.get(_HIGH_RANK_LEVEL, np.uint64(0))
         merged_indexes = np.where(high_ranks, high_ranks, records.positions) & np.uint64(2**_SOURCE_BITS - 1)
         source_indexes = np.where(records.paths[_LOCATION_LEVEL], merged_indexes, source_indexes)
+    if _RESULT_POSITION_LEVEL in records.paths:
+        source_indexes = source_indexes[records.paths[_RESULT_POSITION_LEVEL] == 0]
     return int(np.count_nonzero(source_indexes == source_index))
 
 

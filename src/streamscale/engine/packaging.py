@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from streamscale.engine import connectors
 from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Sink
-from streamscale.engine.event_time import find_unordered_operators
 from streamscale.engine.program import create_import_directory, load_job
 from streamscale.engine.program_files import FileCollector
 from streamscale.engine.protocol import JobProgram
@@ -32,12 +31,6 @@ def package_job(
         job = load_job(replace(program, files=collector.files), directory, read_paths)
         _validate_connector_paths(job, directory)
         graph = job.build_graph()
-    for name in find_unordered_operators(job):
-        print(
-            f"streamscale: warning: operator {name!r} gets window or timer results beside other records, in an order "
-            "that differs in a backlog; if its result depends on that order, put .sort_by_time(NAME) before it",
-            file=sys.stderr,
-        )
     collector.add_modules(sys.modules.keys() - known_modules)  # those imported by a computed name
     for name in sorted(read_paths):
         collector.add_working_file(name)

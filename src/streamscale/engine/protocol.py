@@ -12,7 +12,7 @@ from streamscale.graph.assignment_change import AssignmentChange
 from streamscale.graph.watermark import NO_WATERMARK_MS as NO_WATERMARK_MS
 from streamscale.graph.watermark import Watermark
 
-# Workers report the timers that are due up to this long after EpochWatermark.input_ms.
+# Workers report the timers that are due up to this long after EpochWatermark.input_ms, or up to its lookahead_ms.
 TIMER_LOOKAHEAD_MS = 10_000
 # A peer copy is sent in parts: records wait while one is encoded, and behind it on the connection.
 COPY_PART_BYTES = 4 << 20
@@ -88,6 +88,11 @@ class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
     previous_ms: int = NO_WATERMARK_MS  # a record whose window ends by this time is late
     current: Watermark = Watermark()  # what it covers fires after the epoch's records
     input_ms: int = NO_WATERMARK_MS  # the watermark of the inputs; what is due by it and not covered is backlog
+    ceiling: Watermark = Watermark()  # an in-band watermark may pass current up to here
+    lookahead_ms: int = TIMER_LOOKAHEAD_MS
+
+    def get_ceiling(self) -> Watermark:
+        return max(self.current, self.ceiling)
 
 
 class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -249,6 +254,7 @@ class EpochDone(Message):
     window_inputs: dict[str, tuple[int, int]] = {}  # by window operator: its records, and how many were late
     # For every operator with windows or timers: its open windows, or its timers up to TIMER_LOOKAHEAD_MS.
     due_ranges: dict[str, list[DueRange]] = {}
+    in_band_watermarks: dict[str, EpochWatermark] = {}  # they replace those of StartEpoch
     segments: list[SegmentRef] = []
     outputs: list[OutputRef] = []
     # Small writes. The agent stores them in the node's bundles and moves them to segments and outputs.

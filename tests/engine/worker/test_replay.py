@@ -8,7 +8,6 @@ from typing import NamedTuple
 import pytest
 
 from streamscale import Job, KeyContext
-from streamscale.engine.event_time import find_unordered_operators
 from streamscale.engine.exchange import relay
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import expire_state, fold_value, get_firing_order
@@ -199,13 +198,6 @@ def build_merging_job(traffic, sorts):
         ordered = stream.sort_by_time(f"{name}-sorted") if sorts else stream
         ordered.process(name, fold_times, state=int).sink(f"{name}-sink")
     return job
-
-
-def test_operators_whose_input_order_depends_on_timing_are_found():
-    traffic = Traffic(0, 300, has_ties=False)
-    assert find_unordered_operators(build_merging_job(traffic, sorts=False)) == ["merged", "rekeyed"]
-    assert find_unordered_operators(build_merging_job(traffic, sorts=True)) == []
-    assert find_unordered_operators(build_job(traffic, 300)) == []
 
 
 @pytest.mark.usefixtures("immediate_confirmation")

@@ -51,7 +51,7 @@ class FiringSchedule:
                 if self._ranges:
                     target_ms = min(target_ms, self._get_step_start_ms(previous.time_ms) + self._max_step_ms)
             if (target := Watermark(target_ms)) > previous:
-                self.watermark = _limit_advance(self._ranges, self._reported.current, previous, target, limit)
+                self.watermark = limit_advance(self._ranges, self._reported.current, previous, target, limit)
         return EpochWatermark(previous.time_ms, self.watermark, self.input_ms)
 
     def get_next_due_ms(self) -> float:
@@ -79,6 +79,7 @@ class FiringSchedule:
         if not self._due_count:
             self._initial_due_count = due_count
         self._reported, self._ranges, self._due_count = watermark, ranges, due_count
+        self.watermark = max(self.watermark, watermark.current)  # An in-band watermark can exceed the planned one.
 
     def take_due_since_s(self, watermark: EpochWatermark, ranges: list[DueRange]) -> float | None:
         """Return when the oldest result that an epoch left unfired became due. Call it in the order of epochs."""
@@ -94,7 +95,7 @@ class FiringSchedule:
         return max(watermark_ms, min([each.first_ms for each in self._ranges]))
 
 
-def _limit_advance(
+def limit_advance(
     ranges: list[DueRange], reported: Watermark, start: Watermark, target: Watermark, limit: int
 ) -> Watermark:
     """Return the last watermark up to target that covers about limit more of ranges than start does.

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.cluster.coordinator.ceilings import FiringCeiling
 from streamscale.cluster.coordinator.firing import FiringSchedule
 from streamscale.cluster.coordinator.idleness import SourceActivity
 from streamscale.cluster.coordinator.timer_waits import TimerWaits
@@ -68,6 +69,7 @@ class WatermarkTracker:
         self._idle_sources: dict[str, set[str]] = {}  # by operator: those that do not hold it back
         self._backlogged_origins: set[str] = set()
         self._limits_ms: dict[str, int] = {}  # by operator: see apply_timer_waits
+        self._ceilings: dict[str, FiringCeiling] = {}  # of the operators that have reported an in-band watermark
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
             each.name: FiringSchedule(restored.get(each.name, Watermark()), has_timers=each.kind == "keyed")
@@ -99,10 +101,13 @@ class WatermarkTracker:
         # up to which it has no more results.
         next_due_times_ms: dict[str, float] = {}
         complete_times_ms: dict[str, float] = {}
+        firing_name = self._find_first_blocked_operator()
         for name, schedule in self._schedules.items():
             origins = self._origins[name] & self._schedules.keys()
             input_ms = self._get_active_time_ms(name, self._get_max_delay_ms(name) if schedule.has_timers else 0)
             input_ms = int(min([input_ms, *(complete_times_ms[each] for each in origins if self._is_idle(each, name))]))
+            if self._is_advancing_in_band(name):
+                input_ms = schedule.watermark.complete_time_ms
             if (flush_ms := flush_times_ms.get(name, NO_WATERMARK_MS)) > input_ms:
                 until_ms = int(min([flush_ms, *(complete_times_ms[each] for each in origins)]))
                 input_ms = schedule.get_flush_input_ms(input_ms, until_ms)
@@ -110,6 +115,11 @@ class WatermarkTracker:
             planned[name] = schedule.plan_epoch(input_ms, get_firing_limit(name), input_time_s)
             if schedule.has_timers and flush_ms > schedule.input_ms:  # Workers report only the timers near input_ms.
                 planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
+            if ceiling := self._ceilings.get(name):
+                watermark = ceiling.plan_epoch(get_firing_limit(name), name == firing_name)
+                planned[name] = msgspec.structs.replace(
+                    planned[name], ceiling=watermark, lookahead_ms=ceiling.lookahead_ms
+                )
             next_due_times_ms[name] = min([schedule.get_next_due_ms(), *(next_due_times_ms[each] for each in origins)])
             # A window's result precedes its due time by 1 ms.
             complete_times_ms[name] = max(self._get_output_ms(name), next_due_times_ms[name] - 2)
@@ -167,9 +177,13 @@ class WatermarkTracker:
             activities = {source: self._activities[source] for source in self._upstream_sources[name]}
             self._idle_sources[name] = SourceActivity.find_idle_sources(name, activities)
             origin = total.origins.get(name, OriginReport())
-            schedule.add_report(
-                start.watermarks[name], total.due_ranges[name], origin.total_count, origin.backlog_count
-            )
+            watermark, ranges = total.in_band_watermarks.get(name, start.watermarks[name]), total.due_ranges[name]
+            schedule.add_report(watermark, ranges, origin.total_count, origin.backlog_count)
+            if name in total.in_band_watermarks:
+                if name not in self._ceilings:
+                    self._ceilings[name] = FiringCeiling(self._graph.operators_by_name[name].window_size_ms, watermark)
+                    schedule.input_ms = schedule.watermark.time_ms  # The restored inputs include unread records.
+                self._ceilings[name].add_report(start.watermarks[name], watermark, ranges, origin.total_count)
 
     def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
         """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
@@ -177,9 +191,10 @@ class WatermarkTracker:
             self._closed[source].add_report(report, total.discovered_partitions.get(source, ()))
         watermarks, due_times_s = {}, []
         for name, ranges in total.due_ranges.items():
-            watermarks[name] = start.watermarks[name].current
+            watermark = total.in_band_watermarks.get(name, start.watermarks[name])
+            watermarks[name] = watermark.current
             watermarks |= {source: Watermark(self._closed[source].time_ms) for source in self._upstream_sources[name]}
-            if (due_since_s := self._schedules[name].take_due_since_s(start.watermarks[name], ranges)) is not None:
+            if (due_since_s := self._schedules[name].take_due_since_s(watermark, ranges)) is not None:
                 due_times_s.append(due_since_s)
         return watermarks, min(due_times_s, default=None)
 
@@ -198,6 +213,22 @@ class WatermarkTracker:
         """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
         times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
         return now_s - min(times_ms) / 1000 if times_ms else None
+
+    def _find_first_blocked_operator(self) -> str | None:
+        """Return the operator for whose results the other in-band watermarks wait."""
+        times_ms = {
+            name: self._ceilings[name].get_blocked_time_ms() for name in self._schedules if name in self._ceilings
+        }
+        blocked = {name: time_ms for name, time_ms in times_ms.items() if time_ms is not None}
+        return min(blocked, key=blocked.__getitem__, default=None)
+
+    def _is_advancing_in_band(self, operator: str) -> bool:
+        """Return whether its records alone advance its watermark. The sources' reports include their next records."""
+        if operator not in self._ceilings or self._idle_sources[operator] or operator in self._limits_ms:
+            return False
+        reports = [self._activities[source].report for source in self._upstream_sources[operator]]
+        has_input = self._ceilings[operator].has_backlog or any(each.has_input for each in reports)
+        return has_input and not any(each.has_append_times for each in reports)
 
     def _find_origins(self) -> dict[str, set[str]]:
         """Return, for each operator, the nearest sources and operators with windows or timers on its input paths."""

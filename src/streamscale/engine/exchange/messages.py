@@ -18,6 +18,7 @@ from streamscale.engine.encoding import (
 )
 from streamscale.engine.lazy_column import LazyColumn
 from streamscale.engine.ordering import OrderedBatch
+from streamscale.graph.watermark import Watermark
 
 # Copying a larger chunk costs more than another message or another buffer in a write.
 MAX_COPIED_CHUNK_BYTES = 32 << 10
@@ -84,6 +85,7 @@ class Handover(_Message):
     """The latest changes to the key groups that move from the sender to the receiver before epoch."""
 
     chunks: list[bytes]
+    in_band_watermark: Watermark = Watermark()
 
 
 class StateCopy(_Message):

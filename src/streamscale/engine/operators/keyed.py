@@ -15,14 +15,32 @@ from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, TimerRun
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
-from streamscale.engine.ordering import OrderedBatch, order_fired_records
-from streamscale.engine.protocol import TIMER_LOOKAHEAD_MS
+from streamscale.engine.ordering import OrderedBatch, concatenate_ordered, order_fired_records
 from streamscale.engine.state.due_index import DueCounts
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 
 _NO_TIMER_MS = 2**63 - 1
 _NO_TIMER_FUNCTION = "the function set timer_ms, but the operator has no on_timer function"
+
+
+class _TimerCalls:
+    """The timers that a watermark has fired, and the records that each has emitted."""
+
+    def __init__(self) -> None:
+        self.keys: list[Key] = []
+        self.times_ms: list[int] = []
+        self.outputs: list[list[Any]] = []
+
+    def add_timer(self, context: KeyContext[Any]) -> None:
+        self.keys.append(context.key)
+        self.times_ms.append(context.time_ms)
+
+    def order_results(self, step: OperatorStep) -> OrderedBatch:
+        step.fired_count += len(self.keys)
+        timers = order_fired_records(Batch.from_columns(self.keys, self.times_ms), step.operator_index)
+        call_indexes, emitted = _flatten_outputs(self.outputs)
+        return order_emitted(timers, call_indexes.tolist(), emitted, step)
 
 
 class BatchKeyedOperator(StatefulOperator):
@@ -64,6 +82,12 @@ class RecordKeyedOperator(StatefulOperator):
         batch, function = records.batch, self._function
         delay_ms = step.timer_delay_ms
         pending_from_ms = [] if delay_ms is None else (records.get_watermarks_ms(delay_ms) + 1).tolist()
+        in_band_ms: list[int] = []  # the in-band watermark at each record
+        if steps := step.watermark_steps:
+            watermarks_ms = steps.compute_record_watermarks_ms(records, step.watermark.current)
+            in_band_ms = watermarks_ms.tolist()
+            pending_from_ms = np.maximum(watermarks_ms + 1, pending_from_ms or watermarks_ms).tolist()
+        in_band_calls = _TimerCalls()
         # For each call: its emitted records, and the index of its record.
         outputs: list[list[Any]] = []
         indexes: list[int] = []
@@ -72,6 +96,13 @@ class RecordKeyedOperator(StatefulOperator):
 
         def fire_timers(key_index: int, index: int, follows_record: bool) -> None:
             started_at_s, first_index = time.monotonic(), len(outputs)
+            if in_band_ms and not follows_record:
+                for _ in _iterate_due_timers([contexts[key_index]], [in_band_ms[index]]):
+                    in_band_calls.add_timer(contexts[key_index])
+                    in_band_calls.outputs.append(self._call_timer(calls, key_index))
+                    if time.monotonic() >= step.progress_due_s:
+                        step.report_calls(index)
+                step.firing_s += time.monotonic() - started_at_s
             for _ in _iterate_due_timers([contexts[key_index]], [pending_from_ms[index] - 1]):
                 due_ms = contexts[key_index].time_ms
                 timer_times_ms[len(outputs)] = due_ms, (pending_from_ms[index] if follows_record else due_ms) - 1
@@ -107,6 +138,11 @@ class RecordKeyedOperator(StatefulOperator):
             _set_timer_times(output, call_indexes, timer_times_ms, delay_ms or 0)
         if step.marks_results and (is_result := np.isin(call_indexes, preceding_indexes)).any():
             output.mark_results(is_result, step.operator_index)
+        if steps and in_band_calls.keys and (fired := in_band_calls.order_results(step)):
+            steps.position_results(fired)
+            if step.marks_results:
+                fired.mark_results(slice(None), step.operator_index)
+            return concatenate_ordered([output, fired]) or output
         return output
 
     def _list_inputs(self, records: OrderedBatch, step: OperatorStep) -> list[Any]:
@@ -140,28 +176,21 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         self.on_timer = on_timer
 
     def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
-        watermark = step.watermark.current
-        keys: list[Key] = []
-        times_ms: list[int] = []
-        outputs: list[list[Any]] = []
+        watermark, fired = step.watermark.current, _TimerCalls()
         is_covered = watermark.select_covered(np.array(watermark.time_ms), hash_keys(state.keys)[0])
         with state:
             contexts = self._read_contexts(state)
             calls = create_key_calls(self.on_error, self._codec, state, contexts, None, step)
             due_indexes = _iterate_due_timers(contexts, (watermark.time_ms - 1 + is_covered).tolist())
             for _, key_index in step.track_progress(due_indexes):
-                keys.append(contexts[key_index].key)
-                times_ms.append(contexts[key_index].time_ms)
-                outputs.append(calls.call_timer(self.on_timer, key_index))
+                fired.add_timer(contexts[key_index])
+                fired.outputs.append(calls.call_timer(self.on_timer, key_index))
             calls.write_state(lambda: self._write_contexts(state, contexts))
-        step.fired_count += len(keys)
-        timers = order_fired_records(Batch.from_columns(keys, times_ms), step.operator_index)
-        call_indexes, emitted = _flatten_outputs(outputs)
-        return order_emitted(timers, call_indexes.tolist(), emitted, step)
+        return fired.order_results(step)
 
-    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+    def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
         index = self.store.open_due_index(DUE_COLUMN)
-        return index.count_rows(input_watermark_ms, input_watermark_ms + TIMER_LOOKAHEAD_MS)
+        return index.count_rows(input_watermark_ms, input_watermark_ms + lookahead_ms)
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
         return calls.call_timer(self.on_timer, key_index)

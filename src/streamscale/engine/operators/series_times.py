@@ -81,6 +81,19 @@ class SeriesTimes:
     def latest_time_ms(self) -> int:
         return int(self._merge_times_ms[-1])
 
+    def list_remaining_times_ms(self) -> Array:
+        """Return the merge times of the last taken record, if there is one, and of the pending records."""
+        times_ms = self._merge_times_ms[self._taken_count :]
+        return times_ms[times_ms.searchsorted(0, "right") :]
+
+    def find_lowest_pending_time_ms(self) -> int | None:
+        return int(self._times_ms[self._taken_count :].min()) if self.pending_count else None
+
+    def find_pending_jump_ms(self) -> int | None:
+        """Return the merge time of the first unconfirmed record, if that is pending."""
+        index = self._confirm_records()
+        return int(self._merge_times_ms[index + 1]) if self._taken_count <= index < len(self._times_ms) else None
+
     def get_last_key(self, successor_count: int) -> MergeKey:
         """Return the key of the last pending record with successor_count successors, or else of the last taken one."""
         index = max(self._taken_count, len(self._times_ms) - successor_count)

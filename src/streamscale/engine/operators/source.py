@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import (
     DELETED_OFFSET,
     DeadLetter,
@@ -16,7 +17,15 @@ from streamscale.engine.connectors.base import (
     Source,
     SourceBatch,
 )
-from streamscale.engine.operators.source_cut import START_POSITION, CombinedCut, CutProposal, MergePosition
+from streamscale.engine.in_band import ReaderSteps
+from streamscale.engine.operators.series_times import CONFIRMATION_TIMEOUT_S
+from streamscale.engine.operators.source_cut import (
+    START_POSITION,
+    CeilingCrossings,
+    CombinedCut,
+    CutProposal,
+    MergePosition,
+)
 from streamscale.engine.operators.source_dead_letters import assign_dead_letters
 from streamscale.engine.operators.source_merge import EventTimeMerger
 from streamscale.engine.operators.source_partition import (
@@ -24,13 +33,15 @@ from streamscale.engine.operators.source_partition import (
     plan_ranges,
 )
 from streamscale.engine.operators.source_series import read_in_series_order
+from streamscale.engine.operators.source_steps import compute_lowest_times_ms, find_crossing_time_ms
 from streamscale.engine.operators.source_times import EventTimeTracker
 from streamscale.engine.ordering import (
+    MAX_MERGE_TIME_MS,
     MAX_OFFSET,
     MAX_PARTITION_COUNT,
     OrderedBatch,
 )
-from streamscale.engine.protocol import IdleRule, SourceTime
+from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
@@ -60,7 +71,7 @@ class SourceReader:
     """One attempt's reader. offsets and states are those of the restored checkpoint, by partition index.
 
     An epoch calls start_epoch and cut_epoch. If the source merges by event time, propose_cut and record_proposals come
-    between them.
+    between them. For in-band watermarks, find_crossings then precedes cut_epoch, and build_steps follows it.
     """
 
     def __init__(
@@ -74,7 +85,10 @@ class SourceReader:
     ) -> None:
         self.partitions: list[Partition] = []  # in index order, without the tombstones
         self._tombstones: list[Partition] = []  # at DELETED_OFFSET, and polled only after a discovery
-        self._source = source
+        self._source, self._source_index = source, source_index
+        self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
+        self._has_in_band_watermarks = False
+        self._caught_up_at_s = math.inf  # monotonic: when it had first read ahead to the end of its partitions
         self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(
             source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
@@ -94,6 +108,7 @@ class SourceReader:
         self._epoch = self._record_limit = 0
         self._offsets: dict[int, int] = {}
         self._unread: list[Partition] = []
+        self._steps: tuple[Array, Array] | None = None
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
         source.release_partitions(names)
@@ -164,13 +179,17 @@ class SourceReader:
         self._times.start_epoch(epoch, idle_rule)
         self._refresh_partitions()
 
-    def propose_cut(self, merge_limit_ms: int | None = None) -> CutProposal:
+    def propose_cut(self, merge_limit_ms: int | None = None, has_in_band_watermarks: bool = False) -> CutProposal:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
+        self._has_in_band_watermarks = has_in_band_watermarks
         unavailable = {each.series for each in self.partitions if each.name in self._unavailable}
         horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit)
         latest = self._merger.get_latest_position()
-        if merge_limit_ms is not None and latest.merge_key[0] >= merge_limit_ms:
-            horizon = min(horizon or latest, MergePosition((merge_limit_ms, -1), 0, 0))
+        if horizon is None and self.partitions and not self._list_discoveries():
+            self._caught_up_at_s = min(self._caught_up_at_s, time.monotonic())
+        for limit_ms in merge_limit_ms, self._find_backlog_jump_ms() if has_in_band_watermarks else None:
+            if limit_ms is not None and latest.merge_key[0] >= limit_ms:
+                horizon = min(horizon or latest, MergePosition((limit_ms, -1), 0, 0))
         ends_outage, self._times.ends_outage = self._times.ends_outage, False
         active = self._times.select_active_partitions(self.partitions)
         return CutProposal(
@@ -190,7 +209,24 @@ class SourceReader:
 
     def get_discovery_horizon(self) -> MergePosition | None:
         """Return a position that precedes the records of the new partitions that this epoch cannot read."""
+        if self._has_in_band_watermarks and self._list_discoveries():
+            return START_POSITION  # They hold the watermark, so any record could overtake a result.
         return min([discovery.latest for discovery in self._list_discoveries()], default=None)
+
+    def find_crossings(self, combined: CombinedCut, ceilings_ms: dict[str, int]) -> CeilingCrossings:
+        """ceilings_ms is a result of find_source_ceilings_ms."""
+        self._read_arrivals(combined)
+        self._times.probe_successors(self._unread)
+        pending = [each for each in self._times.series_times.values() if each.pending_count]
+        next_ms = min([int(each.pending_keys[0][0]) for each in pending], default=MAX_MERGE_TIME_MS)
+        max_ms, series_times_ms = self._times.find_max_watermark_ms(self.partitions), self._list_series_times_ms()
+        times_ms, delay_ms = {}, round(self._source.max_delay_s * 1000)
+        for name, ceiling_ms in ceilings_ms.items():
+            time_ms = find_crossing_time_ms(series_times_ms, self._idle_timeout_ms, ceiling_ms + delay_ms)
+            # The next record waits only for results that can fire, never for a partition that holds the watermark.
+            may_cross = max_ms is not None and (next_ms < time_ms or max_ms > ceiling_ms)
+            times_ms[name] = min(time_ms, MAX_MERGE_TIME_MS) if may_cross else MAX_MERGE_TIME_MS
+        return CeilingCrossings(self._source_index, times_ms, max_ms is None, next_ms)
 
     def cut_epoch(self, combined: CombinedCut | None = None) -> Cut:
         """Return the records up to the end of the combined proposals, or the same fraction of each series' backlog."""
@@ -211,6 +247,12 @@ class SourceReader:
         self._times.finish_epoch(self.partitions, unread)
         self._changed |= self._times.take_unsaved_partitions()
         return Cut(records, self._offsets, is_limited and bool(unread), dead_letters)
+
+    def build_steps(self, source_name: str) -> ReaderSteps:
+        assert self._steps is not None
+        max_ms = NO_WATERMARK_MS if self._list_discoveries() else self._times.find_max_watermark_ms(self.partitions)
+        (merge_times_ms, lowest_times_ms), delay_ms = self._steps, round(self._source.max_delay_s * 1000)
+        return ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes())
 
     def take_states(self) -> dict[int, bytes]:
         """Return the states that changed since the previous call. Call it after the cut of a checkpoint epoch."""
@@ -259,6 +301,19 @@ class SourceReader:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return self._estimate_records(arrived_offsets)
+
+    def _list_series_times_ms(self) -> list[Array]:
+        return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
+
+    def _find_backlog_jump_ms(self) -> int | None:
+        """Return the first unconfirmed jump in or just after the initial backlog, unless it is ahead of the clock.
+
+        A pause of the input is a jump only there, so its records would overtake results that they followed live.
+        """
+        if time.monotonic() > self._caught_up_at_s + CONFIRMATION_TIMEOUT_S:
+            return None
+        jumps_ms = [each.find_pending_jump_ms() for each in self._times.list_active_series(self.partitions)]
+        return min([each for each in jumps_ms if each and each <= time.time() * 1000], default=None)
 
     def _list_discoveries(self) -> list[_Discovery]:
         return [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
@@ -345,13 +400,20 @@ class SourceReader:
 
     def _take_merged_records(self, combined: CombinedCut) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
         """Return the epoch's records with the partition of each of their ranges, and whether a limit applied."""
+        if self._has_in_band_watermarks:
+            end_ms = combined.end.merge_key[0]
+            self._steps = compute_lowest_times_ms(self._list_series_times_ms(), self._idle_timeout_ms, end_ms)
+        else:
+            self._read_arrivals(combined)
         if combined.end != START_POSITION:
-            if combined.series_count > 1:
-                # Another partition may have been polled later. What arrived here before its records is visible now.
-                self._refresh_partitions()
-                self._merger.read_arrivals(self._unread, self._record_limit, combined.end)
             self._times.record_cut(combined, self.partitions)
         return self._merger.take_records(combined.end), combined.horizon is not None
+
+    def _read_arrivals(self, combined: CombinedCut) -> None:
+        """Another partition may have been polled later. What arrived here before its records is visible now."""
+        if combined.end != START_POSITION and combined.series_count > 1:
+            self._refresh_partitions()
+            self._merger.read_arrivals(self._unread, self._record_limit, combined.end)
 
     def _read_fraction(self) -> tuple[tuple[list[Partition], SourceBatch] | None, bool]:
         unread_count = self._estimate_records(sum(max(0, each.get_unread_offsets()) for each in self._unread))

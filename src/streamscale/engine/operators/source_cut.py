@@ -34,6 +34,22 @@ class CutProposal(msgspec.Struct, array_like=True, gc=False):
     listed_until: MergePosition | None
 
 
+class CeilingCrossings(NamedTuple):
+    """Where one reader's series stop holding in-band watermarks within their ceilings. MAX_MERGE_TIME_MS is never."""
+
+    source_index: int
+    times_ms: dict[str, int]  # merge times, by operator
+    is_idle: bool  # whether all of its series are
+    next_time_ms: int  # the lowest merge time of the records that it has read ahead
+
+
+class CutConfirmation(NamedTuple):
+    """What one reader tells all readers of the related sources after it has combined their proposals."""
+
+    discovery_horizon: MergePosition | None
+    crossings: CeilingCrossings | None
+
+
 class CombinedCut(NamedTuple):
     """The proposals of all readers for one epoch."""
 
@@ -59,7 +75,7 @@ class CombinedCut(NamedTuple):
 
 
 decode_proposal = msgspec.msgpack.Decoder(CutProposal).decode
-decode_confirmation = msgspec.msgpack.Decoder(MergePosition | None).decode
+decode_confirmation = msgspec.msgpack.Decoder(CutConfirmation).decode
 
 
 def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
@@ -73,3 +89,15 @@ def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
         ends_outage,
         min([each.listed_until for each in proposals if each.listed_until], default=None),
     )
+
+
+def find_ceiling_horizon(crossings: list[CeilingCrossings], end: MergePosition) -> MergePosition | None:
+    """Return the position before the first record up to end at which an in-band watermark exceeds its ceiling."""
+    active_sources, times_ms = {each.source_index for each in crossings if not each.is_idle}, dict[str, int]()
+    for each in crossings:
+        if not (each.is_idle and each.source_index in active_sources):
+            times_ms |= {name: max(time_ms, times_ms.get(name, time_ms)) for name, time_ms in each.times_ms.items()}
+    if not times_ms:
+        return None
+    time_ms = max(1, min(times_ms.values()), min(each.next_time_ms for each in crossings))
+    return MergePosition((time_ms, -1), 0, 0) if time_ms <= end.merge_key[0] else None

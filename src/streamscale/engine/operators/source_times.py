@@ -155,6 +155,30 @@ class EventTimeTracker:
         ordered = sorted([self.series_times[each.series] for each in partitions], key=lambda each: each.latest_time_ms)
         return next((each.latest_time_ms for each in ordered if self._is_overdue(each)), None)
 
+    def list_active_series(self, partitions: list[Partition]) -> list[SeriesTimes]:
+        return [
+            self.series_times[index] for index in {each.series for each in self.select_active_partitions(partitions)}
+        ]
+
+    def find_max_watermark_ms(self, partitions: list[Partition]) -> int | None:
+        """Return ReaderSteps.max_watermark_ms.
+
+        It exceeds SourceTime.active_ms only after a cut within the records of one poll, and makes none of those late.
+        """
+        now_ms, watermarks_ms = self._clock.get_time_ms(), []
+        for each in self.select_active_partitions(partitions):
+            arrived_at_ms = 0
+            if each.unread_polls and (lowest_ms := self.series_times[each.series].find_lowest_pending_time_ms()):
+                arrived_at_ms = min(math.ceil(each.unread_polls[0][1] * 1000), lowest_ms + self._delay_ms)
+            watermarks_ms.append(self._measure_watermark_ms(each, now_ms, arrived_at_ms))
+        return min(watermarks_ms, default=None)
+
+    def probe_successors(self, unread: list[Partition]) -> None:
+        heads = {partition.series: partition for partition in reversed(unread)}
+        for partition in unread:
+            if partition is not heads[partition.series]:
+                self._probe_successor(partition, heads[partition.series])
+
     def record_cut(self, cut: CombinedCut, partitions: list[Partition]) -> None:
         for each in self.select_active_partitions(partitions) if cut.ends_outage else ():
             series = self.series_times[each.series]
@@ -170,11 +194,9 @@ class EventTimeTracker:
 
     def finish_epoch(self, partitions: list[Partition], unread: list[Partition]) -> None:
         """unread are those of partitions that still have a backlog."""
-        heads = {partition.series: partition for partition in reversed(unread)}
         for partition in unread:
             self.series_times[partition.series].activity.active_epoch = self._epoch
-            if partition is not heads[partition.series]:
-                self._probe_successor(partition, heads[partition.series])
+        self.probe_successors(unread)
         if (watermark_ms := self._append_watermark_ms) is not None:
             for partition in partitions:
                 if partition.offset == partition.end_offset:
@@ -211,13 +233,14 @@ class EventTimeTracker:
         report.partition = report.partition and self._source.describe_partition(report.partition)
         return report
 
-    def _measure_watermark_ms(self, partition: Partition, now_ms: int) -> int:
+    def _measure_watermark_ms(self, partition: Partition, now_ms: int, arrived_at_ms: int = 0) -> int:
         """A partition that is read to its end has the watermark of its series.
 
         No watermark passes the arrival time of the next unread record, less max_delay_s. A producer whose clock is
         slightly ahead therefore makes no record late.
         """
-        limit_ms = now_ms if partition.is_deleted else min(now_ms, math.ceil(partition.covered_at_s * 1000) or now_ms)
+        arrived_at_ms = max(arrived_at_ms, math.ceil(partition.covered_at_s * 1000) or now_ms)
+        limit_ms = now_ms if partition.is_deleted else min(now_ms, arrived_at_ms)
         if not self.has_append_times:
             if not (limit_ms := min(limit_ms, self.series_times[partition.series].get_confirmed_time_ms())):
                 return NO_WATERMARK_MS

@@ -8,6 +8,7 @@ from types import GeneratorType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from streamscale.engine.connectors.base import DeadLetter
+from streamscale.engine.in_band import WatermarkSteps
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.protocol import EpochWatermark
@@ -60,6 +61,7 @@ class OperatorStep:
     loop_start_count: int = 0
     # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
     timer_delay_ms: int | None = None
+    watermark_steps: WatermarkSteps | None = None  # if the operator has an in-band watermark
     marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
     timer_run: TimerRun | None = None  # set from its second timer
     window_record_count: int = 0

@@ -34,7 +34,7 @@ class TimedOperator(StatefulOperator):
         return concatenate_ordered(outputs)
 
     @abstractmethod
-    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+    def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
         """Count the entries that EpochDone.due_ranges must include. No range spans input_watermark_ms."""
 
     def reset_counts(self) -> None:

@@ -73,7 +73,7 @@ class WindowOperator(TimedOperator):
         step.fired_count += len(state)
         return results
 
-    def count_by_due_time(self, input_watermark_ms: int) -> DueCounts:
+    def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
         return DueCounts(self._open_ends_ms, self._open_ends_ms, self._open_counts)
 
     def reset_counts(self) -> None:

@@ -10,11 +10,19 @@ from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, Ou
 from streamscale.engine.batch import Batch, fan_out_check
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
+from streamscale.engine.in_band import find_source_ceilings_ms
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import CombinedCut, combine_proposals, decode_confirmation, decode_proposal
+from streamscale.engine.operators.source_cut import (
+    CombinedCut,
+    CutConfirmation,
+    combine_proposals,
+    decode_confirmation,
+    decode_proposal,
+    find_ceiling_horizon,
+)
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.timed import TimedOperator
@@ -30,6 +38,7 @@ from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
 from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
+from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
 from streamscale.engine.worker.publisher import Publisher
@@ -69,6 +78,7 @@ class Executor:
         self._timer = timer
         self._report_progress = report_progress
         self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
+        self._in_band = InBandState()
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -78,12 +88,14 @@ class Executor:
                 chunks = self._readers[index].export_handover(moved)
             elif index in self._environment.stores:
                 chunks = self._environment.stores[index].export_handover(moved, command.handover_since_epoch)
-            self._environment.send([(address, Handover(command.attempt, command.epoch, index, chunks))])
+            handover = Handover(command.attempt, command.epoch, index, chunks, self._in_band.get_watermark(index))
+            self._environment.send([(address, handover)])
 
     def accept_handover(self, task: AcceptHandoverTask) -> None:
         done, index = task.epoch.done, task.operator_index
         wait_start_s = task.input_complete_at_s or time.monotonic()
         chunks = self._tasks.inboxes[done.epoch, index].handover_chunks
+        self._in_band.accept_handover(index, self._tasks.inboxes[done.epoch, index].handover_watermark)
         if index in self._readers:
             self._readers[index].accept_handover(chunks)
         elif index in self._environment.stores:
@@ -94,9 +106,9 @@ class Executor:
     def propose_cut(self, task: ProposeCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
         start_reading(self._readers, task.epoch, index)
-        merge_limit_ms = command.merge_limits_ms.get(task.epoch.plan.operators[index].name)
-        content = encode_message(self._readers[index].propose_cut(merge_limit_ms))
-        for edge in task.epoch.plan.operators[index].proposal_edges:
+        plan, reader = task.epoch.plan.operators[index], self._readers[index]
+        content = encode_message(reader.propose_cut(command.merge_limits_ms.get(plan.name), bool(plan.step_edges)))
+        for edge in plan.proposal_edges:
             inbox_index = get_proposal_index(edge.operator_index)
             self._send_messages(edge.build_broadcast(command.attempt, command.epoch, inbox_index, content), task.epoch)
 
@@ -104,15 +116,20 @@ class Executor:
         command, index = task.epoch.command, task.operator_index
         reader, chunks = (
             self._readers[index],
-            self._tasks.inboxes.pop((command.epoch, get_proposal_index(index))).chunks,
+            self._tasks.inboxes.pop((command.epoch, get_proposal_index(index))).broadcasts,
         )
         cut = combine_proposals([decode_proposal(chunk.layout) for chunk in chunks])
         self._tasks.inboxes[command.epoch, index].cut = cut
         reader.record_proposals(cut)
+        plan, crossings = task.epoch.plan.operators[index], None
         if cut.needs_confirmation:
             discover_partitions(reader, task.epoch, index)
-            content = encode_message(reader.get_discovery_horizon())
-            for edge in task.epoch.plan.operators[index].proposal_edges:
+        if plan.step_edges:
+            ceilings_ms = find_source_ceilings_ms(task.epoch.plan.in_band_operators, plan.name, command.watermarks)
+            crossings = reader.find_crossings(cut, ceilings_ms)
+        if cut.needs_confirmation or crossings:
+            content = encode_message(CutConfirmation(reader.get_discovery_horizon(), crossings))
+            for edge in plan.proposal_edges:
                 messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
                 self._send_messages(messages, task.epoch)
 
@@ -120,7 +137,10 @@ class Executor:
         epoch, index = task.epoch, task.operator_index
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
-        step, records = self._create_step(index, epoch), None if index in self._readers else self._take_input(task)
+        step = self._create_step(index, epoch)
+        if plan.name in epoch.plan.in_band_operators:
+            self._in_band.advance_watermark(epoch, step, self._tasks.inboxes[epoch.command.epoch, index].broadcasts)
+        records = None if index in self._readers else self._take_input(task)
         step.timer_delay_ms, step.marks_results = plan.timer_delay_ms, plan.marks_results
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
@@ -144,12 +164,17 @@ class Executor:
         else:
             output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
             counters.records_in += len(output or ())
+            self._send_steps(epoch, index)
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
         budget = self._environment.memory_budget
         if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
             epoch.record_memory_load(estimate_batch_bytes(fired.batch) / budget.epoch_bytes, {plan.name: 1.0})
-            output = append_fired_records(output, fired, index)
+            if step.watermark_steps:
+                step.watermark_steps.position_results(fired)
+                output = concatenate_ordered([output, fired])
+            else:
+                output = append_fired_records(output, fired, index)
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             start_s = time.monotonic()
@@ -200,9 +225,19 @@ class Executor:
         """Return the cut of the related sources. A source without one starts to read only now."""
         inbox = self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index))
         if inbox.cut:
-            return inbox.cut.apply_confirmations([decode_confirmation(chunk.layout) for chunk in inbox.chunks])
+            confirmations = [decode_confirmation(chunk.layout) for chunk in inbox.broadcasts]
+            horizon = find_ceiling_horizon([each.crossings for each in confirmations if each.crossings], inbox.cut.end)
+            return inbox.cut.apply_confirmations([horizon, *(each.discovery_horizon for each in confirmations)])
         start_reading(self._readers, task.epoch, task.operator_index)
         return None
+
+    def _send_steps(self, epoch: Epoch, index: int) -> None:
+        command, plan = epoch.command, epoch.plan.operators[index]
+        if plan.step_edges:
+            content = encode_message(self._readers[index].build_steps(plan.name))
+            for edge in plan.step_edges:
+                messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
+                self._send_messages(messages, epoch)
 
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
         epoch, index, graph = task.epoch, task.operator_index, self._environment.graph

@@ -36,10 +36,10 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
     fired_at_s = time.monotonic()
     if output and step.marks_results:
         output.mark_results(slice(None), step.operator_index)
-    step.firing_s = fired_at_s - start_s - step.search_s
+    step.firing_s += fired_at_s - start_s - step.search_s
     step.count_calls = None
     count_fired(0)
-    due_times_ms, _, counts = due_counts = operator.count_by_due_time(input_ms)
+    due_times_ms, _, counts = due_counts = operator.count_by_due_time(input_ms, step.watermark.lookahead_ms)
     epoch.done.due_ranges[name] = build_due_ranges(due_counts)
     step.search_s += time.monotonic() - fired_at_s
     next_index = int(due_times_ms.searchsorted(input_ms, "right"))

@@ -6,7 +6,12 @@ import numpy as np
 
 from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
 from streamscale.engine.branch_ranks import compute_branch_ranks
-from streamscale.engine.event_time import find_marking_operators, find_related_sources, find_timer_delays_ms
+from streamscale.engine.event_time import (
+    find_in_band_operators,
+    find_marking_operators,
+    find_related_sources,
+    find_timer_delays_ms,
+)
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.timed import TimedOperator
@@ -37,6 +42,7 @@ class OperatorPlan:
     outputs: list[OutputEdge] = field(default_factory=list)
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
+    step_edges: list[Shuffle] = field(default_factory=list)  # likewise its ReaderSteps, for each InBandOperator
     timer_delay_ms: int | None = None  # see OperatorStep
     marks_results: bool = False  # likewise
     is_routed_evenly: bool = False
@@ -51,6 +57,7 @@ class WorkerPlan:
         self.part_index = [*assignment.list_subtask_slots(), slot].index(slot)
         # By operator index, for the operators that have a subtask on the slot.
         self.operators: dict[int, OperatorPlan] = {}
+        self.in_band_operators = find_in_band_operators(job)
         self._slot = slot
         self._key_group_count = graph.key_group_count
         self._relay_receivers: set[str] = set()
@@ -89,6 +96,11 @@ class WorkerPlan:
             for input_index, sender in enumerate(related_sources.get(name, ())):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
                     plans[sender].proposal_edges.append(shuffle)
+        for name, operator in self.in_band_operators.items():
+            index = operator.operator_index
+            for input_index, sender in enumerate(operator.related_sources, len(job.vertices[index].inputs)):
+                if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
+                    plans[sender].step_edges.append(shuffle)
         for plan in plans.values():
             # A function may modify its input, so only a sole consumer can get the batch without a copy.
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
@@ -113,7 +125,7 @@ class WorkerPlan:
     def get_peer_addresses(self) -> set[str]:
         """Return the workers to which this one sends or relays a message in every epoch."""
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
-        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges]
+        shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges + plan.step_edges]
         return {address for shuffle in shuffles for address in shuffle.get_first_hops()} | self._relay_receivers
 
     def _mark_leading_operators(self, graph: JobGraph) -> None:

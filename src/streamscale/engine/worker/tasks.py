@@ -10,6 +10,7 @@ from typing import Any
 from streamscale.engine.batch import Array
 from streamscale.engine.connectors.base import DeadLetter
 from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records
+from streamscale.engine.in_band import WatermarkSteps
 from streamscale.engine.operators.asynchronous import CallBatch, CallTotals
 from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.ordering import OrderedBatch
@@ -17,6 +18,7 @@ from streamscale.engine.protocol import EpochDone, OriginReport, StartEpoch
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.graph.assignment import KeyGroupMask
+from streamscale.graph.watermark import Watermark
 
 
 @dataclass(slots=True)
@@ -30,6 +32,7 @@ class Epoch:
     dead_letters: list[DeadLetter]
     done: EpochDone
     unprocessed_count: int  # operators
+    in_band_watermarks: dict[str, tuple[WatermarkSteps, Watermark]] = field(default_factory=dict)
 
     def add_work(self, work_s: float, origin_shares: dict[str, float]) -> None:
         self.done.work_s += work_s
@@ -52,9 +55,11 @@ class Inbox:
     message_count: int = 0
     awaited_chunk_count: int = 0  # large chunks announced minus those received
     chunks: list[Chunk] = field(default_factory=list)
+    broadcasts: list[Chunk] = field(default_factory=list)  # see Shuffle.build_broadcast
     local_batches: list[OrderedBatch] = field(default_factory=list)
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
+    handover_watermark: Watermark = field(default_factory=Watermark)
     value_reads: list[Future[Any]] | None = None  # see lookahead.py
     cut: CombinedCut | None = None  # of a source; the messages are then its confirmations
 
@@ -167,13 +172,15 @@ class TaskQueue:
             inbox.message_count += 1
             chunks = [chunk for chunk in message.chunks if chunk is not None]
             inbox.awaited_chunk_count += len(message.chunks) - len(chunks)
-            inbox.chunks += chunks
+            is_broadcast = chunks and not chunks[0].buffers
+            (inbox.broadcasts if is_broadcast else inbox.chunks).extend(chunks)
         elif isinstance(message, LargeChunk):
             inbox.awaited_chunk_count -= 1
             inbox.chunks.append(message.chunk)
         else:
             inbox.handover_count += 1
             inbox.handover_chunks += message.chunks
+            inbox.handover_watermark = max(inbox.handover_watermark, message.in_band_watermark)
 
     def pop_ready(self, now_s: float, blocked_indexes: Container[int]) -> Task | None:
         for call_queue in self._call_queues.values():
@@ -196,10 +203,10 @@ class TaskQueue:
             return True
         index = get_proposal_index(task.operator_index) if isinstance(task, ConfirmCutTask) else task.operator_index
         inbox = self.inboxes[task.epoch.command.epoch, index]
-        expected_count = task.epoch.plan.operators[task.operator_index].expected_message_count
-        has_input = inbox.message_count >= expected_count and not inbox.awaited_chunk_count
+        plan = task.epoch.plan.operators[task.operator_index]
+        has_input = inbox.message_count >= plan.expected_message_count and not inbox.awaited_chunk_count
         if not isinstance(task, AcceptHandoverTask):
-            return has_input or (inbox.cut is not None and not inbox.cut.needs_confirmation)
+            return has_input or (inbox.cut is not None and not (inbox.cut.needs_confirmation or plan.step_edges))
         if has_input:
             task.input_complete_at_s = task.input_complete_at_s or now_s
         return inbox.handover_count >= task.old_owner_count

@@ -1,0 +1,216 @@
+"""Window and timer results have one position among other records: live, in a replay, and under faults."""
+
+import random
+import time
+from collections import defaultdict
+from functools import partial
+from itertools import pairwise
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from streamscale import Job
+from streamscale.engine.event_time import find_in_band_operators
+from streamscale.engine.exchange import relay
+from streamscale.engine.in_band import InBandOperator, ReaderSteps, compute_in_band_watermarks
+from streamscale.engine.operators import series_times
+from streamscale.engine.protocol import EpochWatermark
+from streamscale.graph.watermark import Watermark
+from tests.engine.worker.random_jobs import copy_value, expire_state, fold_value
+from tests.engine.worker.test_replay import (
+    FINAL_TIME_MS,
+    RATES,
+    Traffic,
+    TrafficSource,
+    build_job,
+    build_merging_job,
+    clear_state,
+    drop_repeat,
+    fold_in_order,
+    fold_times,
+    get_new_key,
+    run_function,
+    run_window,
+)
+from tests.engine.worker.test_total_order import MergedSource, add_window
+from tests.engine.worker.tracked_run import TrackedRun
+
+pytestmark = pytest.mark.usefixtures("immediate_confirmation")
+
+
+def run_live_and_replay(start_workers, arrivals, add_operators):
+    """arrivals are (partition, time_ms) pairs. Return the output of both runs."""
+    partitions = {name: [] for name, _ in sorted(arrivals)}
+
+    def build_job():
+        job = Job("job", key_groups=16)
+        add_operators(job.source("events", MergedSource(partitions))).key_by().sink("output")
+        return job
+
+    live = TrackedRun(start_workers(build_job, 1), record_limits=[100])
+    for name, time_ms in arrivals:
+        partitions[name].append(("a", time_ms, f"{name} {time_ms}"))
+        live.run_until_unchanged()
+    (replay := TrackedRun(start_workers(build_job, 1), record_limits=[100])).run_until_unchanged()
+    return live.harness.output["output"]["a"], replay.harness.output["output"]["a"]
+
+
+def add_window_results(stream):
+    return stream.union(add_window(stream))
+
+
+def start_run(start_workers, partitions, add_operators):
+    def build_single_source_job():
+        job = Job("job", key_groups=16)
+        add_operators(job.source("events", MergedSource(partitions))).key_by().sink("output")
+        return job
+
+    return TrackedRun(start_workers(build_single_source_job, 1), record_limits=[1000])
+
+
+def test_sink_gets_results_and_records_in_one_order(start_workers):
+    arrivals = [("p", time_ms) for time_ms in (1000, 10_000, 20_000)]
+    live, replay = run_live_and_replay(start_workers, arrivals, add_window_results)
+    assert replay == live == ["p 1000", 1, "p 10000", 1, "p 20000"]
+
+
+def test_records_do_not_wait_for_a_partition_that_holds_a_large_window(start_workers):
+    partitions = {
+        "busy": [(key, 1000, "first") for key in range(500)] + [("a", 5000, "later")],
+        "quiet": [("a", 1500, 1)],
+    }
+    run = start_run(start_workers, partitions, add_window_results)
+    run.run_until_unchanged()
+    assert run.harness.output["output"]["a"] == [1, "later"]
+    partitions["quiet"] += [("a", 1900, "timely"), ("a", 6000, "last")]
+    run.run_until_unchanged()
+    assert run.harness.output["output"]["a"] == [1, "later", "timely", 2, "last"]
+
+
+def test_no_operator_passes_one_above_it_that_has_reached_its_ceiling():
+    operators = {
+        "timers": InBandOperator(1, 0, {"events": 0}, ["events"]),
+        "window": InBandOperator(2, 1000, {"timers": 0}, ["events"]),
+    }
+    times_ms = np.array([0, 1000, 8000, 9000]).tobytes()
+    planned = {"timers": EpochWatermark(ceiling=Watermark(2500)), "window": EpochWatermark(ceiling=Watermark(9999))}
+    results = compute_in_band_watermarks(operators, [ReaderSteps("events", 0, 9000, times_ms, times_ms)], planned)
+    assert [watermark for _, watermark in results.values()] == [Watermark(2500)] * 2
+
+
+def test_large_window_fires_over_several_epochs_before_the_next_record_is_read(start_workers):
+    partitions = {"p": [(key, 1000, "first") for key in range(900)] + [("a", 5000, "later")]}
+    run, counts = start_run(start_workers, partitions, add_window_results), [0]
+    while "a" not in run.harness.output["output"]:
+        run.commit_checkpoint()
+        counts.append(sum(records.count(1) for records in run.harness.output["output"].values()))
+    assert counts[-1] == 900
+    assert max(after - before for before, after in pairwise(counts)) < 400
+
+
+@pytest.mark.parametrize("is_in_backlog", [True, False])
+def test_jump_at_the_end_of_a_backlog_waits_for_its_confirmation(start_workers, monkeypatch, is_in_backlog):
+    monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 10.0)
+    clock = SimpleNamespace(time=time.time, monotonic=lambda: 0.0)
+    monkeypatch.setattr(series_times, "time", clock)
+    partitions = {"p": [("a", time_ms, time_ms) for time_ms in (1000, 1001, 1002, 1003)]}
+    run = start_run(start_workers, partitions, add_window_results)
+    if not is_in_backlog:
+        run.run_until_unchanged()
+    partitions["p"].append(("a", 20_000, 20_000))
+    run.run_until_unchanged()
+    clock.monotonic = lambda: 11.0
+    run.run_until_unchanged()
+    assert run.harness.output["output"]["a"] == [1000, 1001, 1002, 1003, 4, 20_000]
+
+
+def test_only_operators_above_an_unordered_input_have_in_band_watermarks():
+    traffic = Traffic(0, 300, has_ties=False)
+    assert list(find_in_band_operators(build_merging_job(traffic, sorts=False))) == ["sessions", "windows"]
+    assert find_in_band_operators(build_merging_job(traffic, sorts=True)) == {}
+    assert find_in_band_operators(build_job(traffic, 300)) == {}
+
+
+@pytest.mark.parametrize(("seed", "is_live"), [(0, True), (1, False)])
+def test_result_precedes_the_record_with_which_the_last_partition_passes_it(start_workers, monkeypatch, seed, is_live):
+    monkeypatch.setattr(TrafficSource, "idle_timeout_s", float("inf"))
+    traffic = Traffic(seed, 300, has_ties=False)
+    if not is_live:
+        traffic.append_records(len(traffic.records))
+    harness = start_workers(partial(build_merging_job, traffic, sorts=False), range(1, 4), seed)
+    for partitions in traffic.partitions.values():
+        for records in partitions.values():
+            records.insert(0, (99, 1000, 0))  # A partition without records would hold the watermark.
+    run = TrackedRun(harness, record_limits=[40, 100])
+    run.run_until_watermark(Watermark(FINAL_TIME_MS))
+    run.run_until_unchanged()
+    results, records, times_ms = run_window(traffic.records), [], dict.fromkeys(traffic.names, 1000)
+    for name, record in zip(traffic.names, traffic.records, strict=True):
+        times_ms[name] = record.watermark_ms
+        while results and results[0].time_ms < min(times_ms.values()):
+            records.append(results.pop(0))
+        records.append(record)
+    expected = defaultdict(list)
+    for record in run_function(records, fold_times):
+        expected[record.key].append(record.value)
+    del harness.output["merged-sink"][99]
+    assert harness.output["merged-sink"] == expected
+
+
+def fold_with_aligned_timer(value, context):
+    """Many keys and operators get equal timers, also at the times of window results."""
+    context.state = fold_value(context.state, value)
+    context.timer_ms = (context.time_ms // 350 + 1 + value % 3) * 350 - value % 2
+    yield context.state
+
+
+def build_random_job(traffic, seed):
+    generator, job = random.Random(seed), Job("job", key_groups=16)
+    streams = [job.source(name, TrafficSource(traffic, name, generator.choice([0, 350]))) for name in RATES]
+    for index in range(5):
+        inputs = generator.sample(streams[-4:], generator.randint(1, 2))
+        first, *others = (each.key_by(get_new_key) if generator.random() < 0.3 else each.rebalance() for each in inputs)
+        kind = generator.choice(["window", "window", "timer", "timer", "unique", "keyed", "copy", "sort"])
+        stream, name = first.union(*others), f"{kind}-{index}"
+        if kind == "window":
+            stream = stream.window(name, size_s=0.7, state=int, add=fold_value, result=lambda _, state: state)
+        elif kind == "copy":
+            stream = stream.flat_map(name, copy_value)
+        elif kind == "sort":
+            stream = stream.sort_by_time(name)
+        else:
+            functions = {"timer": (fold_with_aligned_timer, expire_state), "unique": (drop_repeat, clear_state)}
+            function, on_timer = functions.get(kind, (fold_in_order, None))
+            stream = stream.process(name, function, state=int, on_timer=on_timer)
+        stream.sink(f"{name}-sink")
+        streams.append(stream)
+    return job
+
+
+@pytest.mark.parametrize("seed", [0, 4, 5])
+def test_random_graph_gives_the_same_output_live_and_in_replays(start_workers, monkeypatch, seed):
+    monkeypatch.setattr(TrafficSource, "idle_timeout_s", float("inf"))
+    if seed % 2:
+        monkeypatch.setattr(relay, "MIN_RELAYED_WORKER_COUNT", 2)
+    outputs = []
+    for mode, record_limits in enumerate([[1000], [3, 10, 60], [40, 100]]):
+        traffic = Traffic(seed, 350, has_ties=False)
+        for index, records in enumerate(each for source in traffic.partitions.values() for each in source.values()):
+            records.append((0, 1000 + index, 0))  # A partition without records would hold the watermark.
+        if mode < 2:
+            traffic.append_records(len(traffic.records))
+        harness = start_workers(partial(build_random_job, traffic, seed), range(1, 4) if mode else 1, seed + mode)
+        run = TrackedRun(harness, record_limits)
+        run.commit_checkpoint()
+        for _ in range(12 * bool(mode)):
+            run.inject_event()
+            for _ in range(run.random.randint(1, 5)):
+                run.start_epoch()
+            run.commit_checkpoint()
+        traffic.append_records(len(traffic.records))
+        run.run_until_unchanged()
+        outputs.append(harness.output)
+    assert outputs[0] and "dead-letters" not in outputs[0]
+    assert outputs[1] == outputs[0]
+    assert outputs[2] == outputs[0]
