@@ -1,3 +1,4 @@
+import uuid
 from dataclasses import dataclass, field, make_dataclass
 from decimal import Decimal
 from enum import Enum
@@ -161,3 +162,8 @@ def test_dropped_field_of_one_class_remains_in_another(create_codec, build_type,
     assert change.path == expected_path
     (change,) = compare_types(build_type(old, other), build_type(new, define_struct("Purchase")))
     assert change.path == "sum[].amount"
+
+
+def test_uuid_with_a_safety_flag_is_stored_in_a_tagged_value(create_codec):
+    codec, value = create_codec(tuple[uuid.UUID, float]), (uuid.UUID(int=1, is_safe=uuid.SafeUUID.unsafe), 12)
+    assert codec.decode_values(codec.encode_values([value])) == [value]

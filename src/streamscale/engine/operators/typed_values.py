@@ -5,6 +5,7 @@ from copy import copy
 from datetime import datetime, time
 from itertools import chain, count, repeat
 from typing import Any
+from uuid import UUID
 
 import msgspec
 import numpy as np
@@ -175,7 +176,7 @@ def find_difference(written: Any, restored: Any, path: str, enclosing_ids: tuple
 
 
 def _is_same_value(written: Any, restored: Any) -> bool:
-    if type(written) in SCALAR_TYPES and written == restored:
+    if (type(written) in SCALAR_TYPES or type(written) is UUID) and written == restored:
         return True
     if isinstance(written, datetime | time):
         return encode_time(written) == encode_time(restored)
