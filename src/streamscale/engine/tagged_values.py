@@ -140,7 +140,9 @@ def get_attributes(instance: Any) -> dict[str, Any] | None:
 @cache
 def _find_slot_names(value_type: type) -> list[str]:
     members = (item for base in value_type.__mro__ for item in vars(base).items())
-    return [name for name, member in members if type(member) is MemberDescriptorType]
+    return [
+        name for name, member in members if type(member) is MemberDescriptorType and name != "__msgspec_cached_hash__"
+    ]
 
 
 @cache

@@ -167,3 +167,10 @@ def test_dropped_field_of_one_class_remains_in_another(create_codec, build_type,
 def test_uuid_with_a_safety_flag_is_stored_in_a_tagged_value(create_codec):
     codec, value = create_codec(tuple[uuid.UUID, float]), (uuid.UUID(int=1, is_safe=uuid.SafeUUID.unsafe), 12)
     assert codec.decode_values(codec.encode_values([value])) == [value]
+
+
+def test_cached_hash_is_no_undeclared_attribute(create_codec):
+    price_type = msgspec.defstruct("Price", [("amount", float)], frozen=True, cache_hash=True)
+    codec, value = create_codec(price_type), price_type(12)
+    hash(value)
+    assert codec.decode_values(codec.encode_values([value])) == [value]
