@@ -125,3 +125,12 @@ async def test_isolated_coordinator_leaves_its_shards_to_a_peer_that_cannot_reac
         await wait_until_async(lambda: first[-1] == SHARDS)
         async with run_member(tmp_path, "second", isolation={"second": False}) as (_, second):
             await wait_until_async(lambda: (first[-1], second[-1]) == (set(), SHARDS))
+
+
+async def test_shard_of_a_peer_that_stays_without_a_lease_is_claimed(tmp_path, monkeypatch):
+    monkeypatch.setattr(leases, "LEASE_TTL_S", 600.0)
+    monkeypatch.setattr(leases, "UNLEASED_PEER_TIMEOUT_S", 600.0, raising=False)
+    async with run_member(tmp_path, "first", peer_shards={"s0"}, isolation={"first": False}) as (_, first):
+        await wait_until_async(lambda: first[-1] == SHARDS - {"s0"})
+        monkeypatch.setattr(leases, "UNLEASED_PEER_TIMEOUT_S", 0.0)
+        await wait_until_async(lambda: first[-1] == SHARDS)

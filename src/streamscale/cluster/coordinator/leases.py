@@ -29,6 +29,8 @@ LEASE_TTL_S = 3.0
 CLAIM_DELAY_S = 1.0
 # An isolated coordinator leaves it for this long, unless all others are isolated too, as in a cluster without nodes.
 ISOLATED_CLAIM_DELAY_S = 5.0
+# A peer that runs a shard for this long without a lease is cut off from the metadata store, and gets no job changes.
+UNLEASED_PEER_TIMEOUT_S = 15.0
 # Moving a shard rolls its jobs back, so it happens at most this often, and only while membership is stable.
 REBALANCE_INTERVAL_S = 5.0
 # The move waits at most this long for the shard's jobs to catch up.
@@ -70,6 +72,7 @@ class ShardLeases:
         self._revisions: dict[str, int] = {}  # of the keys written under the current lease
         self._overridden_values: dict[str, set[bytes]] = {}  # by adopted shard, until its lease is replaced
         self._free_since_s: dict[str, float] = {}
+        self._unleased_since_s: dict[str, float] = {}  # by shard that a peer runs, while this coordinator could run it
         self._rebalance_at_s = 0.0
 
     def notify_new_shard(self) -> None:
@@ -136,6 +139,7 @@ class ShardLeases:
             logger.warning("the coordinator lease expired", shards=sorted(self._running))
         finally:
             self._revisions.clear()
+            self._unleased_since_s.clear()
             await lease.revoke()
 
     def _handle_membership_change(self, _key: str, _entry: Entry | None) -> None:
@@ -176,6 +180,7 @@ class ShardLeases:
                 self.stop_shard(shard)
 
     async def _claim_shards(self, lease: Lease, may_add_shards: bool) -> None:
+        unleased_since_s, self._unleased_since_s = self._unleased_since_s, {}
         for shard in sorted(set(self._shards) - self._revisions.keys()):
             entry = self._leases.entries.get(SHARD_PREFIX + shard)
             if entry is not None:
@@ -185,6 +190,9 @@ class ShardLeases:
                 # A slow metadata store can let a healthy coordinator's lease expire.
                 self._free_since_s.pop(shard, None)
                 should_claim = shard in self._running
+                if lease.is_confirmed() and not self._isolation.get(self._coordinator_id):
+                    since_s = self._unleased_since_s[shard] = unleased_since_s.get(shard, time.monotonic())
+                    should_claim |= time.monotonic() - since_s > UNLEASED_PEER_TIMEOUT_S
             else:
                 free_s = time.monotonic() - self._free_since_s.setdefault(shard, time.monotonic())
                 should_claim = shard in self._running or (may_add_shards and self._may_claim_shard(free_s))
