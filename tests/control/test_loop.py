@@ -531,3 +531,13 @@ def test_scale_down_is_refused_if_large_key_groups_would_not_fit():
         loop.evaluate_job("job", JobMetrics(now_s, 1, 0, operators), now_s)
     decision = loop.jobs["job"].decision
     assert (decision.groups["count"].parallelism, decision.refusal) == (4, "state_fit")
+
+
+@pytest.mark.parametrize("parallelism", [1, 4, 6])
+def test_start_gives_each_large_key_group_a_disk(parallelism):
+    cluster = FakeCluster(max_nodes=3)
+    cluster.submit_job("job", parallelism, 0.5, state_bytes=1500)
+    cluster.set_decision("job", max(3, parallelism), 0.5, state_bytes=1500)
+    cluster.set_view(cluster.views["job"], large_key_group_bytes={"events": [500] * 3})
+    cluster.run_cycles(STARTUP_S + 2)
+    assert len(get_node_ids(cluster.views["job"].placement)) == 3

@@ -3,20 +3,21 @@
 import pytest
 
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
+from tests.cluster.coordinator.simulation.processes import JOB
 from tests.cluster.coordinator.test_state_fit import (
     LARGE_KEY_GROUPS,
     SPREAD_PLACEMENT,
-    get_max_disk_fraction,
+    restart_job,
     set_state_sizes,
 )
 
 
 @pytest.mark.xfail(reason="A restart can overfill a disk", strict=True, raises=AssertionError)
-def test_resumed_job_is_placed_by_the_sizes_of_its_key_groups():
+def test_resumed_job_counts_state_that_grew_after_the_last_report():
     cluster = next(run_checked_job(SPREAD_PLACEMENT))
-    set_state_sizes(cluster, LARGE_KEY_GROUPS)
-    cluster.change_record(desired_state="cancelled")
-    cluster.scheduler.run_for(10)
-    cluster.change_record(desired_state="running")
-    cluster.run_rescale(parse_placement("a0", "a1 b0 c0"))
-    assert get_max_disk_fraction(cluster) <= 1
+    attempt = cluster.list_coordinators()[0].core.jobs[JOB].state.attempt
+    report_epoch = attempt.load_report_epoch
+    cluster.run_until(lambda: attempt.load_report_epoch > report_epoch)
+    set_state_sizes(cluster, LARGE_KEY_GROUPS, elapsed_s=1)
+    restart_job(cluster, has_takeover=False)
+    assert cluster.run_rescale(parse_placement("a0", "a1 b0 c0")).outcome == "refused"

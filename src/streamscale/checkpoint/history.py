@@ -43,7 +43,7 @@ class HistoryIndex(msgspec.Struct, frozen=True):
 def remove_segments(commit: JobCommit) -> JobCommit:
     if commit.checkpoint is None:
         return commit
-    checkpoint = msgspec.structs.replace(commit.checkpoint, segments=[], partition_states={})
+    checkpoint = msgspec.structs.replace(commit.checkpoint, segments=[], partition_states={}, key_group_bytes={})
     return msgspec.structs.replace(commit, checkpoint=checkpoint)
 
 

@@ -78,6 +78,8 @@ class Checkpoint(msgspec.Struct, frozen=True, omit_defaults=True):
     partition_states: dict[str, dict[int, bytes]] = {}
     # Every source event that arrived before this Unix time was in published output when the checkpoint was submitted.
     covered_until_s: float = 0.0
+    # By operator, where they changed: the key group sizes of its forward group, as <f4. Dropped like segments.
+    key_group_bytes: dict[str, bytes] = {}
 
 
 class Deployment(msgspec.Struct, frozen=True, omit_defaults=True):

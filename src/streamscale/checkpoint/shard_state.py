@@ -49,6 +49,7 @@ class Savepoint(msgspec.Struct, frozen=True):
     unpublished: list[OutputRef] = []
     needs_initial_state: bool = False  # see CommittedJob
     covered_until_s: float = 0.0  # 0 without a checkpoint, and before format version 5
+    key_group_bytes: dict[str, bytes] = {}
 
     def has_data(self, operator: str) -> bool:
         return operator in self.offsets or any(segment.info.operator == operator for segment in self.segments)
@@ -85,6 +86,7 @@ class CommittedJob(msgspec.Struct):
     partition_states: dict[str, dict[int, bytes]] = {}
     covered_until_s: float = 0.0
     state_bytes: dict[str, int] = {}
+    key_group_bytes: dict[str, bytes] = {}
     # The job has returned to a savepoint from before its first checkpoint, so its next epoch acts as epoch 1.
     needs_initial_state: bool = False
     # Slots that joined the assignment after it. What a worker there has on disk may be out of date.
@@ -130,6 +132,7 @@ class CommittedJob(msgspec.Struct):
             offsets=deepcopy(self.offsets),
             partition_states=deepcopy(self.partition_states),
             state_bytes=dict(self.state_bytes),
+            key_group_bytes=dict(self.key_group_bytes),
             output_counts=dict(self.output_counts),
             segments=segments,
             covered_until_s=self.covered_until_s,
@@ -143,7 +146,7 @@ class CommittedJob(msgspec.Struct):
         self.partitions, self.offsets = deepcopy(savepoint.partitions), deepcopy(savepoint.offsets)
         self.partition_states = deepcopy(savepoint.partition_states)
         self.needs_initial_state = savepoint.needs_initial_state or savepoint.epoch == 0
-        self.state_bytes = dict(savepoint.state_bytes)
+        self.state_bytes, self.key_group_bytes = dict(savepoint.state_bytes), dict(savepoint.key_group_bytes)
         self.covered_until_s = min([savepoint.time_s, *filter(None, [savepoint.covered_until_s, self.covered_until_s])])
         self.invalidate_local_state()
 
@@ -151,7 +154,7 @@ class CommittedJob(msgspec.Struct):
         """Forget their offsets, watermarks and state sizes. The caller removes their segments."""
         self.state_bytes = {name: 0 if name in names else size for name, size in self.state_bytes.items()}
         for name in names:
-            for positions in (self.partitions, self.offsets, self.partition_states):
+            for positions in (self.partitions, self.offsets, self.partition_states, self.key_group_bytes):
                 positions.pop(name, None)
         if not names.isdisjoint(self.watermarks):
             self.watermarks = {name: watermark for name, watermark in self.watermarks.items() if name not in names}
@@ -215,6 +218,8 @@ class CommittedJob(msgspec.Struct):
     def _apply_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.epoch = checkpoint.epoch
         self.state_bytes = checkpoint.state_bytes
+        if sizes := self.key_group_bytes | checkpoint.key_group_bytes:
+            self.key_group_bytes = {operator: each for operator, each in sizes.items() if operator in self.state_bytes}
         self.covered_until_s = checkpoint.covered_until_s or checkpoint.cut_time_s
         self.cold_slots.clear()
         self.needs_initial_state = False

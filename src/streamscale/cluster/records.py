@@ -190,6 +190,8 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     shares: Shares = {}  # of placement
     metrics: JobMetrics | None = None
     state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
+    # By forward group, while the job awaits a placement: the sizes of select_large_key_groups.
+    large_key_group_bytes: dict[str, list[int]] = {}
     committed_epoch: int = 0
     last_commit_time_s: float | None = None
     freshness_s: float | None = None  # estimated age of the oldest source event that no commit covers

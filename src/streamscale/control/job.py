@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 
 from streamscale.autoscaler.autoscaler import JobAutoscaler
 from streamscale.autoscaler.decision import MIN_HEADROOM, Decision, Environment, Parallelism
@@ -15,7 +16,7 @@ from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import get_node_ids, get_parallelism, has_repeated_slot
-from streamscale.graph.fitting import count_subtasks_for_state, is_group_divisible
+from streamscale.graph.fitting import count_subtasks_for_key_groups, count_subtasks_for_state, is_group_divisible
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -291,8 +292,10 @@ class ManagedJob:
         if not view.placement:
             for name, (minimum, maximum) in get_group_bounds(view.graph, view.settings).items():
                 count = known[name].parallelism if name in known else view.graph.groups[name].initial_parallelism
-                fitting_count = count_subtasks_for_state(
-                    state_bytes.get(name, 0), self._environment.disk_per_node_bytes
+                disk_bytes = self._environment.disk_per_node_bytes
+                fitting_count = max(
+                    count_subtasks_for_state(state_bytes.get(name, 0), disk_bytes),
+                    count_subtasks_for_key_groups(np.array(view.large_key_group_bytes.get(name, ())), disk_bytes),
                 )
                 parallelism[name] = min(max(count or minimum, minimum, fitting_count), maximum)
         subtask_slots = 1.0 if max(parallelism.values()) > 1 else SMALL_JOB_SLOTS / len(parallelism)

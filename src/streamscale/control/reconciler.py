@@ -124,4 +124,5 @@ def _build_options(cycle: Cycle, move: Move, may_wait: bool) -> SearchOptions:
         move.max_load,
         min_slots,
         keeps_nodes=move.cause == "overload",
+        large_key_group_bytes=job.view.large_key_group_bytes if move.cause == "start" else {},
     )

@@ -54,3 +54,4 @@ class JobView(msgspec.Struct, frozen=True):
     shares: Shares = {}  # of placement
     pending_shares: Shares = {}  # of pending_placement
     version: int = 0  # of the job's code
+    large_key_group_bytes: dict[str, list[int]] = {}  # see JobSummary

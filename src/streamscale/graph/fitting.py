@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,9 +20,21 @@ def count_subtasks_for_state(state_bytes: float, disk_bytes: float, limit: float
     return math.ceil(state_bytes / (limit * disk_bytes))
 
 
+def select_large_key_groups(key_group_bytes: NDArray[np.int64], disk_bytes: float) -> NDArray[np.int64]:
+    """Return the key groups that exceed the margin of a disk of disk_bytes, largest first."""
+    key_groups = np.flatnonzero(key_group_bytes > (1 - DISK_FILL_LIMIT) * disk_bytes)
+    return key_groups[np.argsort(-key_group_bytes[key_groups], kind="stable")]
+
+
+def assign_to_smallest_subtasks(sizes: Iterable[int], parallelism: int) -> list[int]:
+    """Return, for each of sizes in turn, the index of the subtask that has the lowest total so far."""
+    heap = [(0, index) for index in range(parallelism)]
+    return [heapq.heapreplace(heap, (heap[0][0] + size, heap[0][1]))[1] for size in sizes]
+
+
 def count_subtasks_for_key_groups(key_group_bytes: NDArray[np.int64], disk_bytes: float) -> int:
     """Return the lowest parallelism at which the key groups that exceed a disk's margin fit, assigned largest first."""
-    sizes = sorted(key_group_bytes[key_group_bytes > (1 - DISK_FILL_LIMIT) * disk_bytes].tolist(), reverse=True)
+    sizes = key_group_bytes[select_large_key_groups(key_group_bytes, disk_bytes)].tolist()
     for count in range(1, len(sizes)):
         totals = sorted(sizes[:count])
         if all(

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -35,6 +35,7 @@ class SearchOptions(msgspec.Struct, frozen=True):
     max_load: float = math.inf  # no candidate has a higher peak_load
     min_slots: float = 0.0  # the capacity that the job should have even if it reserves less
     keeps_nodes: bool = False  # True if an overloaded job may stay on its nodes, but must not give any up
+    large_key_group_bytes: Mapping[str, Sequence[int]] = {}  # see place_job
 
 
 class Candidate(NamedTuple):
@@ -80,7 +81,7 @@ class _Search:
         options, own_nodes = self._options, self._own_nodes
         healthy_nodes = [node for node in own_nodes if not node.is_slow]
         if not healthy_nodes:
-            if placement := place_job(self._ledger, self._demand, options.nodes):
+            if placement := place_job(self._ledger, self._demand, options.nodes, options.large_key_group_bytes):
                 yield evaluate_placement(self._ledger, WeightedPlacement(placement), self._demand)
             if not own_nodes and (placement or (self._total_slots <= 1 and options.max_load <= 1)):
                 return

@@ -1,11 +1,12 @@
 """Best-fit placement at equal shares, for a job that starts or that leaves all of its nodes."""
 
 import itertools
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import msgspec
 
 from streamscale.graph.assignment import Placement, Slot
+from streamscale.graph.fitting import assign_to_smallest_subtasks
 from streamscale.scheduler.demand import ROUNDING_TOLERANCE, JobDemand, get_total_slots
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 
@@ -30,8 +31,13 @@ class NodeFilter(msgspec.Struct, frozen=True):
         return node.node_id not in self.excluded_node_ids and (self.uses_empty_nodes or node.is_in_use)
 
 
-def place_job(ledger: Ledger, demand: JobDemand, nodes: NodeFilter) -> Placement | None:
-    """Return a placement on the ledger's free capacity, or None. A job that fits one slot gets one worker if it can."""
+def place_job(
+    ledger: Ledger, demand: JobDemand, nodes: NodeFilter, large_key_group_bytes: Mapping[str, Sequence[int]] = {}
+) -> Placement | None:
+    """Return a placement on the ledger's free capacity, or None. A job that fits one slot gets one worker if it can.
+
+    A disk holds its subtasks' equal shares, and also their parts of large_key_group_bytes, which is by forward group.
+    """
     total_slots = get_total_slots(demand)
     if total_slots <= 1 and all(group.parallelism == 1 for group in demand.values()):
         state_bytes = sum(group.state_bytes for group in demand.values())
@@ -40,13 +46,18 @@ def place_job(ledger: Ledger, demand: JobDemand, nodes: NodeFilter) -> Placement
                 return dict.fromkeys(demand, (Slot(node.node_id, 0),))
             if not node.footprints and state_bytes > node.free_bytes:
                 break
-    slots: dict[str, list[Slot]] = {name: [] for name in demand}
+    slots: dict[str, dict[int, Slot]] = {name: {} for name in demand}
+    missing = {name: dict.fromkeys(range(group.parallelism), 0) for name, group in demand.items()}
+    for name, group in demand.items():
+        sizes = large_key_group_bytes.get(name, ())
+        for index, size_bytes in zip(assign_to_smallest_subtasks(sizes, group.parallelism), sizes, strict=True):
+            missing[name][index] += size_bytes
     known_node_count = len(ledger.nodes)
     for node in nodes.iterate_best_fit(ledger, min(group.subtask_slots for group in demand.values())):
-        if not _fill_node(node, demand, slots) and len(ledger.nodes) > known_node_count:
+        if not _fill_node(node, demand, missing, slots) and len(ledger.nodes) > known_node_count:
             break  # no new node holds the remaining subtasks
-        if all(len(slots[name]) == group.parallelism for name, group in demand.items()):
-            return {name: tuple(group_slots) for name, group_slots in slots.items()}
+        if not any(missing.values()):
+            return {name: tuple(each[index] for index in range(len(each))) for name, each in slots.items()}
     return None
 
 
@@ -59,8 +70,12 @@ def _has_capacity(node: LedgerNode, reserved_slots: float, state_bytes: int) -> 
     return reserved_slots <= node.free_slots + ROUNDING_TOLERANCE and state_bytes <= max(0, node.free_bytes)
 
 
-def _fill_node(node: LedgerNode, demand: JobDemand, slots: dict[str, list[Slot]]) -> bool:
-    """Add missing subtasks on node to slots, and return whether any fitted.
+def _fill_node(
+    node: LedgerNode, demand: JobDemand, missing: dict[str, dict[int, int]], slots: dict[str, dict[int, Slot]]
+) -> bool:
+    """Move subtasks from missing to slots on node, and return whether any fitted.
+
+    Both are by forward group and subtask index. missing has the bytes of each subtask's large key groups.
 
     The subtasks of a job on one slot share a thread, so together they reserve at most one slot. Workers of different
     jobs are separate processes, so only the node's total limits them.
@@ -79,10 +94,10 @@ def _fill_node(node: LedgerNode, demand: JobDemand, slots: dict[str, list[Slot]]
 
     worker_slots: dict[Slot, float] = {}
     state_bytes, max_worker_count = 0, min(node.capacity.slot_count, node.free_worker_count)
-    names = [name for name, group in demand.items() if len(slots[name]) < group.parallelism]
+    names, large_bytes = [name for name in demand if missing[name]], 0
     while names:
         name = max(names, key=get_priority)
-        group, used_slots = demand[name], slots[name][-max_worker_count:]
+        group, used_slots = demand[name], list(itertools.islice(reversed(slots[name].values()), max_worker_count))
         subtask_slots = _scale_slots(node, group.subtask_slots)
         fullest_first = sorted(worker_slots, key=lambda slot: -worker_slots[slot])
         fitting = (
@@ -92,8 +107,13 @@ def _fill_node(node: LedgerNode, demand: JobDemand, slots: dict[str, list[Slot]]
         )
         unused = (Slot(node.node_id, index) for index in range(len(worker_slots), max_worker_count))
         slot = next(itertools.chain(fitting, unused), None)
-        if slot and _has_capacity(node, sum(worker_slots.values()) + subtask_slots, state_bytes + group.subtask_bytes):
-            slots[name].append(slot)
+        # A key group cannot be split, so the first subtask with large ones may use the disk's margin.
+        free_bytes = node.free_bytes - large_bytes if large_bytes else node.capacity.disk_bytes - node.total.state_bytes
+        index = next((index for index, size in missing[name].items() if size <= max(0, free_bytes)), None)
+        total_slots = sum(worker_slots.values()) + subtask_slots
+        if slot and index is not None and _has_capacity(node, total_slots, state_bytes + group.subtask_bytes):
+            slots[name][index] = slot
+            large_bytes += missing[name].pop(index)
             worker_slots[slot] = worker_slots.get(slot, 0.0) + subtask_slots
             state_bytes += group.subtask_bytes
             if len(slots[name]) < group.parallelism:

@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.metrics import OperatorMetrics
-from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.checkpoint.manifest import DefinitionChange, JobDefinition, SubtaskLoad
+from streamscale.cluster.records import RestoreRequest
 from streamscale.engine.protocol import MetricsReport
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
@@ -105,3 +106,79 @@ def test_metrics_have_the_parallelism_that_large_key_groups_need(cluster, disk_f
     assert (
         context.measurements.merge_metrics(context.attempt, 1, now_s).operators["count"].state_parallelism == expected
     )
+
+
+def replace_coordinator(cluster):
+    cluster.list_coordinators()[0].is_alive = False
+    cluster.start_coordinator()
+    cluster.scheduler.run_for(10)
+
+
+def restart_job(cluster, has_takeover):
+    """Leave the job pending."""
+    cluster.change_record(desired_state="cancelled")
+    cluster.scheduler.run_for(10)
+    if has_takeover:
+        replace_coordinator(cluster)
+    cluster.change_record(desired_state="running")
+
+
+def submit_version(cluster, version, restore=None):
+    """Change the record, and log its definition ahead of the next commit, as an EntryBuilder does."""
+    coordinator = cluster.list_coordinators()[0]
+    request_id, restore_version = (restore.request_id, restore.savepoint_version) if restore else ("", 0)
+    definition = JobDefinition(JOB, version=version, restore_request_id=request_id, restore_version=restore_version)
+
+    def create_entry(commits):
+        del coordinator._log.create_entry
+        return coordinator._log.create_entry(commits, [DefinitionChange(0, cluster.scheduler.now_s, definition)])
+
+    cluster.run_until(lambda: not coordinator._is_writing)
+    coordinator._log.create_entry = create_entry
+    cluster.change_record(version=version, restore=restore)
+    coordinator.run_step(coordinator.update_record, cluster.revision)
+    cluster.scheduler.run_for(10)
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_resumed_job_is_placed_by_the_sizes_of_its_key_groups(cluster, has_takeover):
+    set_state_sizes(cluster, LARGE_KEY_GROUPS)
+    restart_job(cluster, has_takeover)
+    assert cluster.run_rescale(parse_placement("a0", "a1 b0 c0")).outcome == "refused"
+    assert "would not fit" in cluster.summary.reason
+    assert cluster.summary.large_key_group_bytes == {"count": pytest.approx([0.55 * CAPACITY.disk_bytes] * 4)}
+    assert cluster.run_rescale(SPREAD_PLACEMENT).outcome == "completed"
+    assert get_max_disk_fraction(cluster) <= 1
+
+
+@pytest.mark.parametrize("slots", ["a1 b0", "b0 c0 b1 c1"])
+def test_start_separates_large_key_groups_that_round_robin_puts_on_one_node(cluster, slots):
+    set_state_sizes(cluster, [0.6, 0.05, 0.6, 0.05, 0.05, 0.05])
+    restart_job(cluster, has_takeover=True)
+    assert cluster.run_rescale(parse_placement("a0", slots)).outcome == "completed"
+    assert get_max_disk_fraction(cluster) <= 0.85
+
+
+def test_recovery_at_a_takeover_counts_the_logged_key_groups(cluster):
+    set_state_sizes(cluster, LARGE_KEY_GROUPS)
+    cluster.agents["c"].crash()
+    replace_coordinator(cluster)
+    assert get_max_disk_fraction(cluster) < 1
+    assert cluster.summary.lost_nodes == ("c",)
+    cluster.restart_agent("c")
+
+
+@pytest.mark.parametrize(("disk_fraction", "expected"), [(0.25, "pending"), (0.1, "running")])
+def test_savepoint_is_not_restored_onto_a_disk_that_cannot_hold_it(disk_fraction, expected):
+    cluster = next(run_checked_job(SPREAD_PLACEMENT))
+    cluster.verify_promises()  # It ends the input.
+    set_state_sizes(cluster, [disk_fraction] * 6)
+    submit_version(cluster, 1)
+    set_state_sizes(cluster, [0.01] * 6)
+    cluster.run_rescale(parse_placement("a0", "b0"))
+    set_state_sizes(cluster, [disk_fraction] * 6, elapsed_s=0)
+    submit_version(cluster, 2, RestoreRequest("rollback", 0))
+    assert cluster.summary.state == expected
+    assert cluster.summary.state_bytes == {"count": pytest.approx(6 * disk_fraction * CAPACITY.disk_bytes)}
+    assert cluster.run_rescale(SPREAD_PLACEMENT).outcome == "completed"
+    cluster.run_until(lambda: cluster.summary.state == "running")

@@ -234,6 +234,7 @@ class TrackedJob:
             manual_parallelism=self.record.manual_parallelism,
             initial_demand=archived_demand or self.record.initial_demand,
             state_bytes=summary.state_bytes,
+            large_key_group_bytes=summary.large_key_group_bytes,
             version=self.record.version,
         )
 

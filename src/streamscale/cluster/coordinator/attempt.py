@@ -44,6 +44,7 @@ class Attempt:
         self._publications = PublicationQueue(committed.receipts)
         self._logged_published_epoch = 0
         self._logged_state_bytes = committed.state_bytes
+        self._logged_key_group_bytes = dict(committed.key_group_bytes)
         self._committed_epoch = committed.epoch
         self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
         self._uncommitted_checkpoint_count = 0
@@ -333,8 +334,13 @@ class Attempt:
         """Return the commit's number, or None if the checkpoint needs no commit."""
         published_epoch = self._publications.published_epoch
         state_bytes = self._context.measurements.get_operator_bytes(self._context.record.graph)
+        key_group_bytes = self._context.measurements.encode_changed_key_groups(
+            self._context.record.graph, self._logged_key_group_bytes
+        )
+        self._logged_key_group_bytes |= key_group_bytes
         if not (
             draft.has_changes()
+            or key_group_bytes
             or state_bytes != self._logged_state_bytes
             or rescale
             or draft.epoch == self._initial_epoch
@@ -354,6 +360,7 @@ class Attempt:
             outputs=outputs,
             segments=draft.segments,
             state_bytes=state_bytes,
+            key_group_bytes=key_group_bytes,
             covered_until_s=self._context.freshness.covered_until_s,
         )
         return self._context.submit_commit(

@@ -66,7 +66,8 @@ class JobContext:
 
     def set_record(self, record: JobRecord, revision: int) -> None:
         previous, self.record, self.revision = self.record, record, revision
-        if record.graph.group_names != previous.graph.group_names:
+        old, new = previous.graph, record.graph
+        if (new.group_names, new.key_group_count) != (old.group_names, old.key_group_count):
             self._restore_state_bytes()
 
     def update_loads(self, loads: dict[str, SubtaskLoad]) -> None:
@@ -147,7 +148,9 @@ class JobContext:
 
     def _restore_state_bytes(self) -> None:
         self._measured_version = self._get_committed_version()
-        self.measurements.restore_state_bytes(self.record.graph, self.committed.state_bytes)
+        self.measurements.restore_state_bytes(
+            self.record.graph, self.committed.state_bytes, self.committed.key_group_bytes
+        )
 
 
 def build_deployment(graph: JobGraph, assignment: Assignment, loads: dict[str, SubtaskLoad]) -> Deployment:

@@ -27,6 +27,7 @@ from streamscale.cluster.coordinator.rescale import (
 from streamscale.cluster.coordinator.rescale_outcome import OutcomeReporter
 from streamscale.cluster.coordinator.reservations import RESERVATION_UPDATE_INTERVAL_S, ReservationUpdater
 from streamscale.cluster.coordinator.retries import STABLE_ATTEMPT_S, RetryPolicy
+from streamscale.cluster.coordinator.state_fit import is_restored_state_too_large
 from streamscale.cluster.coordinator.states import (
     AttemptEnded,
     Event,
@@ -102,6 +103,8 @@ class JobMachine:
                 context.workers.retain_workers(commit.attempt, {})
         if commit.rescale:
             self._outcomes.handle_commit(commit.rescale)
+        if isinstance(self.state, WithLaunch) and is_restored_state_too_large(context):
+            self._apply_event(AttemptEnded("the restored state needs more disk space", is_failure=False), commit.time_s)
 
     def handle_workers_set(self, node_id: str, reply: WorkersSet) -> None:
         if self._is_current_attempt(reply.attempt):
@@ -323,7 +326,8 @@ class JobMachine:
         if not isinstance(self.state, Waiting) or not placement or self._drain:
             return None
         graph = self._get_graph()
-        if context.record.desired_state != "running" or find_bounds_violation(placement, graph):
+        needs_placement = find_bounds_violation(placement, graph) or is_restored_state_too_large(context)
+        if context.record.desired_state != "running" or needs_placement:
             unplaced = Assignment(context.allocate_generation(), {}, {})
             deployment = msgspec.structs.replace(context.deployment, assignment=unplaced)
             context.submit_commit(now_s, starts_attempt=True, deployment=deployment)

@@ -23,6 +23,8 @@ _IDLE_PARTITION_LOAD = 1e-3
 LOAD_REPORT_INTERVAL_S = 3.0
 _METRICS_ROUND_S = 0.5
 _STATE_SIZE_TOLERANCE = 0.1  # between the last report and the last checkpoint of the same state
+# Key group sizes are logged again once the sum of their absolute changes exceeds this.
+_MAX_UNLOGGED_BYTES = 256 << 10
 
 
 class JobMeasurements:
@@ -34,6 +36,7 @@ class JobMeasurements:
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
         self._key_groups: dict[str, KeyGroupLoadEstimate] = {}  # by forward group
+        self._restored_bytes: dict[str, NDArray[np.int64]] = {}  # by forward group: its checkpointed key group sizes
         self._state_parallelism: dict[str, int] = {}  # by forward group; see OperatorMetrics
         self._rate_sample: JobMetrics | None = None
         # By (attempt, generation), then by origin: the records of the epochs that every worker has reported.
@@ -80,22 +83,46 @@ class JobMeasurements:
             sizes |= {operator: group_bytes * weight // sum(weights.values()) for operator, weight in weights.items()}
         return sizes
 
-    def restore_state_bytes(self, graph: JobGraph, operator_bytes: dict[str, int]) -> None:
-        """Adopt Checkpoint.state_bytes, and forget the key groups of the forward groups whose state it replaces."""
-        totals = Counter[str]()
+    def encode_changed_key_groups(self, graph: JobGraph, logged: dict[str, bytes]) -> dict[str, bytes]:
+        """Return Checkpoint.key_group_bytes, for the operators whose reported sizes differ from those in logged."""
+        changed = {}
+        for operator in graph.operators:
+            name, group = operator.name, graph.group_names[operator.name]
+            may_differ = name in logged or self.state_bytes.get(group, 0) > _MAX_UNLOGGED_BYTES
+            if may_differ and operator.is_stateful and (estimate := self._key_groups.get(group)):
+                sizes, previous = estimate.state_bytes.astype("<f4"), np.frombuffer(logged.get(name, b""), "<f4")
+                if len(previous) != len(sizes) or np.abs(sizes - previous).sum() > _MAX_UNLOGGED_BYTES:
+                    changed[name] = sizes.tobytes()
+        return changed
+
+    def restore_state_bytes(
+        self, graph: JobGraph, operator_bytes: dict[str, int], key_group_bytes: dict[str, bytes]
+    ) -> None:
+        """Adopt a checkpoint's sizes, and forget the key groups of the forward groups whose state it replaces."""
+        totals, self._restored_bytes = Counter[str](), {}
         for operator in operator_bytes.keys() & graph.group_names.keys():
-            totals[graph.group_names[operator]] += operator_bytes[operator]
+            group, weights = graph.group_names[operator], np.frombuffer(key_group_bytes.get(operator, b""), "<f4")
+            totals[group] += operator_bytes[operator]
+            if len(weights) == graph.key_group_count and weights.any():
+                sizes = np.rint(weights * (operator_bytes[operator] / weights.sum(dtype=np.float64))).astype(np.int64)
+                self._restored_bytes[group] = sizes + self._restored_bytes.get(group, 0)
         self._key_groups = {
             name: estimate
             for name, estimate in self._key_groups.items()
             if name in totals and math.isclose(totals[name], self.state_bytes[name], rel_tol=_STATE_SIZE_TOLERANCE)
         }
         self.state_bytes = dict(sorted(totals.items()))
+        for name, sizes in self._restored_bytes.items():
+            sizes += max(0, totals[name] - sizes.sum()) // len(sizes)  # operators without logged key groups
+            if name in self._key_groups:
+                self._key_groups[name].state_bytes = sizes
 
     def get_key_group_bytes(self, group: str, key_group_count: int) -> NDArray[Any]:
-        """Before the group's first report, its checkpointed size is divided equally."""
+        """Before the group's first report, these are the checkpointed sizes, or else equal parts of their sum."""
         if estimate := self._key_groups.get(group):
             return estimate.state_bytes
+        if group in self._restored_bytes:
+            return self._restored_bytes[group]
         return np.full(key_group_count, math.ceil(self.state_bytes.get(group, 0) / key_group_count))
 
     def get_key_group_stats(self, graph: JobGraph, partitions: PartitionNames) -> dict[str, KeyGroupStats]:

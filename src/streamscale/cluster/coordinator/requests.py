@@ -4,7 +4,7 @@ import msgspec
 
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.cluster.coordinator.state_fit import list_overfull_nodes
+from streamscale.cluster.coordinator.state_fit import list_overfull_nodes, list_overfull_nodes_at_start
 from streamscale.cluster.records import JobRecord, RescaleRequest, apply_bounds, get_bounds
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Assignment, Placement, get_node_ids
@@ -12,6 +12,7 @@ from streamscale.graph.spec import JobGraph
 from streamscale.scheduler.recovery import find_state_overflow
 
 WITHDRAWAL_REASON = "the controller withdrew the request for a more urgent one"
+DISK_ERROR_PREFIX = "the state would not fit on the disk of node"
 
 
 def find_bounds_violation(placement: Placement, graph: JobGraph) -> str | None:
@@ -55,20 +56,16 @@ def find_capacity_error(context: JobContext, target: Assignment) -> str | None:
 
 
 def find_disk_error(context: JobContext, target: Assignment, is_running: bool) -> str | None:
-    """Return why the state does not fit on the nodes of target, if it does not.
-
-    A job that does not run is checked by shares, as the controller placed it. A stricter check would leave it stopped.
-    """
-    if is_running:
-        node_id = min(list_overfull_nodes(context, target), default=None)
-    else:
+    """Return why the state does not fit on the nodes of target, if it does not."""
+    node_id = min((list_overfull_nodes if is_running else list_overfull_nodes_at_start)(context, target), default=None)
+    if node_id is None and not is_running:  # Its agents reserve by shares.
         current, placement = context.deployment.assignment, target.placement
         free_bytes = {key: context.nodes.get_free_resources(key).free_disk_bytes for key in get_node_ids(placement)}
         state_bytes = {group: context.measurements.state_bytes.get(group, 0) for group in placement}
         node_id = find_state_overflow(
             current.placement, placement, state_bytes, free_bytes, current.shares, target.shares
         )
-    return None if node_id is None else f"the state would not fit on the disk of node {node_id}"
+    return None if node_id is None else f"{DISK_ERROR_PREFIX} {node_id}"
 
 
 def clear_request(record: JobRecord, rescale: RescaleRecord) -> JobRecord | None:

@@ -17,6 +17,7 @@ from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs import CheckpointDraft
 from streamscale.cluster.coordinator.requests import find_capacity_error, find_disk_error
 from streamscale.cluster.coordinator.rescale_outcome import add_output_delay
+from streamscale.cluster.coordinator.start_assignment import fit_assignment_to_disks
 from streamscale.cluster.coordinator.state_fit import compute_disk_usage
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.cluster.records import RescaleRequest, apply_bounds
@@ -127,6 +128,9 @@ class Rescale:
             is_overdue = now_s - self.record.started_at_s > NODE_CONNECT_TIMEOUT_S
             return f"node {missing[0]} is not connected to the coordinator" if is_overdue else ""
         is_running = self._attempt is not None
+        if not is_running:
+            self.target = fit_assignment_to_disks(context, self.target)
+            self.deployment = msgspec.structs.replace(self.deployment, assignment=self.target)
         if error := find_capacity_error(context, self.target) or find_disk_error(context, self.target, is_running):
             return error
         self._request_workers()

@@ -45,6 +45,32 @@ def list_overfull_nodes(context: JobContext, target: Assignment) -> list[str]:
     ]
 
 
+def list_overfull_nodes_at_start(context: JobContext, target: Assignment) -> list[str]:
+    """Like list_overfull_nodes, for a job that does not run. It keeps no old copies."""
+    return [
+        node_id
+        for node_id, usage in compute_disk_usage(context, target).items()
+        if node_id in context.nodes
+        and usage.target_bytes > max(usage.current_bytes, context.nodes.get_disk_limit_bytes(node_id, context.name))
+    ]
+
+
+def is_restored_state_too_large(context: JobContext) -> bool:
+    """Return whether a savepoint has replaced the job's state with one that its assignment's disks cannot hold."""
+    committed = context.committed
+    # A restore takes a savepoint of the state that it replaces.
+    replaced = committed.savepoints[-1] if committed.savepoints else None
+    if replaced is None or replaced.epoch != committed.epoch:
+        return False
+    if all(size in (0, replaced.state_bytes.get(operator)) for operator, size in committed.state_bytes.items()):
+        return False
+    return any(
+        node_id in context.nodes
+        and usage.target_bytes > max(0, context.nodes.get_disk_limit_bytes(node_id, context.name))
+        for node_id, usage in compute_disk_usage(context, context.deployment.assignment).items()
+    )
+
+
 def _sum_subtask_bytes(context: JobContext, assignment: Assignment) -> dict[tuple[str, Slot], int]:
     """Return the state of each forward group on each slot."""
     totals: dict[tuple[str, Slot], int] = defaultdict(int)

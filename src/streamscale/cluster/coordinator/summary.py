@@ -5,7 +5,9 @@ import msgspec
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.requests import DISK_ERROR_PREFIX
 from streamscale.cluster.coordinator.retries import RetryPolicy
+from streamscale.cluster.coordinator.start_assignment import get_large_key_group_bytes
 from streamscale.cluster.coordinator.states import State, WithAttempt, WithRescale
 from streamscale.cluster.records import JobState, JobSummary
 from streamscale.graph.watermark import NO_WATERMARK_MS
@@ -27,6 +29,7 @@ def build_summary(
     if rescale and last_rescale and rescale.rescale_id == last_rescale.rescale_id:
         rescale = None
     epochs = state.attempt.epochs if isinstance(state, WithAttempt) else None
+    awaits_placement = retries.lost_nodes or (not assignment.placement and job_state != "cancelled")
     return JobSummary(
         name=context.name,
         time_s=now_s,
@@ -39,6 +42,7 @@ def build_summary(
         bounds=committed.deployment.bounds,
         metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),
         state_bytes=context.measurements.state_bytes,
+        large_key_group_bytes=get_large_key_group_bytes(context) if awaits_placement else {},
         committed_epoch=committed.epoch,
         last_commit_time_s=context.measurements.last_commit_time_s,
         freshness_s=None if job_state == "cancelled" else context.freshness.report_freshness_s(now_s),
@@ -62,6 +66,8 @@ def _describe_state(
     if not context.committed.deployment.assignment.placement:
         if context.record.desired_state != "running":
             return "cancelled", ""
+        if (start := context.rescale) and not start.old_parallelism and start.failure.startswith(DISK_ERROR_PREFIX):
+            return "pending", start.failure
         return "failing" if retries.reason else "pending", retries.reason
     if retries.lost_nodes:
         return "stalled", f"no node has capacity for the subtasks of lost node {', '.join(retries.lost_nodes)}"
