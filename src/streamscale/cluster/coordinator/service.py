@@ -134,6 +134,7 @@ class _Service:
                 await asyncio.to_thread(probe_write, self._environment.store)
                 await self._stop_fenced_shards(shards)
         except (StoreUnavailableError, TimeoutError):
+            self._store_monitor.test_writes()  # Otherwise the peer takes this one for healthy, and releases its shards.
             return False
         logger.warning("another coordinator is unreachable", peer=failed_peer.coordinator_id)
         self._leases.adopt_shards(failed_peer.coordinator_id, shards)

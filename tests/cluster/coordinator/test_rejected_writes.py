@@ -1,0 +1,23 @@
+"""A checkpoint store that rejects writes and serves reads stalls jobs with its error, and moves no shard."""
+
+from unittest import mock
+
+from streamscale.cluster.coordinator.service import _Service
+from streamscale.cluster.node_protocol import PeerStatus
+from streamscale.storage.base import StoreUnavailableError
+from tests.support.waiting import wait_until_async
+
+
+async def test_coordinator_that_cannot_write_offers_itself_to_no_peer(object_store, monkeypatch):
+    for method in ("put", "create"):
+        monkeypatch.setattr(object_store, method, mock.Mock(side_effect=StoreUnavailableError("the store is full")))
+    service = _Service(mock.Mock(coordinator_id="second"), object_store, mock.Mock(), mock.Mock())
+    monkeypatch.setattr(service._core.nodes.liveness, "has_recent_heartbeat", lambda _: True)
+    assert not await service._adopt_shards(PeerStatus("first", ["s0"], [], True), set())
+
+    def is_isolated():
+        service._store_monitor.run_tick(is_blocked=True)
+        service._send_status()
+        return service._peers.is_isolated and "full" in service._store_monitor.error
+
+    await wait_until_async(is_isolated)
