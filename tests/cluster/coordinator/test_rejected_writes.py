@@ -2,9 +2,11 @@
 
 from unittest import mock
 
+from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.service import _Service
 from streamscale.cluster.node_protocol import PeerStatus
 from streamscale.storage.base import StoreUnavailableError
+from tests.cluster.test_logged_records import NEW_RECORD
 from tests.support.waiting import wait_until_async
 
 
@@ -21,3 +23,11 @@ async def test_coordinator_that_cannot_write_offers_itself_to_no_peer(object_sto
         return service._peers.is_isolated and "full" in service._store_monitor.error
 
     await wait_until_async(is_isolated)
+
+
+def test_job_is_stalled_while_its_shard_cannot_be_claimed():
+    core = CoordinatorCore(0.0)
+    core.update_record(NEW_RECORD, 1, 0.0)
+    core.store_errors[NEW_RECORD.shard] = "the store is full"
+    summaries = core.build_summaries([NEW_RECORD.name], 1.0)
+    assert [(summary.state, summary.reason) for summary in summaries] == [("stalled", "the store is full")]

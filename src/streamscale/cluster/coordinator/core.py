@@ -143,11 +143,11 @@ class CoordinatorCore:
         return self._timers[0][0] if self._timers else math.inf
 
     def build_summaries(self, names: Iterable[str], now_s: float) -> list[JobSummary]:
-        summaries = []
+        summaries, shard_errors = [], self.store_errors | self.log_errors
         for name in names:
             if job := self.jobs.get(name):
                 summaries.append(job.build_summary(self.store_errors.get(job.context.record.shard, ""), now_s))
-            elif name in self.records and (reason := self.log_errors.get(self.records[name][0].shard)):
+            elif name in self.records and (reason := shard_errors.get(self.records[name][0].shard)):
                 summaries.append(JobSummary(name, now_s, "stalled", UNKNOWN_ATTEMPT, 0, {}, reason))
         return summaries
 
