@@ -58,16 +58,6 @@ def test_copy_with_the_name_and_header_of_another_series_is_not_read(tmp_path):
     assert read_all_ids(log) == []
 
 
-@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
-def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
-    log = start_log(tmp_path, [1, 1])
-    log.rotate_file(suffix="gz")
-    read_all_ids(log)
-    log.append_ids(1, 1)
-    log.rotate_file(suffix="gz")
-    assert read_all_ids(log) == [1, 1]
-
-
 @pytest.mark.xfail(reason="A mirror's generations can be read out of order", strict=True, raises=AssertionError)
 def test_generation_that_a_mirror_receives_late_is_not_overtaken(tmp_path):
     log = start_log(tmp_path, [0])

@@ -74,11 +74,11 @@ def read_original_time_s(compressed: "Entry") -> float:
     return min(compressed.stat().st_mtime, header_time_s + 1 if header_time_s else math.inf)
 
 
-def has_gzip_trailer(compressed: "Entry", crc: int, size_bytes: int) -> bool:
-    """Return whether it is a gzip file whose content has this CRC-32 and size; see RFC 1952."""
+def read_gzip_trailer(compressed: "Entry") -> tuple[int, ...] | None:
+    """Return the CRC-32 and the size modulo 2**32 of the content, if it is a gzip file; see RFC 1952."""
     with open_entry(compressed) as descriptor:
         trailer = os.pread(descriptor, 8, max(0, compressed.stat().st_size - 8))
-    return compressed.name.endswith(".gz") and trailer == struct.pack("<II", crc, size_bytes % 2**32)
+    return struct.unpack("<II", trailer) if compressed.name.endswith(".gz") and len(trailer) == 8 else None
 
 
 class DecompressedEntry:

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+import struct
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -10,6 +11,7 @@ from typing import NamedTuple
 
 # A rescale's switch ends within 120 s.
 _HANDOVER_TIMEOUT_S = 150.0
+_FS_IOC_GETVERSION = 0x80087601  # see linux/fs.h
 
 
 class DepartedEntry(NamedTuple):
@@ -52,3 +54,10 @@ def has_writer(descriptor: int) -> bool:
     except OSError as error:
         return isinstance(error, BlockingIOError)
     return False
+
+
+def read_inode_generation(descriptor: int) -> int:
+    """Return the number that distinguishes successive files with one inode, or 0 if the file system reports none."""
+    with suppress(OSError):
+        return int(struct.unpack_from("I", fcntl.ioctl(descriptor, _FS_IOC_GETVERSION, bytes(8)))[0])
+    return 0

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import xxhash
 
-from streamscale.engine.connectors.compressed_files import Entry, has_gzip_trailer, open_entry
+from streamscale.engine.connectors.compressed_files import Entry, open_entry, read_gzip_trailer
 from streamscale.engine.connectors.departed_file import has_writer
 from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
 from streamscale.engine.connectors.followed_file import FollowedFile
@@ -79,12 +79,15 @@ def has_same_records(unopened: FollowedFile, other: FollowedFile) -> bool:
     return other.is_open and unopened.verify_proof(other.descriptor) and has_several_lines(other.descriptor, length)
 
 
-def is_gzip_archive(file: FollowedFile, compressed: Entry) -> bool:
-    """Return whether compressed is known, without decompressing it, to equal file, which was read to its end."""
-    content = file.proof.content
-    if not (content and (file.is_open or file.is_finished) and (content.start, content.end) == (0, file.size_bytes)):
-        return False
-    return has_gzip_trailer(compressed, content.crc, content.end)
+def select_gzip_originals(files: Iterable[FollowedFile], compressed: Entry) -> set[FollowedFile]:
+    """Return the files that were read to their end and that compressed is known, without decompressing it, to equal."""
+    trailer = read_gzip_trailer(compressed)
+    return {
+        file
+        for file in files
+        if (content := file.proof.content) and (file.is_open or file.is_finished)
+        if (content.start, content.end) == (0, file.size_bytes) and trailer == (content.crc, content.end % 2**32)
+    }
 
 
 def measure_concatenation(entry: Entry, files: Iterable[FollowedFile]) -> int:

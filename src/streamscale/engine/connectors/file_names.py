@@ -81,6 +81,7 @@ def list_original_names(file_name: str) -> tuple[str, ...]:
     )
 
 
+@lru_cache(_CACHED_NAME_COUNT)
 def get_name_format(file_name: str) -> str:
     """Return what the names that one rotation scheme produces have in common."""
     return re.sub(r"\d+", "/", _DATE.sub("/date/", file_name))
