@@ -8,4 +8,4 @@ has the first 4 KiB of a file that is gone, as is that file's recorded archive, 
 series starts differently, which excludes a header. Neither is read. An edit, and bytes after the known files, get a warning.
 
 Test: `tests/engine/connectors/test_file_archives.py`. Cost: a marker partition for such archives.
-Open: an edit in the first 4 KiB, and unread records at the end of a concatenation.
+See also [rewritten-archive-ends.md](rewritten-archive-ends.md).

@@ -1,14 +1,12 @@
 """Open bugs of the JSON Lines source with rewritten archives and mirrors."""
 
-import gzip
 import time
 
 import pytest
 
 from streamscale.engine.connectors import followed_file, input_directory
 from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_archives import combine_hourly_files
-from tests.engine.connectors.test_file_copies import RotatedLog, start_log
+from tests.engine.connectors.test_file_copies import start_log
 from tests.engine.connectors.test_file_losses import read_all_ids
 
 
@@ -17,23 +15,6 @@ def remove_timeouts(monkeypatch):
     monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
-
-
-@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
-def test_archive_with_an_edited_start_is_not_read(tmp_path):
-    log = start_log(tmp_path, range(1000))
-    log.rotate_file(suffix="gz")
-    read_all_ids(log)
-    path = log.get_path(1, "gz")
-    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
-    assert read_all_ids(log) == []
-
-
-@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
-def test_unread_end_of_a_concatenation_is_read(tmp_path):
-    log = RotatedLog(tmp_path)
-    combine_hourly_files(log, 2, b'{"id": 6}\n')
-    assert read_all_ids(log) == [6]
 
 
 @pytest.mark.xfail(reason="A mirror's numbered log can continue another", strict=True, raises=AssertionError)

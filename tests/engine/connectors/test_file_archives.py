@@ -1,6 +1,7 @@
 """Archives of records that were read are neither read again nor waited for, and similar logs stay separate."""
 
 import gzip
+import os
 import threading
 import time
 
@@ -39,9 +40,12 @@ def test_concatenation_of_read_files_is_not_read(tmp_path, record_count):
     log.assert_remaining_ids([])
 
 
-def test_concatenation_with_unknown_records_is_reported(tmp_path):
+def test_concatenation_with_unknown_records_before_known_ones_is_reported(tmp_path):
     log = RotatedLog(tmp_path)
-    combine_hourly_files(log, 2, b'{"id": 6}\n')
+    log.append_ids(7, name="other.jsonl")
+    read_all_ids(log)
+    (tmp_path / "other.jsonl").unlink()
+    combine_hourly_files(log, 2, b'{"id": 6}\n{"id": 7}\n')
     assert read_all_ids(log) == []
     assert "its first 60 bytes repeat" in get_warnings(log)
 
@@ -115,3 +119,65 @@ def test_only_a_temporary_file_of_rsync_delays_later_files(tmp_path, monkeypatch
     (tmp_path / f".app-2024-01-30.jsonl.{suffix}").touch()
     log.append_ids(1, name="app-2024-01-31.jsonl")
     assert read_all_ids(log) == expected
+
+
+def test_archive_with_an_edited_start_is_not_read(tmp_path):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    path = log.get_path(1, "gz")
+    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
+    assert read_all_ids(log) == []
+
+
+def test_unread_end_of_a_concatenation_is_read(tmp_path):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, 2, b'{"id": 6}\n')
+    assert read_all_ids(log) == [6]
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("record_count", [2, 500])
+def test_growing_concatenation_is_read_once_through_interruptions(tmp_path, record_count, interrupt):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, record_count)
+    if interrupt is RotatedLog.restart:
+        read_all_ids(log)  # An unfinished file must not leave during a stop.
+    for ids in ([-2, -3, -4], [-5, -6]):
+        with gzip.open(tmp_path / "app-2024-01-31.jsonl.gz", "ab") as archive:
+            archive.writelines(b'{"id": %d}\n' % value for value in ids)
+        received = []
+        for _ in range(3):
+            interrupt(log)
+            received += [record["id"] for _ in range(2) for record in log.run_epoch(1)]
+        log.assert_remaining_ids(ids[len(received) :])
+        assert received == ids[: len(received)]
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize(
+    ("record_count", "old", "new"), [(1000, b'{"id": 0}\n', b""), (1000, b"9}", b"9 }"), (9, b'{"id": 5}\n', b"")]
+)
+def test_archive_that_is_edited_anywhere_is_reported_and_not_read(tmp_path, record_count, old, new, interrupt):
+    log = start_log(tmp_path, range(record_count))
+    log.rotate_file(suffix="gz")
+    log.append_ids(1000)
+    assert read_all_ids(log) == [1000]
+    path = log.get_path(1, "gz")
+    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(old, new)))
+    os.utime(path, ns=(0, time.time_ns()))
+    interrupt(log)
+    assert read_all_ids(log) == []
+    assert "edited copy" in get_warnings(log)
+
+
+def test_missed_generation_with_the_first_line_of_an_expired_one_is_read(tmp_path):
+    log = start_log(tmp_path, [HEADER_ID, 0])
+    log.rotate_file(suffix="gz")
+    log.append_ids(1)
+    assert read_all_ids(log) == [1]
+    for ids in ([HEADER_ID, 2], [3]):
+        log.rotate_file(suffix="gz")
+        log.append_ids(*ids)
+    log.get_path(3, "gz").unlink()
+    log.assert_remaining_ids([HEADER_ID, 2, 3])

@@ -92,12 +92,13 @@ def select_gzip_originals(files: Iterable[FollowedFile], compressed: Entry) -> s
 
 def measure_concatenation(entry: Entry, files: Iterable[FollowedFile]) -> int:
     """Return the length of the start of entry that consists of several whole files, or 0."""
-    remaining = [file for file in files if file.size_bytes and (file.is_open or file.is_finished)]
+    remaining = [file for file in files if file.size_bytes]
     remaining.sort(key=lambda file: -file.size_bytes)
     offset = member_count = 0
     with open_entry(entry) as descriptor:
         while matches := [file for file in remaining if _has_file_at(descriptor, offset, file)]:
-            offset, member_count = offset + matches[0].size_bytes, member_count + 1
+            offset += matches[0].size_bytes
+            member_count += 2 if matches[0].partition.start_offset else 1
             # Files that match at one offset count once, since a log of identical lines is no concatenation.
             remaining = [file for file in remaining if file not in matches]
     return offset if member_count > 1 else 0

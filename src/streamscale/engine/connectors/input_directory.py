@@ -14,6 +14,7 @@ from streamscale.engine.connectors.compressed_files import (
     DecompressedEntry,
     Entry,
     get_decompressed_name,
+    get_start_offset,
     open_entry,
     read_original_time_s,
 )
@@ -67,6 +68,7 @@ from streamscale.engine.connectors.line_files import (
     read_prefix,
 )
 from streamscale.engine.connectors.pending_files import PendingFiles
+from streamscale.engine.connectors.rewritten_archives import contains_file_start, find_file_with_end
 from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
@@ -82,7 +84,8 @@ class InputDirectory:
 
     def __init__(self, path: str, pattern: str | None, warnings: InputWarnings) -> None:
         self.path = path
-        self.files: dict[str, FollowedFile] = {}  # by partition, for those that this worker owns
+        self.files: dict[str, FollowedFile] = {}  # by partition, for those that this worker owns; a series is in order
+        self.indexes: dict[str, int] = {}  # of all partitions
         self.changed_partitions: set[str] = set()  # whose proofs changed
         self.ignored_files = IgnoredFiles()
         # Markers of ignored_files, and second partitions of a file that a rescale made two workers discover.
@@ -129,6 +132,7 @@ class InputDirectory:
     def register_partition(self, partition: str) -> str:
         """Return its series."""
         name = parse_partition_name(partition)
+        self.indexes.setdefault(partition, len(self.indexes))
         if self.ignored_files.register_marker(name):
             self._empty_partitions.add(partition)
             return get_series(name.file_name)
@@ -158,6 +162,8 @@ class InputDirectory:
             self.files[partition] = file or FollowedFile(parse_partition_name(partition), position)
             if file:
                 self.changed_partitions.add(partition)
+            elif position.offset != DELETED_OFFSET:
+                self.files[partition].open_process_path()  # before a search for copies finds a file that starts like it
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
         """Deleted files stay open until their next owner, in a rescale or the next attempt, can have opened them."""
@@ -283,6 +289,8 @@ class InputDirectory:
             if is_found and is_ignored:
                 break
             decompressed = DecompressedEntry(entry)
+            if self._may_be_member(missing, decompressed) and self._measure_concatenation(decompressed):
+                continue
             is_found = is_found or matches_proof(missing, decompressed)
             if is_found or self._find_incomplete_copy(missing, [decompressed]):
                 self.decompressed_entries[_get_archive_key(entry)] = decompressed
@@ -398,16 +406,23 @@ class InputDirectory:
         return True
 
     def _recognize_rewritten_archive(
-        self, entry: Entry, decompressed: Entry, originals: list[FollowedFile], entries: list[Entry]
+        self, entry: Entry, decompressed: DecompressedEntry, originals: list[FollowedFile], entries: list[Entry]
     ) -> bool:
-        """Return whether entry combines followed files, or is an edited copy of one of originals."""
-        if length := measure_concatenation(decompressed, (self.files | self._proposed).values()):
+        """Return whether entry combines followed files, or is an edited copy of one. originals have its prefix.
+
+        If only unread bytes follow the combined files, set decompressed.start_offset and return False.
+        """
+        if length := self._measure_concatenation(decompressed):
             if length < decompressed.stat().st_size:
+                if not contains_file_start(decompressed, length, self._list_known_starts(entries)):
+                    decompressed.start_offset = length
+                    return False
                 problem = f"is not read, because its first {length} bytes repeat other files; the rest may be unread"
                 self._warnings.add_warning(entry.name, problem)
             return True
-        for file in originals:
-            if file.entry or not self._has_unique_start(file, decompressed) or is_complete_copy(file, decompressed):
+        originals = [file for file in originals if self._has_unique_start(file, decompressed)]
+        for file in originals + self._list_similar_files(decompressed, entries):
+            if file.entry or is_complete_copy(file, decompressed):
                 continue
             archives = (each for _, each in self._list_archives(entries))
             is_retained = file.proof.archive and file.proof.archive.checksum in map(compute_file_checksum, archives)
@@ -416,6 +431,43 @@ class InputDirectory:
                 self._warnings.add_warning(entry.name, problem)
                 return True
         return False
+
+    def _measure_concatenation(self, decompressed: Entry) -> int:
+        files = (self.files | self._proposed).values()
+        return measure_concatenation(decompressed, [each for each in files if self._may_be_member(each, decompressed)])
+
+    def _may_be_member(self, file: FollowedFile, decompressed: Entry) -> bool:
+        """Return False if file is missing, and would continue in decompressed."""
+        may_continue = file.partition.start_offset or self._is_rotation(decompressed.name, file)
+        return file.is_open or file.is_finished or not (may_continue or decompressed.name == file.proof.name)
+
+    def _list_known_starts(self, entries: list[Entry]) -> list[tuple[str, Prefix]]:
+        """Return the fingerprint and prefix of each partition, and of each of entries, which may become one."""
+        prefixes = {name: name.prefix for name in self._comparer.partitions}
+        prefixes |= {file.partition: file.proof.prefix for file in (self.files | self._proposed).values()}
+        starts = [(name.fingerprint, prefix) for name, prefix in prefixes.items()]
+        for entry in entries:
+            with suppress(OSError, InputDeletedError):
+                starts.append(_identify_content(_decompress_head(entry)))
+        return starts
+
+    def _list_similar_files(self, decompressed: Entry, entries: list[Entry]) -> list[FollowedFile]:
+        """Return the files of the series of decompressed that its end or its first line identifies."""
+        files = [file for file in self.files.values() if is_generation(decompressed.name, file.partition.file_name)]
+        fingerprint, prefix = _identify_content(decompressed)
+        if (original := find_file_with_end(decompressed, files)) and original.proof.prefix != prefix:
+            return [original]
+        if not files or files[-1].partition.fingerprint == fingerprint:
+            return []  # The line may be a header.
+        # A generation that the job missed would follow the latest file, or else have been modified before it.
+        latest, input_name = files[-1], files[-1].partition.file_name
+        is_rewritten = (
+            decompressed.stat().st_mtime_ns > (latest.proof.first_modified_ns or math.inf)
+            and get_read_order(decompressed.name, input_name, 0) < get_read_order(input_name, input_name, 0)
+            and any(each.name == input_name and matches_proof(latest, each) for each in entries)
+        )
+        matches = [file for file in files if file.partition.fingerprint == fingerprint]
+        return matches if is_rewritten and len(matches) == 1 and matches[0].proof.archive else []
 
     def _has_unique_start(self, file: FollowedFile, entry: Entry) -> bool:
         """Return whether the prefix that entry shares with file identifies file, unlike a header of its series."""
@@ -462,7 +514,7 @@ class InputDirectory:
             with suppress(OSError, InputDeletedError):
                 if os.path.samefile(os.path.dirname(entry.path), self.path):
                     continue  # Its predecessor was only renamed, during a listing.
-                head = DecompressedEntry(entry, CHECKSUM_BYTES) if get_decompressed_name(entry.name) else entry
+                head = _decompress_head(entry)
                 fingerprint, _ = _identify_content(head)
                 related = self._latest_partitions.get((fingerprint,))
                 if fingerprint and (related is None or related in self._owned) and not self._has_known_start(head):
@@ -654,7 +706,7 @@ class InputDirectory:
                 if not is_candidate:
                     continue
                 if matches_pattern or self._was_missed(entry, name):
-                    if not self._recognize_copy(entry, name, files_by_name):
+                    if name.start_offset or not self._recognize_copy(entry, name, files_by_name):
                         found.setdefault(_get_identity(entry), (entry, name))
                 elif entry.stat().st_mtime < get_context().submitted_at_s:
                     self.ignored_files.add_file(entry, name.file_name)
@@ -702,7 +754,8 @@ class InputDirectory:
                 if original is not entry and is_stale_version(original, entry):
                     file.record_copy(original.stat().st_ino, original.stat().st_mtime_ns, self._listed_inodes)
                     stale_identities.add(_get_identity(original))
-                self._check_repetition(file)
+                if not name.start_offset:
+                    self._check_repetition(file)
                 self._warnings.record_discovery(name)
             else:
                 pending.add_file(*self._defer_entry(entry))
@@ -799,7 +852,8 @@ class InputDirectory:
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
                 if fingerprint:
                     inode = DECOMPRESSED_INODE if isinstance(entry, DecompressedEntry) else attributes.st_ino
-                    identified.append((entry, PartitionName(input_name, fingerprint, inode, 0, prefix)))
+                    name = PartitionName(input_name, fingerprint, inode, 0, prefix, get_start_offset(entry))
+                    identified.append((entry, name))
                 else:
                     self._watched_versions[entry.path] = version
             except FileNotFoundError:
@@ -957,6 +1011,10 @@ def _is_recent(entry: Entry) -> bool:
 
 def _is_after_submission(time_s: float) -> bool:
     return 0 < get_context().submitted_at_s < time_s
+
+
+def _decompress_head(entry: Entry) -> Entry:
+    return DecompressedEntry(entry, CHECKSUM_BYTES) if get_decompressed_name(entry.name) else entry
 
 
 def _identify_content(entry: Entry) -> tuple[str, Prefix]:

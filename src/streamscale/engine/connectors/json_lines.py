@@ -61,7 +61,7 @@ class JsonLinesSource(JsonSource):
         return list(map(self._directory.register_partition, partitions))
 
     def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
-        for partition, position in positions.items():
+        for partition, position in sorted(positions.items(), key=lambda item: self._directory.indexes.get(item[0], 0)):
             self._directory.acquire_partition(partition, position)
             if position.offset != DELETED_OFFSET:
                 self._unpolled.add(partition)
