@@ -9,7 +9,7 @@ import pytest
 from streamscale.engine.connectors import followed_file, input_directory
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_copies import RotatedLog, start_log
+from tests.engine.connectors.test_file_copies import start_log
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
 
 
@@ -38,24 +38,6 @@ def test_deleted_file_is_read_after_a_rescale_by_restart(tmp_path):
     log.path.unlink()
     log.restart()
     assert read_all_ids(log) == [1]
-
-
-@pytest.mark.xfail(reason="Two kinds of copy are read again", strict=True, raises=AssertionError)
-def test_longer_copy_with_a_dated_backup_is_continued(tmp_path):
-    log = start_log(tmp_path, [0, 1])
-    log.path.rename(f"{log.path}.20240131")
-    log.replace_file(log.path.name, 0, 1, 2)
-    assert read_all_ids(log) == [2]
-
-
-@pytest.mark.xfail(reason="Two kinds of copy are read again", strict=True, raises=AssertionError)
-def test_copy_with_the_name_and_header_of_another_series_is_not_read(tmp_path):
-    log = RotatedLog(tmp_path, name_format="events.{}.jsonl")
-    log.append_ids(-1, 0, name="events.1.jsonl")
-    log.append_ids(-1, 1)
-    read_all_ids(log)
-    log.rotate_file(copies=True)
-    assert read_all_ids(log) == []
 
 
 @pytest.mark.xfail(reason="A mirror's generations can be read out of order", strict=True, raises=AssertionError)

@@ -290,3 +290,43 @@ def test_old_backup_does_not_hide_a_truncation(tmp_path):
     log.path.write_text("")
     with pytest.raises(InputDeletedError, match="truncated"):
         read_all_ids(log)
+
+
+def test_copy_with_the_name_and_header_of_another_series_is_not_read(tmp_path):
+    log = RotatedLog(tmp_path, name_format="events.{}.jsonl")
+    log.append_ids(-1, 0, name="events.1.jsonl")
+    log.append_ids(-1, 1)
+    read_all_ids(log)
+    log.rotate_file(copies=True)
+    assert read_all_ids(log) == []
+    log.append_ids(-1, 2)
+    log.assert_remaining_ids([-1, 2])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("transfer_count", [1, 2])
+@pytest.mark.parametrize("backup_name", ["events.jsonl.2024010{}", "events.jsonl.20240131", "backup/events.jsonl"])
+def test_longer_copy_with_a_dated_or_moved_backup_is_continued(tmp_path, backup_name, transfer_count, interrupt):
+    (tmp_path / "backup").mkdir()
+    log = start_log(tmp_path, [0, 1])
+    for first_id in range(2, 8, transfer_count):
+        for last_id in (ids := range(first_id, first_id + transfer_count)):
+            log.append_ids(*range(last_id + 1), name=".transfer")
+            time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+            log.path.rename(tmp_path / backup_name.format(last_id))
+            (tmp_path / ".transfer").rename(log.path)
+        interrupt(log)
+        assert read_all_ids(log) == list(ids)
+    log.restart()
+    assert read_all_ids(log) == []
+
+
+def test_change_of_permissions_does_not_make_a_successor_a_longer_copy(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.path.rename(f"{log.path}.20240131")
+    log.append_ids(0, 1, 2)
+    time.sleep(0.05)
+    for path in tmp_path.iterdir():
+        path.chmod(0o660)
+    log.restart()
+    log.assert_remaining_ids([0, 1, 2])

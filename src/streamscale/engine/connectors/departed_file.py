@@ -61,3 +61,10 @@ def read_inode_generation(descriptor: int) -> int:
     with suppress(OSError):
         return int(struct.unpack_from("I", fcntl.ioctl(descriptor, _FS_IOC_GETVERSION, bytes(8)))[0])
     return 0
+
+
+def is_prepared_replacement(replacement: os.stat_result, renamed: os.stat_result) -> bool:
+    """Return whether replacement is longer, and was complete before both were renamed, unlike a rotation's new file."""
+    return replacement.st_size > renamed.st_size and (
+        renamed.st_mtime_ns <= replacement.st_mtime_ns < min(renamed.st_ctime_ns, replacement.st_ctime_ns)
+    )

@@ -1,13 +1,14 @@
 """Tells a copy of a followed file from another generation with the same start. See journal/file-copies.md."""
 
 import os
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 
 import xxhash
 
 from streamscale.engine.connectors.compressed_files import Entry, open_entry, read_gzip_trailer
-from streamscale.engine.connectors.departed_file import has_writer
+from streamscale.engine.connectors.departed_file import has_writer, is_prepared_replacement
 from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import (
@@ -21,6 +22,7 @@ from streamscale.engine.connectors.line_files import (
 
 # logrotate's copytruncate synchronizes the copy before it truncates the file, which its writer extends meanwhile.
 _MAX_TRUNCATION_DELAY_NS = 10 * 10**9
+_DATED_SUFFIX = re.compile(r"(?:[._:T-]?\d){6,}Z?")
 MAX_HEADER_BYTES = 8192  # a longer start that two files share suggests a copy
 
 
@@ -174,6 +176,22 @@ def is_later_generation(file: FollowedFile, entry: Entry) -> bool:
 def has_backup_name(file: FollowedFile) -> bool:
     """Return whether file was renamed by something other than a rotation, as to app.jsonl~ by `rsync --backup`."""
     return file.entry is not None and not is_generation(file.entry.name, file.partition.file_name)
+
+
+def is_dated_backup(file: FollowedFile, entry: Entry, last_rename_ns: int) -> bool:
+    """Return whether file got a dated name when entry, a longer copy, replaced it, as by `rsync --suffix=.DATE`.
+
+    A dated file is renamed once, so its change time is that of the rename, unless it exceeds last_rename_ns.
+    """
+    return bool(
+        file.entry
+        and file.proof.is_renamed
+        and _DATED_SUFFIX.fullmatch(file.entry.name.removeprefix(file.partition.file_name))
+        and file.entry.stat().st_ctime_ns <= last_rename_ns
+        and is_prepared_replacement(entry.stat(), file.entry.stat())
+        and is_complete_copy(file, entry)
+        and not is_single_line(entry, file.size_bytes)
+    )
 
 
 def is_superseded(file: FollowedFile, entry: Entry, is_selected: bool) -> bool:

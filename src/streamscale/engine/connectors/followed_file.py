@@ -19,6 +19,7 @@ from streamscale.engine.connectors.departed_file import (
     get_descriptor_path,
     get_process_path,
     has_writer,
+    is_prepared_replacement,
     read_inode_generation,
 )
 from streamscale.engine.connectors.file_names import PartitionName
@@ -73,6 +74,7 @@ class FileProof(msgspec.Struct, array_like=True):
     first_end: tuple[int, int | None] | None = None
     process_path: bytes = b""  # of the descriptor that keeps the file readable, if it was deleted
     inode_generation: int = 0  # see read_inode_generation
+    is_renamed: bool = False  # its inode was once seen under a new name
 
     def get_last_modified_ns(self) -> int:
         return (self.archive and self.archive.modified_ns) or self.modified_ns
@@ -157,6 +159,7 @@ class FollowedFile:
             self._file.stat().st_dev == attributes.st_dev if self._file else self._is_unchanged(attributes)
         )
         needs_open = not self.is_finished or is_selected or attributes.st_size > proof.offset
+        proof.is_renamed |= attributes.st_ino == proof.inode and entry.name != proof.name
         if not is_verified or (needs_open and not self.is_open):
             if not self._open_file(entry):
                 return False
@@ -193,12 +196,13 @@ class FollowedFile:
         copies = [copy for copy in self.proof.copies if copy[0] != inode and copy[0] in listed_inodes]
         self.proof.copies = [*copies, (inode, modified_ns)]
 
-    def trace_move(self, is_directory_unchanged: bool) -> None:
-        """Record where the open file is, which has left the directory."""
+    def trace_move(self, is_directory_unchanged: bool, successor: Entry | None) -> None:
+        """Record where the open file is, which has left the directory. successor has its name now."""
         path, attributes = os.readlink(get_descriptor_path(self.descriptor)), os.fstat(self.descriptor)
         self.proof.moved_path = path if find_entry(path, attributes.st_ino) else b""
         self._is_traceable = bool(self.proof.moved_path) or attributes.st_nlink == 0
-        if self.proof.moved_path and is_directory_unchanged and self.is_selected:
+        is_backup = successor and is_prepared_replacement(successor.stat(), attributes)
+        if self.proof.moved_path and is_directory_unchanged and self.is_selected and not is_backup:
             self.proof.departed_modified_ns = attributes.st_mtime_ns
 
     def update_process_path(self) -> bool:

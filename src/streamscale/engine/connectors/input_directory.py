@@ -29,6 +29,7 @@ from streamscale.engine.connectors.file_copies import (
     has_same_records,
     is_being_rewritten,
     is_complete_copy,
+    is_dated_backup,
     is_incomplete_copy,
     is_later_generation,
     is_proof_ambiguous,
@@ -102,6 +103,7 @@ class InputDirectory:
         self._generation_counts: Counter[tuple[str, int]] = Counter()
         self._proposal_counts: Counter[tuple[str, int]] = Counter()
         self._latest_partitions: dict[Hashable, str] = {}  # by each key of _list_relation_keys
+        self._prefixes = defaultdict[Hashable, set[Prefix]](set)  # of all partitions, by fingerprint and series
         self._proposed: dict[str, FollowedFile] = {}  # discovered, but not registered yet
         self._admitted: dict[str, FollowedFile] = {}  # they stay open if this worker also acquires them
         self._fingerprints: dict[tuple[int, int, int], tuple[str, Prefix]] = {}  # by inode, change time and size
@@ -151,6 +153,7 @@ class InputDirectory:
             self._generation_counts[name.fingerprint, compute_archive_inode(name)] += 1
             self._generation_counts[name.fingerprint, name.inode] = name.generation + 1
             self._latest_partitions.update(dict.fromkeys(_list_relation_keys(name), partition))
+            self._prefixes[name.fingerprint, get_series(name.file_name)].add(name.prefix)
         return get_series(name.file_name)
 
     def acquire_partition(self, partition: str, position: Position) -> None:
@@ -607,7 +610,8 @@ class InputDirectory:
         # The longest proof goes first, since a shorter one can match the same file.
         for file in sorted(detached, key=lambda each: -max(each.size_bytes, each.proof.prefix.length)):
             if file.is_open and file.proof.inode not in by_inode:
-                file.trace_move(is_directory_unchanged=self._directory_identity == previous_identity)
+                named = (each for each in by_name.get(file.proof.name, ()) if each.name == file.proof.name)
+                file.trace_move(self._directory_identity == previous_identity, next(named, None))
             if not attach_copy(file) and (file.is_finished or file.proof.inode not in by_inode):
                 file.detach_file()
         for file, entry in unverified:
@@ -865,12 +869,19 @@ class InputDirectory:
         # Only the owner of app.jsonl knows whether app.1.jsonl is one of its generations.
         series = [get_series(each) for each in list_original_names(name.file_name) if each in self._input_names]
         keys[2:3] = [*((name.fingerprint, each) for each in series), keys[2], *series]
+        if series and keys[1] in self._prefixes and not self._has_series_prefix(entry, keys[1]):
+            # It shares only a header with the files that had its name.
+            keys[1:1] = [key for each in series if self._has_series_prefix(entry, key := (name.fingerprint, each))]
         same_inode, *related = map(self._latest_partitions.get, keys)
         if same_inode and (prefix := parse_partition_name(same_inode).prefix) != name.prefix:
             with open_entry(entry) as descriptor:
                 same_inode = same_inode if has_prefix(descriptor, prefix) else None
         partition = next(filter(None, [same_inode, *related]), None)
         return is_primary if partition is None else partition in self._owned
+
+    def _has_series_prefix(self, entry: Entry, key: Hashable) -> bool:
+        with open_entry(entry) as descriptor:
+            return any(has_prefix(descriptor, prefix) for prefix in self._prefixes.get(key, ()))
 
     def _was_missed(self, rotated: Entry, name: PartitionName) -> bool:
         """Return whether a rotated file was written after the job began."""
@@ -896,7 +907,11 @@ class InputDirectory:
         attributes, files = entry.stat(), [file for file in related if file.partition.fingerprint == name.fingerprint]
         is_selected, originals = self._is_selected(entry), []
         is_recent = _is_recent(entry)
+        last_rename_ns = os.stat(self.path).st_mtime_ns + _TIMESTAMP_RESOLUTION_NS
         for file in files:
+            if is_dated_backup(file, entry, last_rename_ns):
+                self._replace_file(file, entry)
+                return True
             has_first_name = entry.name == file.partition.file_name
             is_replacement = has_first_name and is_selected and has_backup_name(file)
             if not (is_replacement or self._is_rotation(entry.name, file) or (has_first_name and not is_selected)):
