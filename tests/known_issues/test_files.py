@@ -1,8 +1,6 @@
 """Open bugs of the JSON Lines source."""
 
-import fcntl
 import time
-from unittest import mock
 
 import pytest
 
@@ -47,14 +45,3 @@ def test_generation_that_a_mirror_receives_late_is_not_overtaken(tmp_path):
     received = read_all_ids(log)
     log.replace_file("events.jsonl.1", 0, 1)
     assert received + read_all_ids(log) == [1, 2]
-
-
-@pytest.mark.xfail(reason="Another user's split line can become dead letters", strict=True, raises=AssertionError)
-def test_split_line_waits_without_a_lease(tmp_path):
-    log = start_log(tmp_path, [0])
-    with log.path.open("ab", buffering=0) as file, mock.patch.object(fcntl, "fcntl", side_effect=PermissionError):
-        file.write(b'{"id"')
-        log.rotate_file()
-        read_all_ids(log)
-        file.write(b": 1}\n")
-    assert read_all_ids(log) == [1]

@@ -1,8 +1,10 @@
 """Copies of a JSON Lines file are not read again, and generations that only start like one are not skipped."""
 
+import fcntl
 import os
 import shutil
 import time
+from unittest import mock
 
 import pytest
 
@@ -330,3 +332,23 @@ def test_change_of_permissions_does_not_make_a_successor_a_longer_copy(tmp_path)
         path.chmod(0o660)
     log.restart()
     log.assert_remaining_ids([0, 1, 2])
+
+
+def test_split_line_waits_without_a_lease(tmp_path):
+    log = start_log(tmp_path, [0])
+    with log.path.open("ab", buffering=0) as file, mock.patch.object(fcntl, "fcntl", side_effect=PermissionError):
+        file.write(b'{"id"')
+        log.rotate_file()
+        read_all_ids(log)
+        file.write(b": 1}\n")
+    assert read_all_ids(log) == [1]
+
+
+def test_split_line_without_a_lease_is_a_dead_letter_once_the_successor_is_written(tmp_path):
+    log = start_log(tmp_path, [0])
+    with log.path.open("ab") as file:
+        file.write(b'{"id"')
+    with mock.patch.object(fcntl, "fcntl", side_effect=PermissionError):
+        log.rotate_file()
+        log.append_ids(1)
+        assert (read_all_ids(log), [letter.record for letter in log.dead_letters]) == ([1], ['{"id"'])

@@ -44,15 +44,18 @@ def find_entry(path: bytes, inode: int) -> DepartedEntry | None:
     return None
 
 
-def has_writer(descriptor: int) -> bool:
-    """Return whether a process is known to have the file open for writing, which makes Linux refuse a read lease."""
+def has_writer(descriptor: int, default: bool = False) -> bool:
+    """Return whether a process has the file open for writing, which makes Linux refuse a read lease.
+
+    Return default if this process may not take a lease, or the file system has none.
+    """
     try:
         # A writer that arrives during the lease raises this signal. Unlike SIGIO, it is ignored by default.
         fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
     except OSError as error:
-        return isinstance(error, BlockingIOError)
+        return default or isinstance(error, BlockingIOError)
     return False
 
 

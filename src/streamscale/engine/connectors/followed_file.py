@@ -22,6 +22,7 @@ from streamscale.engine.connectors.departed_file import (
     is_prepared_replacement,
     read_inode_generation,
 )
+from streamscale.engine.connectors.directory_listing import ListedEntry
 from streamscale.engine.connectors.file_names import PartitionName
 from streamscale.engine.connectors.line_files import (
     FileStatus,
@@ -281,14 +282,18 @@ class FollowedFile:
         self.close()
         return False
 
-    def report_end_offset(self, may_finish: bool) -> int:
-        """Return the end offset of the open file, or DELETED_OFFSET once it is final and read to its end."""
+    def report_end_offset(self, may_finish: bool, is_latest: bool) -> int:
+        """Return the end offset of the open file, or DELETED_OFFSET once it is final and read to its end.
+
+        is_latest says that no later file of its series has a record, so its writer may not have reopened its log.
+        """
         self.is_final = not self.is_selected and (
             not self.has_changed_recently() or os.fstat(self.descriptor).st_nlink == 0
         )
         if self.is_final and self.status.end_offset < self.status.size_bytes:
             # The writer may also have completed the line just before it closed the file.
-            self.is_final = not has_writer(self.descriptor) and self._is_unchanged(os.fstat(self.descriptor))
+            is_written = has_writer(self.descriptor, default=is_latest and isinstance(self.entry, ListedEntry))
+            self.is_final = not is_written and self._is_unchanged(os.fstat(self.descriptor))
         # Bytes that follow a last line without a newline can make it incomplete again.
         offset = self.get_read_offset()
         end_offset = max(offset, self.status.size_bytes if self.is_final else self.status.end_offset)

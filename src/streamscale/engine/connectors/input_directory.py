@@ -226,6 +226,10 @@ class InputDirectory:
             file.open_process_path()
         return unattached
 
+    def get_latest_file(self, file_name: str) -> FollowedFile | None:
+        """Return that of the last partition of the series of file_name, if this worker owns it."""
+        return self.files.get(self._latest_partitions.get(get_series(file_name), ""))
+
     def is_being_rotated(self, missing: FollowedFile) -> bool:
         """Return whether the latest search for missing met a change to its series, so that it may yet be found."""
         return any(
@@ -771,7 +775,7 @@ class InputDirectory:
     def _check_expired_generations(self, added: list[FollowedFile], entries: list[Entry]) -> None:
         """Report a missed generation whose predecessor is gone, since retention may have removed others too."""
         for input_name, file in {each.partition.file_name: each for each in reversed(added)}.items():
-            previous = self.files.get(self._latest_partitions.get(get_series(input_name), ""))
+            previous = self.get_latest_file(input_name)
             if (
                 not previous
                 or previous.entry
@@ -790,7 +794,7 @@ class InputDirectory:
     def _get_read_order(self, entry: Entry, name: PartitionName) -> ReadOrder:
         """A copy of the directory may have reset the times. Counters rise or fall from that of the unfinished file."""
         rank, counter = entry.stat().st_mtime_ns, get_counter(entry.name)
-        previous = self.files.get(self._latest_partitions.get(get_series(name.file_name), ""))
+        previous = self.get_latest_file(name.file_name)
         if previous and previous.is_open and counter is not None:
             names = {
                 each.name for each in self.decompressed_entries.values() if each.stat().st_ino == previous.proof.inode

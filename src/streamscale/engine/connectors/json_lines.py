@@ -113,7 +113,8 @@ class JsonLinesSource(JsonSource):
             # A duplicate is reported as empty first, so that the reader accepts its deletion.
             return 0 if partition in self._unpolled else DELETED_OFFSET
         if file.is_open:
-            return file.report_end_offset(may_finish=not self._directory.decompressed_entries)
+            may_finish = not self._directory.decompressed_entries
+            return file.report_end_offset(may_finish, self._directory.get_latest_file(file.partition.file_name) is file)
         if not file.is_finished and self._directory.is_being_rotated(file):
             file.is_awaited = True
             return file.get_read_offset()
