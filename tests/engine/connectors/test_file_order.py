@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from streamscale.connectors import JsonLinesSource
 from streamscale.engine.connectors.file_names import get_series
 from streamscale.engine.context import get_context
 from tests.engine.connectors.test_file_copies import RotatedLog, start_log
@@ -48,7 +49,7 @@ def test_counter_after_a_date_is_no_part_of_it(tmp_path, name_format, first_coun
         "app-2024-01-31T12-0{0}-00-{0}12Z.jsonl",
         "app-2024-01-31-0{}.jsonl",
         "app-2024-0{}.jsonl",
-        pytest.param("app_20240{}.jsonl", marks=pytest.mark.xfail(reason="Six digits are not a month", strict=True)),
+        "app_20240{}.jsonl",
     ],
 )
 def test_dated_files_are_one_series_in_the_order_of_their_names(tmp_path, name_format):
@@ -80,3 +81,11 @@ def test_times_with_offsets_are_read_in_the_order_of_utc(tmp_path):
     for index, text in [(1, "02:00:00+01:00"), (2, "00:30:00.500-01:00"), (0, "02:00:00+02:00")]:
         log.append_ids(index, name=f"app-2026-10-25T{text}.jsonl")
     assert log.read_ids() == [0, 1, 2]
+
+
+def test_names_with_six_digits_are_merged_if_the_source_has_event_times(tmp_path):
+    log = RotatedLog(tmp_path)
+    log.restart(lambda: JsonLinesSource(tmp_path, time="id", time_format="s"))
+    for index in range(3):
+        log.append_ids(*range(index, 30, 3), name=f"store-20100{index + 1}.jsonl")
+    assert log.read_ids(record_limit=3) == list(range(30))

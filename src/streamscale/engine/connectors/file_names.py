@@ -25,6 +25,7 @@ _DATE = re.compile(
     r"(?:[:._-]?[0-5]\d(?:[.,](?:\d{3}){1,3}|-\d{3}(?=Z))?)?(?:Z|\+\d\d:?\d\d|-\d\d:\d\d)?)?)?)(?!\d)"
 )
 _MONTH = re.compile(r"[._-]?(?<!\d)(20[1-9]\d[._-](?:0[1-9]|1[0-2]))(?!\d)")
+_SIX_DIGIT_MONTH = re.compile(r"(?<!\d)20[1-9]\d(?:0[1-9]|1[0-2])(?!\d)")
 
 # The series, the date in the name, whether it has no rotation suffix, the modification time, and minus the counter.
 ReadOrder = tuple[str, str, bool, int, int]
@@ -95,6 +96,11 @@ def get_series(file_name: str) -> str:
     stem = _ROTATION_SUFFIX.sub("", file_name)
     name = stem if "." in stem else file_name
     return name[: date.start()] + name[date.end() :] if (date := _find_date(name)) else name
+
+
+def get_monthly_series(series: str) -> str:
+    """Return what series has in common with those that differ in a number such as 202401, a month or an ID."""
+    return _SIX_DIGIT_MONTH.sub("/month/", series, count=1)
 
 
 def _find_date(file_name: str) -> re.Match[str] | None:

@@ -8,7 +8,7 @@ from typing import Unpack
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
-from streamscale.engine.connectors.file_names import find_input_name, parse_partition_name
+from streamscale.engine.connectors.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.input_directory import InputDirectory
 from streamscale.engine.connectors.input_warnings import InputWarnings
@@ -58,7 +58,9 @@ class JsonLinesSource(JsonSource):
         return self._directory.has_changed()
 
     def register_partitions(self, partitions: Sequence[str]) -> list[str]:
-        return list(map(self._directory.register_partition, partitions))
+        series = list(map(self._directory.register_partition, partitions))
+        # A merge orders months in any case. As one series, files with IDs would have late records.
+        return series if self.merges_by_event_time else list(map(get_monthly_series, series))
 
     def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
         for partition, position in sorted(positions.items(), key=lambda item: self._directory.indexes.get(item[0], 0)):
