@@ -6,4 +6,4 @@ rotated version in a mirror, and its records got the default key "worker.jsonl".
 Fix: a file of another series that was written in place (its change time equals its modification time) does not supersede a file of at most 8 KiB.
 
 Test: `tests/engine/connectors/test_file_archives.py`. Cost: a mirror that writes `app.1.jsonl` in place without its time can repeat up to 8 KiB.
-Open: such a second log that itself arrives through a mirror.
+See also [mirrored-second-writer.md](mirrored-second-writer.md).

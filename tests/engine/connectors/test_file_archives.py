@@ -181,3 +181,19 @@ def test_missed_generation_with_the_first_line_of_an_expired_one_is_read(tmp_pat
         log.append_ids(*ids)
     log.get_path(3, "gz").unlink()
     log.assert_remaining_ids([HEADER_ID, 2, 3])
+
+
+def test_mirrored_log_of_a_second_writer_gets_its_own_partition(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.replace_file("events-2.jsonl", 0, 1, 2)
+    assert read_all_ids(log) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+def test_numbered_file_of_a_mirror_waits_for_the_rest_of_its_transfer(tmp_path, monkeypatch, is_rotation):
+    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 3600)
+    log = start_log(tmp_path, [0, 1])
+    log.replace_file("events-2.jsonl", 0, 1, 2)
+    assert read_all_ids(log) == []
+    log.replace_file("events.jsonl", *([3] if is_rotation else [0, 1, 3]))
+    assert sorted(read_all_ids(log)) == ([2, 3] if is_rotation else [0, 1, 2, 3])

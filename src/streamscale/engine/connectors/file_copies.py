@@ -214,6 +214,15 @@ def is_superseded(file: FollowedFile, entry: Entry, is_selected: bool) -> bool:
     return is_stale and not (is_selected and (is_single_line(entry, file.size_bytes) or _is_other_log(file, entry)))
 
 
+def may_be_other_log(file: FollowedFile, entry: Entry) -> bool:
+    """Return whether entry, which supersedes file, may instead be another writer's log that has file as its header."""
+    return (
+        file.proof.name == file.partition.file_name
+        and file.size_bytes <= CHECKSUM_BYTES
+        and get_series(entry.name) != get_series(file.partition.file_name)
+    )
+
+
 def _is_other_log(file: FollowedFile, entry: Entry) -> bool:
     """Return whether entry, which starts with file, is the log of another writer, as app-2.jsonl beside app.jsonl.
 

@@ -38,6 +38,7 @@ from streamscale.engine.connectors.file_copies import (
     is_superseded,
     matches_proof,
     may_be_copy,
+    may_be_other_log,
     measure_concatenation,
     select_gzip_originals,
 )
@@ -119,6 +120,7 @@ class InputDirectory:
         self._input_names: set[str] = set()  # of all partitions
         # Each input name with the format of a name that a file was rotated to. Other numbered names may be shards.
         self._rotation_formats: set[tuple[str, str]] = set()
+        self._awaited_since_s: dict[tuple[PartitionName, str], float] = {}  # monotonic times; see _await_replacement
         self._reported_names: set[str] = set()  # by _check_numbered_files
         # By path, as of the last discovery: the directory, and the input files that had no first line yet.
         self._watched_versions: dict[str, tuple[int, int, int] | None] = {}
@@ -922,6 +924,8 @@ class InputDirectory:
                 continue
             is_contained = contains_entry(file, entry, self._find_last_modified_ns(file))
             if (is_replacement or not is_contained) and is_superseded(file, entry, is_selected):
+                if is_selected and may_be_other_log(file, entry) and not self._has_rotation_format(file, entry.name):
+                    return self._await_replacement(file, entry)
                 self._replace_file(file, entry)
                 return True
             if is_contained and not is_replacement:
@@ -939,6 +943,20 @@ class InputDirectory:
         elif originals and is_recent:
             self._defer_entry(entry)  # During a transfer, a mirror can have one generation under two names.
         return bool(original or (originals and is_recent))
+
+    def _has_rotation_format(self, file: FollowedFile, name: str) -> bool:
+        """Return whether a predecessor of file was rotated to a name of the format of name."""
+        predecessors = (each for each in self.files.values() if each.partition.file_name == file.partition.file_name)
+        return any(get_name_format(each.proof.get_last_name()) == get_name_format(name) for each in predecessors)
+
+    def _await_replacement(self, file: FollowedFile, entry: Entry) -> bool:
+        """Return whether entry is deferred. If it is the rotated version of file, its transfer also replaces file."""
+        since_s = self._awaited_since_s.setdefault((file.partition, entry.name), time.monotonic())
+        names = (get_decompressed_name(name) or name for name, modified_ns in self._pending_files if not modified_ns)
+        has_transfer = any(name != entry.name and is_generation(name, file.proof.name) for name in names)
+        if is_deferred := has_transfer or time.monotonic() - since_s < ROTATION_TIMEOUT_S:
+            self._defer_entry(entry)
+        return is_deferred
 
     def _replace_file(self, file: FollowedFile, entry: Entry) -> None:
         assert file.entry
