@@ -352,3 +352,28 @@ def test_split_line_without_a_lease_is_a_dead_letter_once_the_successor_is_writt
         log.rotate_file()
         log.append_ids(1)
         assert (read_all_ids(log), [letter.record for letter in log.dead_letters]) == ([1], ['{"id"'])
+
+
+@pytest.mark.parametrize("rotation_count", [0, 1, 2])
+def test_mirrored_successor_waits_for_the_rotated_versions(tmp_path, monkeypatch, rotation_count):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log = start_log(tmp_path, [0])
+    generations = [[0, 1, 2], [3]][:rotation_count]
+    transfers = [(log.path, [0, 1]), (log.path, [4])]
+    transfers += [(log.get_path(counter), ids) for counter, ids in enumerate(reversed(generations), 1)]
+    received = []
+    for path, ids in transfers:
+        log.replace_file(path.name, *ids)
+        os.utime(path, (0, get_context().submitted_at_s + 100 + ids[-1]))
+        received += read_all_ids(log)
+    if not rotation_count:
+        monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    assert received + read_all_ids(log) == [1, *[2, 3][:rotation_count], 4]
+
+
+def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log = start_log(tmp_path, [0])
+    for value in (1, 2):
+        log.replace_file(log.path.name, value)
+        assert read_all_ids(log) == [value]
