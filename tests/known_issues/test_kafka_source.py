@@ -1,11 +1,8 @@
-from contextlib import closing
 from unittest import mock
 
 import pytest
 
-from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
 from tests.engine.operators.test_source import build_merging_reader, propose_cut
-from tests.support.scripted_broker import PartitionLog, ScriptedBroker
 
 
 @pytest.mark.xfail(reason="A long Kafka broker outage breaks the merge", strict=True)
@@ -19,13 +16,3 @@ def test_merge_keeps_its_order_through_a_long_outage(monkeypatch):
         if part := reader.cut_epoch(propose_cut(reader, epoch)).records:
             records += part.sort_records().batch.to_records()
     assert records == [1, 2]
-
-
-@pytest.mark.xfail(reason="Without topic IDs, a running job can miss a re-created topic", strict=True)
-def test_running_job_reads_a_longer_recreated_topic_from_its_start():
-    with closing(ScriptedBroker(1)) as broker:
-        append_indexes(broker.logs[0], range(3))
-        read_indexes(job := start_job(broker, skip_deleted=True))
-        append_indexes(log := PartitionLog(), range(10, 20))
-        broker.logs[0] = log
-        assert read_indexes(job) == [*range(10, 20)]

@@ -162,3 +162,21 @@ def test_client_setting_that_cannot_apply_is_reported(broker):
         KafkaSource(broker.servers, "events", config={"auto.offset.reset": "newest"})
     with pytest.warns(UserWarning, match=r"ignores enable\.auto\.commit=True"):
         KafkaSource(broker.servers, "events", config={"enable.auto.commit": True})
+
+
+def test_running_job_reads_a_longer_recreated_topic_from_its_start():
+    with closing(ScriptedBroker(1)) as broker:
+        append_indexes(broker.logs[0], range(3))
+        read_indexes(job := start_job(broker, skip_deleted=True))
+        append_indexes(log := PartitionLog(), range(10, 20))
+        broker.logs[0] = log
+        assert read_indexes(job) == [*range(10, 20)]
+
+
+def test_running_job_fails_if_a_longer_topic_replaces_its_own(broker):
+    append_indexes(broker.logs[0], range(3))
+    read_indexes(job := start_job(broker))
+    append_indexes(log := PartitionLog(), range(10, 20))
+    broker.logs[0] = log
+    with pytest.raises(InputDeletedError, match="its topic was created again"):
+        read_indexes(job)

@@ -21,6 +21,7 @@ from streamscale.engine.connectors.kafka_history import (
     is_other_topic,
 )
 from streamscale.engine.connectors.kafka_monitor import REQUEST_TIMEOUT_S, TopicMonitor
+from streamscale.engine.connectors.kafka_probes import MessageProber
 
 MAX_READ_AHEAD_BYTES = 32 << 20
 _MESSAGE_OVERHEAD_BYTES = 300
@@ -60,6 +61,9 @@ class _PartitionBuffer:
     # An assignment starts one message early, and expects that message to be unchanged.
     expected: MessageProof | None = None
     rewound_offset: int | None = None  # where a truncated log diverged; the next read returns only this offset
+    # Without topic IDs: fetched_offset at the start of the latest probe, and of the latest that has succeeded.
+    probed_offset: int = 0
+    verified_offset: int = 0
 
     @property
     def is_suspended(self) -> bool:
@@ -76,6 +80,7 @@ class TopicFetcher:
         self._buffers: dict[int, _PartitionBuffer] = {}
         self._config = {**_DEFAULT_CONFIG, **config}
         self._consumer: Any = Consumer(self._config)
+        self._prober = MessageProber(topic, self._config)
 
     def seek_partition(
         self, number: int, offset: int, history: ReadHistory = (), topic_id: str = "", start_time_ms: int | None = None
@@ -91,6 +96,7 @@ class TopicFetcher:
         """Stop fetching the partitions, and drop their buffers."""
         for number in self._buffers.keys() & numbers:
             self._set_assigned({number: False})
+            self._prober.cancel_probe(number)
             del self._buffers[number]
 
     def verify_positions(self, numbers: Iterable[int]) -> None:
@@ -131,6 +137,9 @@ class TopicFetcher:
             if not incomplete:
                 break
             self._poll_messages()
+        if not self._monitor.poll_metadata().topic_id:
+            self._verify_fetches({number: end for number, (_, end) in bounds.items()})
+            limits = {number: min(limit, self._buffers[number].verified_offset) for number, limit in limits.items()}
         return [_take_messages(self._buffers[number], end, limits[number]) for number, (_, end) in bounds.items()]
 
     def take_proof(self, number: int, offset: int) -> ReadHistory:
@@ -142,6 +151,37 @@ class TopicFetcher:
         if offset == buffer.awaited_offset and buffer.rewound_offset is None:
             buffer.awaited_offset = None
         return buffer.history
+
+    def _verify_fetches(self, end_offsets: Mapping[int, int]) -> None:
+        """Advance each verified_offset over what was fetched before end_offsets, unless the brokers reply too late."""
+        deadline_s = time.monotonic() + _FETCH_TIMEOUT_S
+        while (unverified := self._start_probes(end_offsets)) and time.monotonic() < deadline_s:
+            if result := self._prober.poll_result(_POLL_TIMEOUT_S):
+                number, is_replaced = result
+                if is_replaced:
+                    self._handle_lost_position(number)
+                else:
+                    self._buffers[number].verified_offset = self._buffers[number].probed_offset
+            elif unverified <= self._monitor.unavailable.keys():
+                break
+
+    def _start_probes(self, end_offsets: Mapping[int, int]) -> set[int]:
+        """Return the partitions that need the result of a probe."""
+        proofs = {}
+        for number, end_offset in end_offsets.items():
+            buffer = self._buffers[number]
+            if buffer.rewound_offset is not None:
+                continue
+            buffer.verified_offset = max(buffer.verified_offset, buffer.read_offset)
+            if not (buffer.returned or buffer.history):
+                buffer.verified_offset = buffer.fetched_offset
+            elif not buffer.is_suspended and buffer.verified_offset < min(end_offset, buffer.fetched_offset):
+                proofs[number] = compute_proof(buffer.returned[-1]) if buffer.returned else buffer.history[-1]
+        added = {number: proofs[number] for number in proofs.keys() - self._prober.pending.keys()}
+        for number in added:
+            self._buffers[number].probed_offset = self._buffers[number].fetched_offset
+        self._prober.start_probes(added)
+        return set(proofs)
 
     def _set_assigned(self, states: Mapping[int, bool]) -> None:
         assigned, unassigned = [], []
@@ -210,6 +250,7 @@ class TopicFetcher:
         """Continue if retention deleted only what was read, or if the source skips deleted input. Raise otherwise."""
         buffer, name = self._buffers[number], f"{self._topic}-{number}"
         self._set_assigned({number: False})
+        self._prober.cancel_probe(number)
         if buffer.topic_id and buffer.topic_id != self._monitor.refresh_topic_id():
             buffer.is_topic_replaced = True
             return
