@@ -89,3 +89,10 @@ def test_names_with_six_digits_are_merged_if_the_source_has_event_times(tmp_path
     for index in range(3):
         log.append_ids(*range(index, 30, 3), name=f"store-20100{index + 1}.jsonl")
     assert log.read_ids(record_limit=3) == list(range(30))
+
+
+def test_time_of_day_after_a_hyphen_is_no_offset(tmp_path):
+    log = RotatedLog(tmp_path)
+    for index in range(12):
+        log.append_ids(index, name=f"app-2026-12-{14 + index // 4}-{index % 4 * 6:02}:00.jsonl")
+    assert log.read_ids() == list(range(12))

@@ -111,6 +111,8 @@ def _get_date_key(date: re.Match[str] | None) -> str:
     """Return text that sorts by time. The UTC offsets of a series differ when summer time ends."""
     if date and (zone := re.search(r"(Z|\+\d\d:?\d\d|-\d\d:\d\d)$", date[1])):
         digits = re.sub(r"\D", "", date[1][: zone.start()])
+        if len(digits) < 12:
+            return date[1]  # In 2024-01-31-06:00 it is the time of day.
         with suppress(ValueError):
             return f"{datetime.strptime(digits[:12] + zone[0], '%Y%m%d%H%M%z').astimezone(UTC):%Y%m%d%H%M}{digits[12:]}"
     return date[1] if date else "~"
