@@ -10,3 +10,5 @@
   one has no leader.
 - **Test:** `test_merge_waits_for_a_slow_or_unavailable_partition` in `tests/engine/operators/test_source.py`.
 - **Cost:** A leaderless partition delays the merge by those timeouts, once in each attempt.
+- **Open:** No fix is possible for a longer outage. The manual promises both the merged order and that other partitions are read while one has no leader. A record
+  that is read during the outage overtakes any older one of the missing partition, so one promise must yield. Nothing is lost, since that partition holds the watermark.

@@ -1,6 +1,9 @@
 """Open bugs of the JSON Lines source."""
 
+import fcntl
+import gzip
 import time
+from unittest import mock
 
 import pytest
 
@@ -39,9 +42,58 @@ def test_deleted_file_is_read_after_a_rescale_by_restart(tmp_path):
 
 
 @pytest.mark.xfail(reason="A mirror's generations can be read out of order", strict=True, raises=AssertionError)
-def test_generation_that_a_mirror_receives_late_is_not_overtaken(tmp_path):
+def test_generation_that_a_mirror_receives_late_is_not_overtaken(tmp_path, monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
     log = start_log(tmp_path, [0])
     log.replace_file(log.path.name, 2)
     received = read_all_ids(log)
     log.replace_file("events.jsonl.1", 0, 1)
     assert received + read_all_ids(log) == [1, 2]
+
+
+@pytest.mark.xfail(reason="A copy that is written after its backup is read again", strict=True, raises=AssertionError)
+def test_longer_copy_with_a_dated_backup_is_continued(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.path.rename(f"{log.path}.20240131")
+    log.replace_file(log.path.name, 0, 1, 2)
+    assert read_all_ids(log) == [2]
+
+
+@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
+def test_generation_that_equals_its_expired_predecessor_is_read(tmp_path):
+    log = start_log(tmp_path, [1, 1])
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    log.append_ids(1, 1)
+    log.rotate_file(suffix="gz")
+    log.get_path(2, "gz").unlink()
+    assert read_all_ids(log) == [1, 1]
+
+
+@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
+def test_archive_in_which_every_line_is_edited_is_not_read(tmp_path):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    path = log.get_path(1, "gz")
+    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b": ", b":")))
+    assert read_all_ids(log) == []
+
+
+@pytest.mark.xfail(reason="A mirror's numbered log can continue another", strict=True, raises=AssertionError)
+def test_mirrored_log_of_a_second_writer_with_a_long_header_gets_its_own_partition(tmp_path):
+    log = start_log(tmp_path, range(500))
+    log.replace_file("events-2.jsonl", *range(501))
+    assert read_all_ids(log) == list(range(501))
+
+
+@pytest.mark.xfail(reason="Another user's split line can become dead letters", strict=True, raises=AssertionError)
+def test_split_line_of_a_second_writer_waits_without_a_lease(tmp_path):
+    log = start_log(tmp_path, [0])
+    with log.path.open("ab", buffering=0) as file, mock.patch.object(fcntl, "fcntl", side_effect=PermissionError):
+        file.write(b'{"id"')
+        log.rotate_file()
+        log.append_ids(2)
+        read_all_ids(log)
+        file.write(b": 1}\n")
+    assert read_all_ids(log) == [1]
