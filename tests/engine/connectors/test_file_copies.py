@@ -377,3 +377,17 @@ def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkey
     for value in (1, 2):
         log.replace_file(log.path.name, value)
         assert read_all_ids(log) == [value]
+
+
+@pytest.mark.parametrize("is_polled", [False, True])
+def test_truncation_after_a_listed_copy_causes_a_discovery(tmp_path, monkeypatch, is_polled):
+    monkeypatch.setattr(input_directory, "_TIMESTAMP_RESOLUTION_NS", -1)
+    log = start_log(tmp_path, [0, 1])
+    shutil.copy2(log.path, log.get_path(1))
+    read_all_ids(log)
+    sources = [reader._source for reader in log.readers]
+    assert not any(source.may_have_new_partitions() for source in sources)
+    log.path.write_text('{"id": 2}\n')
+    for reader in log.readers if is_polled else ():
+        reader.poll_end_offsets()
+    assert any(source.may_have_new_partitions() for source in sources)

@@ -125,6 +125,8 @@ class InputDirectory:
         self._reported_names: set[str] = set()  # by _check_numbered_files
         # By path, as of the last discovery: the directory, and the input files that had no first line yet.
         self._watched_versions: dict[str, tuple[int, int, int] | None] = {}
+        # As of the last discovery, with their inodes. copytruncate may truncate them, which changes no directory.
+        self._copied_files: dict[FollowedFile, int] = {}
         # The files of the latest listing that cannot be examined yet. No later file of their series is proposed.
         self._pending_files: list[tuple[str, int]] = []  # name and modification time
 
@@ -132,6 +134,9 @@ class InputDirectory:
         """Return whether a file may have become a partition since the last discovery."""
         return any(
             version is None or version != _read_version(path) for path, version in self._watched_versions.items()
+        ) or not all(
+            file.is_open and file.proof.inode == inode and file.verify_proof(file.descriptor)
+            for file, inode in self._copied_files.items()
         )
 
     def register_partition(self, partition: str) -> str:
@@ -728,6 +733,11 @@ class InputDirectory:
         proposed_count = len(self._proposed)
         self._propose_partitions(list(found.values()))
         self._check_expired_generations(list(self._proposed.values())[proposed_count:], entries)
+        self._copied_files = {
+            file: file.proof.inode
+            for file in (self.files | self._proposed).values()
+            if file.proof.copies and file.is_open and file.proof.name == file.partition.file_name
+        }
         if self._pending_files:
             self._watched_versions[self.path] = None
         if not self._proposed:
