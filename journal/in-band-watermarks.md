@@ -41,7 +41,7 @@ Each figure is one run on a busy 32-core machine.
 | Subtasks and highest freshness of a window whose results take 8 s in one subtask | 4, 4.9 s | 6, 6.5 s |
 
 - The related sources pause while results fire over several epochs, so all their branches wait.
-- Until 10 s after an attempt has read its backlog, the sources pause before an unconfirmed jump. A rollback restarts that time.
+- Until 10 s after a start, a backlog or a handover, the sources pause before an unconfirmed jump. A rollback restarts that time.
 - A record that is more than `max_delay_s` out of order is late one epoch sooner.
 - Each epoch has one more exchange among the readers, and one message from each reader to each worker of these operators. No wide job was measured.
 

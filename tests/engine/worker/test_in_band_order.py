@@ -14,7 +14,7 @@ from streamscale import Job
 from streamscale.engine.event_time import find_in_band_operators
 from streamscale.engine.exchange import relay
 from streamscale.engine.in_band import InBandOperator, ReaderSteps, compute_in_band_watermarks
-from streamscale.engine.operators import series_times
+from streamscale.engine.operators import series_times, source
 from streamscale.engine.protocol import EpochWatermark
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import copy_value, expire_state, fold_value
@@ -109,20 +109,26 @@ def test_large_window_fires_over_several_epochs_before_the_next_record_is_read(s
     assert max(after - before for before, after in pairwise(counts)) < 400
 
 
+@pytest.mark.parametrize("is_initial_backlog", [True, False])
 @pytest.mark.parametrize("is_in_backlog", [True, False])
-def test_jump_at_the_end_of_a_backlog_waits_for_its_confirmation(start_workers, monkeypatch, is_in_backlog):
+def test_jump_after_a_backlog_waits_for_its_confirmation(start_workers, monkeypatch, is_initial_backlog, is_in_backlog):
     monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 10.0)
-    clock = SimpleNamespace(time=time.time, monotonic=lambda: 0.0)
-    monkeypatch.setattr(series_times, "time", clock)
-    partitions = {"p": [("a", time_ms, time_ms) for time_ms in (1000, 1001, 1002, 1003)]}
+    clock = SimpleNamespace(time=time.time, thread_time=time.thread_time, monotonic=lambda: 0.0)
+    for module in series_times, source:
+        monkeypatch.setattr(module, "time", clock)
+    partitions = {"p": [("a", 1000, "first")]}
     run = start_run(start_workers, partitions, add_window_results)
+    if not is_initial_backlog:
+        run.run_until_unchanged()
+        clock.monotonic = lambda: 20.0
+    partitions["p"] += [("b", 1001, "backlog")] * 1100
     if not is_in_backlog:
         run.run_until_unchanged()
-    partitions["p"].append(("a", 20_000, 20_000))
+    partitions["p"].append(("a", 50_000, "jump"))
     run.run_until_unchanged()
-    clock.monotonic = lambda: 11.0
+    clock.monotonic = lambda: 40.0
     run.run_until_unchanged()
-    assert run.harness.output["output"]["a"] == [1000, 1001, 1002, 1003, 4, 20_000]
+    assert run.harness.output["output"]["a"] == ["first", 1, "jump"]
 
 
 def test_only_operators_above_an_unordered_input_have_in_band_watermarks():
@@ -196,7 +202,7 @@ def test_random_graph_gives_the_same_output_live_and_in_replays(start_workers, m
     outputs = []
     for mode, record_limits in enumerate([[1000], [3, 10, 60], [40, 100]]):
         traffic = Traffic(seed, 350, has_ties=False)
-        for index, records in enumerate(each for source in traffic.partitions.values() for each in source.values()):
+        for index, records in enumerate(each for named in traffic.partitions.values() for each in named.values()):
             records.append((0, 1000 + index, 0))  # A partition without records would hold the watermark.
         if mode < 2:
             traffic.append_records(len(traffic.records))

@@ -88,7 +88,7 @@ class SourceReader:
         self._source, self._source_index = source, source_index
         self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
         self._has_in_band_watermarks = False
-        self._caught_up_at_s = math.inf  # monotonic: when it had first read ahead to the end of its partitions
+        self._caught_up_at_s = math.inf  # monotonic: since when it has read ahead to the end of its partitions
         self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(
             source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
@@ -171,6 +171,7 @@ class SourceReader:
         # The previous owner may have known of new partitions for long.
         self._discovery, self._discovery_due_s = _Discovery(), 0.0
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
+        self._caught_up_at_s = math.inf
 
     def start_epoch(self, epoch: int, record_limit: int, idle_rule: IdleRule) -> None:
         """Poll the partitions. The epoch will have about record_limit records at most."""
@@ -185,7 +186,9 @@ class SourceReader:
         unavailable = {each.series for each in self.partitions if each.name in self._unavailable}
         horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit)
         latest = self._merger.get_latest_position()
-        if horizon is None and self.partitions and not self._list_discoveries():
+        if horizon:
+            self._caught_up_at_s = math.inf
+        elif self.partitions and not self._list_discoveries():
             self._caught_up_at_s = min(self._caught_up_at_s, time.monotonic())
         for limit_ms in merge_limit_ms, self._find_backlog_jump_ms() if has_in_band_watermarks else None:
             if limit_ms is not None and latest.merge_key[0] >= limit_ms:
@@ -306,7 +309,7 @@ class SourceReader:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
 
     def _find_backlog_jump_ms(self) -> int | None:
-        """Return the first unconfirmed jump in or just after the initial backlog, unless it is ahead of the clock.
+        """Return the first unconfirmed jump in or just after a backlog, unless it is ahead of the clock.
 
         A pause of the input is a jump only there, so its records would overtake results that they followed live.
         """
