@@ -39,6 +39,7 @@ Each figure is one run on a busy 32-core machine.
 | Delay of records beside a window whose results take 2 s to fire | 1.2 s | 3.3 s |
 | Highest freshness of that job | 3.2 s | 3.6 s |
 | Subtasks and highest freshness of a window whose results take 8 s in one subtask | 4, 4.9 s | 6, 6.5 s |
+| The same for 7 s of timers that a quiet partition releases every 25 s | 4, 5.1 s | 4, 6.8 s |
 
 - The related sources pause while results fire over several epochs, so all their branches wait.
 - Until 10 s after a start, a backlog or a handover, the sources pause before an unconfirmed jump. A rollback restarts that time.

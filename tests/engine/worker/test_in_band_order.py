@@ -109,13 +109,29 @@ def test_large_window_fires_over_several_epochs_before_the_next_record_is_read(s
     assert max(after - before for before, after in pairwise(counts)) < 400
 
 
+@pytest.fixture
+def clock(immediate_confirmation, monkeypatch):
+    """Replace the readers' clock, and restore the confirmation timeout."""
+    monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 10.0)
+    virtual_clock = SimpleNamespace(time=time.time, thread_time=time.thread_time, monotonic=lambda: 0.0)
+    for each in series_times, source:
+        monkeypatch.setattr(each, "time", virtual_clock)
+    return virtual_clock
+
+
+def test_backlog_does_not_wait_for_the_last_jump_of_each_of_many_series(start_workers, clock):
+    times_ms = [*range(600), 50_000]
+    partitions = {f"p{index}": [("a", index * 100_000 + each, 0) for each in times_ms] for index in range(1, 21)}
+    run = start_run(start_workers, partitions, add_window_results)
+    clock.monotonic = lambda: run.harness.epoch / 2
+    while run.harness.output["output"]["a"].count(0) < 20 * len(times_ms):
+        run.commit_checkpoint()
+    assert clock.monotonic() < 60
+
+
 @pytest.mark.parametrize("is_initial_backlog", [True, False])
 @pytest.mark.parametrize("is_in_backlog", [True, False])
-def test_jump_after_a_backlog_waits_for_its_confirmation(start_workers, monkeypatch, is_initial_backlog, is_in_backlog):
-    monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 10.0)
-    clock = SimpleNamespace(time=time.time, thread_time=time.thread_time, monotonic=lambda: 0.0)
-    for module in series_times, source:
-        monkeypatch.setattr(module, "time", clock)
+def test_jump_after_a_backlog_waits_for_its_confirmation(start_workers, clock, is_initial_backlog, is_in_backlog):
     partitions = {"p": [("a", 1000, "first")]}
     run = start_run(start_workers, partitions, add_window_results)
     if not is_initial_backlog:

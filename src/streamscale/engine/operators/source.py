@@ -18,7 +18,6 @@ from streamscale.engine.connectors.base import (
     SourceBatch,
 )
 from streamscale.engine.in_band import ReaderSteps
-from streamscale.engine.operators.series_times import CONFIRMATION_TIMEOUT_S
 from streamscale.engine.operators.source_cut import (
     START_POSITION,
     CeilingCrossings,
@@ -27,6 +26,7 @@ from streamscale.engine.operators.source_cut import (
     MergePosition,
 )
 from streamscale.engine.operators.source_dead_letters import assign_dead_letters
+from streamscale.engine.operators.source_jumps import JumpWait
 from streamscale.engine.operators.source_merge import EventTimeMerger
 from streamscale.engine.operators.source_partition import (
     Partition,
@@ -88,7 +88,7 @@ class SourceReader:
         self._source, self._source_index = source, source_index
         self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
         self._has_in_band_watermarks = False
-        self._caught_up_at_s = math.inf  # monotonic: since when it has read ahead to the end of its partitions
+        self._jump_wait = JumpWait()
         self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(
             source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
@@ -171,7 +171,7 @@ class SourceReader:
         # The previous owner may have known of new partitions for long.
         self._discovery, self._discovery_due_s = _Discovery(), 0.0
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
-        self._caught_up_at_s = math.inf
+        self._jump_wait.record_backlog()
 
     def start_epoch(self, epoch: int, record_limit: int, idle_rule: IdleRule) -> None:
         """Poll the partitions. The epoch will have about record_limit records at most."""
@@ -187,9 +187,9 @@ class SourceReader:
         horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit)
         latest = self._merger.get_latest_position()
         if horizon:
-            self._caught_up_at_s = math.inf
+            self._jump_wait.record_backlog()
         elif self.partitions and not self._list_discoveries():
-            self._caught_up_at_s = min(self._caught_up_at_s, time.monotonic())
+            self._jump_wait.record_catch_up(time.monotonic())
         for limit_ms in merge_limit_ms, self._find_backlog_jump_ms() if has_in_band_watermarks else None:
             if limit_ms is not None and latest.merge_key[0] >= limit_ms:
                 horizon = min(horizon or latest, MergePosition((limit_ms, -1), 0, 0))
@@ -209,6 +209,7 @@ class SourceReader:
         """If combined.needs_confirmation, then discover again, and exchange the results of get_discovery_horizon."""
         if combined.latest != START_POSITION:
             self._latest = combined.latest
+        self._jump_wait.record_cut(combined.end.merge_key[1] < 0, time.monotonic())  # A merge limit counts too.
 
     def get_discovery_horizon(self) -> MergePosition | None:
         """Return a position that precedes the records of the new partitions that this epoch cannot read."""
@@ -309,11 +310,8 @@ class SourceReader:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
 
     def _find_backlog_jump_ms(self) -> int | None:
-        """Return the first unconfirmed jump in or just after a backlog, unless it is ahead of the clock.
-
-        A pause of the input is a jump only there, so its records would overtake results that they followed live.
-        """
-        if time.monotonic() > self._caught_up_at_s + CONFIRMATION_TIMEOUT_S:
+        """Return the first unconfirmed jump in or just after a backlog, unless it is ahead of the clock."""
+        if not self._jump_wait.is_allowed(time.monotonic()):
             return None
         jumps_ms = [each.find_pending_jump_ms() for each in self._times.list_active_series(self.partitions)]
         return min([each for each in jumps_ms if each and each <= time.time() * 1000], default=None)
