@@ -28,6 +28,9 @@ BY_METHOD = BY_ATTRIBUTE.replace(".id", ".get_key()")
 ITEM_LOOP = "def f(r):\n items = r['items']\n for {}: x['id'] = EDIT\n return items" + FLAT_MAP
 HANDLER = "\ndef f(r):\n try: return g(r['a'])\n except Exception: return 0" + KEY
 LOOKUP = "\nstream = source.map('parse', lambda r: {'id': T[r['a']]}, setup=g).key_by('id')"
+WINDOW_STATE = """
+stream = source.window('first', size_s=1, state=Event, add=lambda s, r: s.fold(r), result=lambda w, s: s.build_row())
+stream = stream.key_by('id')"""
 # EDIT is 1 and 2.
 INDIRECT_CHANGES = [
     "def f(r):\n t = {}\n t['r'] = r\n t['r']['id'] = EDIT\n return r" + MAP,
@@ -180,6 +183,8 @@ CHANGES = [
         "'b'",
     ),
     (EVENT + " def copy(self): return Event(EDIT)\nf = lambda r: Event(0).copy()" + BY_ATTRIBUTE, "1", "2"),
+    (EVENT + " def build_row(self): return {'id': self.EDIT}" + WINDOW_STATE, "id", "size"),
+    (EVENT + " def fold(self, r): return Event(r[EDIT])" + WINDOW_STATE, "'a'", "'b'"),
 ]
 HARMLESS_EDITS = [
     ("class Cache:\n def get(self, x): return x\nf = lambda r: {'id': r.get('a'), 'n': EDIT}" + MAP, "1", "2"),

@@ -15,6 +15,7 @@ from streamscale.engine.field_paths import EACH, NOTHING, WHOLE, FieldPaths, pre
 from streamscale.engine.function_slices import Argument, CodeAnalysis
 from streamscale.engine.operators.keyed import BatchKeyedOperator
 from streamscale.engine.operators.stateless import BatchMapOperator
+from streamscale.engine.operators.window import RecordWindowOperator
 from streamscale.engine.value_digests import compute_digest
 from streamscale.graph.spec import KeyDescription
 
@@ -120,6 +121,8 @@ class KeyDescriber:
         return descriptions, read_paths, not attributes.isdisjoint(_KEY_ATTRIBUTES)
 
     def _describe_state_writes(self, vertex: "Vertex", functions: Sequence[object]) -> object:
+        if isinstance(vertex.implementation, RecordWindowOperator):  # The functions need not name the state's class.
+            functions = [*functions, vertex.implementation.get_state_type()]
         if vertex.spec.kind != "keyed" or _has_batch_function(vertex):
             return self._analysis.values.describe_value(functions)
         context = Argument(observed_paths=WHOLE)

@@ -136,6 +136,9 @@ class RecordWindowOperator(WindowOperator):
         self._codec = codec
         self.on_error = on_error
 
+    def get_state_type(self) -> Callable[[], Any]:
+        return self._create_state
+
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
         contexts = list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
         calls, add = create_key_calls(self.on_error, self._codec, state, contexts, records, step), self._add_record
