@@ -185,8 +185,10 @@ CHANGES = [
     (EVENT + " def copy(self): return Event(EDIT)\nf = lambda r: Event(0).copy()" + BY_ATTRIBUTE, "1", "2"),
     (EVENT + " def build_row(self): return {'id': self.EDIT}" + WINDOW_STATE, "id", "size"),
     (EVENT + " def fold(self, r): return Event(r[EDIT])" + WINDOW_STATE, "'a'", "'b'"),
+    ("def f(r):\n r['id'] = r[EDIT]\n return True" + MAP.replace(".map", ".filter"), "'a'", "'b'"),
 ]
 HARMLESS_EDITS = [
+    ("def f(r):\n r['n'] = EDIT\n return r['id'].lower() > 'EDIT'" + MAP.replace(".map", ".filter"), "1", "2"),
     ("class Cache:\n def get(self, x): return x\nf = lambda r: {'id': r.get('a'), 'n': EDIT}" + MAP, "1", "2"),
     ("T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T).index(r['a']) % len(T)" + KEY, "'ab'", "'ba'"),
     ("T = dict.fromkeys(EDIT)\ng = lambda t, x: t[x]\nf = lambda r: g(T, r['a'])" + KEY, "'ab'", "'ba'"),

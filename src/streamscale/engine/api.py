@@ -275,7 +275,6 @@ class Stream:
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
         _validate_error_policy(name, on_error)
-        record_builders = () if result_kind == "filter" else (function,)
         if not is_async_function(function):
             if (concurrency, timeout_s) != (DEFAULT_CONCURRENCY, DEFAULT_TIMEOUT_S):
                 raise InvalidInputError(f"concurrency and timeout_s of {name!r} need an `async def` function")
@@ -284,7 +283,7 @@ class Stream:
                 "map",
                 RecordMapOperator(function, result_kind, on_error),
                 options,
-                *record_builders,
+                function,
                 result_kind=result_kind,
             )
         if not isinstance(concurrency, int) or concurrency < 1:
@@ -292,7 +291,7 @@ class Stream:
         if not isinstance(timeout_s, int | float) or not timeout_s > 0:
             raise InvalidInputError(f"timeout_s of {name!r} is {timeout_s!r}; expected a positive number")
         implementation = AsyncMapOperator(function, result_kind, on_error, concurrency, timeout_s)
-        return self._add_operator(name, "map", implementation, options, *record_builders, result_kind=result_kind)
+        return self._add_operator(name, "map", implementation, options, function, result_kind=result_kind)
 
     def _add_operator(
         self,

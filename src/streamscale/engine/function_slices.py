@@ -121,6 +121,12 @@ class CodeAnalysis:
         arguments = [Argument(observed_paths=WHOLE)] * function.__code__.co_argcount
         return bool(self.slice_call(function, arguments, NOTHING).description)
 
+    def slice_modification(self, function: object, paths: FieldPaths) -> FunctionSlice:
+        """Describe how function modifies paths of its only argument."""
+        if not self.modifies_arguments(function):
+            return FunctionSlice(None, (NOTHING,))
+        return self.slice_call(function, [Argument(observed_paths=paths)], NOTHING)
+
     def slice_call(self, function: object, arguments: Sequence[Argument], paths: FieldPaths) -> FunctionSlice:
         """Describe paths of the result of a call."""
         match function:

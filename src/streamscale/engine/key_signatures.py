@@ -101,6 +101,9 @@ class KeyDescriber:
         kind, functions = vertex.spec.kind, [each for each in vertex.record_builders if each is not None]
         if not (functions and paths) or vertex.spec.holds_records:
             return [], paths, False
+        if vertex.result_kind == "filter":  # It passes on its argument, which it can have modified.
+            change, (used_paths,) = self._analysis.slice_modification(functions[0], paths)
+            return ([change], paths | used_paths, False) if change else ([], paths, False)
         returns_many = vertex.result_kind == "flat_map" or (kind == "keyed" and not _has_batch_function(vertex))
         # A window's result function gets no record, nor does on_timer.
         argument_counts = {"window": [2], "keyed": [2, 1]}.get(kind, [1])
