@@ -20,6 +20,7 @@ class GenerationIndex:
         for entry in entries:
             name = get_decompressed_name(entry.name) or entry.name
             self._entries_by_format[get_name_format(name)].append((name, entry.stat().st_mtime_ns))
+        self._listed_inodes = {entry.stat().st_ino for entry in entries}
         listed_times_ns = {entry.stat().st_mtime_ns for entry in entries}
         for file in self._indexes:
             proof = file.proof
@@ -45,11 +46,15 @@ class GenerationIndex:
         # Otherwise a copy of the directory may have reset the times, in any order.
         has_original_times = min(times_ns) <= self._latest_discoveries_ns[get_series(input_name)]
         return any(
-            each.proof.get_last_modified_ns() in times_ns
-            and (each.entry is None or get_name_format(each.entry.name) == name_format)
+            each.proof.get_last_modified_ns() in times_ns and self._get_listed_format(each) in (None, name_format)
             for each in self._listed_files.get(_get_content_key(file), ())
             if each is file or (has_original_times and self._indexes[each] > self._indexes[file])
         )
+
+    def _get_listed_format(self, file: FollowedFile) -> str | None:
+        """file.entry may be that of an earlier listing."""
+        is_removed = file.is_open and file.proof.inode not in self._listed_inodes
+        return get_name_format(file.entry.name) if file.entry and not is_removed else None
 
 
 def _get_content_key(file: FollowedFile) -> Hashable:

@@ -205,7 +205,8 @@ class InputDirectory:
         self._admitted.clear()
         entries = self._list_entries() if entries is None else entries
         for _ in range(_MAX_LISTING_COUNT):
-            if self._list_missing_files():
+            open_files = (file for file in self.files.values() if file.is_open and file.is_selected)
+            if self._list_missing_files() or any(map(self._is_replaced_header, open_files)):
                 self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
             self._remove_duplicate_partitions()
@@ -255,6 +256,10 @@ class InputDirectory:
 
     def _list_missing_files(self) -> list[FollowedFile]:
         return [file for file in self.files.values() if not (file.is_open or file.is_finished)]
+
+    def _is_replaced_header(self, file: FollowedFile) -> bool:
+        """Return whether file was removed, and is so small that its successor may start with all of it."""
+        return file.proof.inode not in self._listed_inodes and 0 < file.size_bytes <= MAX_HEADER_BYTES
 
     def _find_incomplete_copy(self, missing: FollowedFile, entries: Iterable[Entry]) -> Entry | None:
         if missing.proof.inode not in self._listed_inodes:
@@ -328,7 +333,7 @@ class InputDirectory:
     def _decompress_missed_files(self, entries: list[Entry]) -> None:
         """Add the compressed files that may have unread records to decompressed_entries."""
         is_primary, unfinished_keys = self._is_primary, set()
-        for name, entry in self._list_archives(entries):
+        for name, entry in sorted(self._list_archives(entries), key=lambda item: item[1].stat().st_mtime_ns):
             input_name = self._find_input_name(name)
             key = (*_get_archive_key(entry), is_primary, input_name)
             if key in self._checked_archives or self._is_selected(entry):
@@ -374,6 +379,9 @@ class InputDirectory:
         if not (fingerprint and self._is_responsible(head, name, self._is_primary)):
             return True
         files = self._select_files(fingerprint)
+        for file in files:
+            if file.is_open:
+                file.refresh_status()
         archive = Archive(head.name, compute_file_checksum(entry), entry.stat().st_mtime_ns)
         if not files and (input_name is None or (fingerprint, 0) in self._latest_partitions):
             return True  # With an input name, release 0.1 finished it, and stored no proof.
@@ -645,8 +653,19 @@ class InputDirectory:
                 for each in matches
                 if is_complete_copy(file, each) or (each.name == file.proof.name and not is_single_line(each, offset))
             ]
-        elif file.is_finished:
-            matches = [each for each in matches if each.stat().st_size > offset or not self._is_successor(each, file)]
+        if file.is_finished or file.proof.archive:
+            matches = [
+                each
+                for each in matches
+                if (each.stat().st_size > offset and not file.proof.archive) or not self._is_successor(each, file)
+            ]
+        if self._is_replaced_header(file) and (
+            (file.proof.archive and file.proof.archive.name != file.proof.name)
+            or any(self._is_rotation(each.name, file) and _has_same_status(each, file) for each in matches)
+        ):
+            matches = [
+                each for each in matches if each.name != file.partition.file_name or _has_same_status(each, file)
+            ]
         if not matches:
             return []
         # Of equal generations, file is the first that was modified no earlier than it.
@@ -847,7 +866,9 @@ class InputDirectory:
         name = added.partition
         previous = self.files.get(self._latest_partitions.get((name.fingerprint, get_series(name.file_name)), ""))
         has_left = (
-            previous and previous.proof.departed_modified_ns is not None and previous.proof.name == added.proof.name
+            previous
+            and previous.proof.departed_modified_ns is not None
+            and previous.proof.get_last_name() == added.proof.name
         )
         offset = previous.proof.offset if previous else 0
         exceeds_header = offset > MAX_HEADER_BYTES and has_several_lines(added.descriptor, offset)
@@ -955,7 +976,7 @@ class InputDirectory:
             original.record_copy(attributes.st_ino, attributes.st_mtime_ns, self._listed_inodes)
             self._record_change(original)
             # The checksum of a whole generation would also exclude later ones that equal it.
-            if not (is_selected or any(_is_rotated_file(entry, file) for file in originals)):
+            if not (is_selected or any(_has_same_status(entry, file) for file in originals if not file.is_selected)):
                 self.ignored_files.add_file(entry, name.file_name)
         elif originals and is_recent:
             self._defer_entry(entry)  # During a transfer, a mirror can have one generation under two names.
@@ -1045,12 +1066,8 @@ def _get_archive_key(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_ino, entry.stat().st_mtime_ns
 
 
-def _is_rotated_file(entry: Entry, file: FollowedFile) -> bool:
-    attributes = entry.stat()
-    return not file.is_selected and (attributes.st_size, attributes.st_mtime_ns) == (
-        file.size_bytes,
-        file.proof.get_last_modified_ns(),
-    )
+def _has_same_status(entry: Entry, file: FollowedFile) -> bool:
+    return (entry.stat().st_size, entry.stat().st_mtime_ns) == (file.size_bytes, file.proof.get_last_modified_ns())
 
 
 def _is_modified(entry: Entry) -> bool:
