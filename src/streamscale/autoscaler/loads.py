@@ -28,7 +28,7 @@ def compute_flows(
         rate = rates.get(name, 0.0)
         for edge in operator.inputs:
             rate += flows[edge.upstream].output_rate * cost.received_rate / cost.offered_rate
-        output_rate, load = rate * cost.output_ratio, rate * cost.cost_s
+        output_rate, load = max(rate * cost.output_ratio, 0.0), rate * cost.cost_s  # The ratio can round below 0.
         if wait := estimate.fetch_waits.get(name):
             load += rate * wait.wait_s
         if (firings := estimate.firings.get(name)) and firings.fired_count:
