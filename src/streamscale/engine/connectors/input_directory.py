@@ -61,6 +61,7 @@ from streamscale.engine.connectors.file_names import (
 )
 from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, Archive, FollowedFile
 from streamscale.engine.connectors.ignored_files import IgnoredFiles, compute_file_checksum
+from streamscale.engine.connectors.initial_files import list_initial_files
 from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -100,6 +101,8 @@ class InputDirectory:
         self._comparer = ListingComparer(warnings)
         self._first_partition = ""
         self._has_checked_moves = False
+        # The input names and modification times of list_initial_files; None before the first discovery.
+        self._initial_files: set[tuple[str | None, int]] | None = None
         self._directory_identity = (0, 0)  # at the latest listing
         self._owned: set[str] = set()
         self._generation_counts: Counter[tuple[str, int]] = Counter()
@@ -341,7 +344,7 @@ class InputDirectory:
             try:
                 may_be_input = input_name or not self._input_names.isdisjoint(list_original_names(name))
                 if may_be_input and not self.ignored_files.contains_file(entry):
-                    if _is_after_submission(read_original_time_s(entry)):
+                    if _is_after_submission(read_original_time_s(entry)) or self._is_initial_file(entry):
                         if not self._check_archive(entry, input_name, entries):
                             unfinished_keys.add(_get_archive_key(entry))
                             continue
@@ -709,6 +712,10 @@ class InputDirectory:
         self._watched_versions = {self.path: _read_version(self.path)}
         directory, entries = _stat_directory(self.path), self._list_entries()
         self._is_primary = is_primary
+        if self._initial_files is None:
+            unlisted = [] if self._first_partition else entries  # An earlier listing made such files partitions.
+            initial = list_initial_files(unlisted, self._find_input_name, get_context().submitted_at_s)
+            self._initial_files = set(map(self._get_generation_key, initial))
         self._decompress_missed_files(entries)
         unattached = self.locate_files(entries)
         if self._update_rotation_formats():
@@ -759,6 +766,8 @@ class InputDirectory:
         }
         if self._pending_files:
             self._watched_versions[self.path] = None
+            if not (self._first_partition or self._proposed):
+                self._initial_files = None  # A rotation may have followed the listing.
         if not self._proposed:
             entries_by_key = self.decompressed_entries.items()
             self.decompressed_entries = {key: each for key, each in entries_by_key if _get_identity(each) in found}
@@ -927,12 +936,18 @@ class InputDirectory:
         with open_entry(entry) as descriptor:
             return any(has_prefix(descriptor, prefix) for prefix in self._prefixes.get(key, ()))
 
+    def _is_initial_file(self, entry: Entry) -> bool:
+        return self._get_generation_key(entry) in (self._initial_files or ())
+
+    def _get_generation_key(self, entry: Entry) -> tuple[str | None, int]:
+        return self._find_input_name(get_decompressed_name(entry.name) or entry.name), entry.stat().st_mtime_ns
+
     def _was_missed(self, rotated: Entry, name: PartitionName) -> bool:
         """Return whether a rotated file was written after the job began."""
         legacy_partition = f"{name.file_name}@{name.fingerprint}"
         if legacy_partition in self._owned and legacy_partition not in self.files:
             return False  # Release 0.1 finished it, and stored no proof.
-        if _is_after_submission(rotated.stat().st_mtime):
+        if _is_after_submission(rotated.stat().st_mtime) or self._is_initial_file(rotated):
             return True
         files = (self.files | self._proposed).values()
         if all(file.partition.file_name != name.file_name for file in files):

@@ -1,0 +1,51 @@
+"""Finds the files that were input at the job's submission, and have since been rotated without being written."""
+
+import ctypes
+import math
+import os
+import struct
+from collections import defaultdict
+from collections.abc import Callable
+
+from streamscale.engine.connectors.compressed_files import Entry, get_decompressed_name
+
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX = struct.Struct("=I76xqI164x")  # stx_mask and stx_btime; see statx(2)
+
+
+def list_initial_files(
+    entries: list[Entry], find_input_name: Callable[[str], str | None], submitted_at_s: float
+) -> list[Entry]:
+    """A rotation keeps the modification time, so change and birth times must show when it happened."""
+    generations, initial = defaultdict[str, list[Entry]](list), []
+    for entry in sorted(entries, key=lambda each: each.stat().st_mtime_ns):
+        if input_name := find_input_name(get_decompressed_name(entry.name) or entry.name):
+            generations[input_name].append(entry)
+    for input_name, members in generations.items():
+        index = sum(each.stat().st_mtime <= submitted_at_s for each in members) - 1
+        if index < 0 or members[index].name == input_name:
+            continue
+        if _bound_rotation_time_s(members, index, input_name, submitted_at_s) > submitted_at_s:
+            initial.append(members[index])
+    return initial
+
+
+def _bound_rotation_time_s(generations: list[Entry], index: int, input_name: str, submitted_at_s: float) -> float:
+    """Return the latest time at which generations[index] can have been rotated, or 0 if it was copied in later."""
+    entry, later_files = generations[index], generations[index + 1 :]
+    if get_decompressed_name(entry.name):
+        # With delaycompress, each rotation creates the archive of the preceding generation.
+        is_delayed = any(each.name != input_name and not get_decompressed_name(each.name) for each in later_files)
+        later_files += generations[max(0, index - is_delayed) : index + 1]
+    elif _read_birth_time_s(entry) > submitted_at_s:
+        return 0.0
+    return min([entry.stat().st_ctime, *(_read_birth_time_s(each) or math.inf for each in later_files)])
+
+
+def _read_birth_time_s(entry: Entry) -> float:
+    """Return 0 if the file system does not report it."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    if ctypes.CDLL(None).statx(_AT_FDCWD, os.fsencode(entry.path), 0, _STATX_BTIME, buffer):
+        return 0.0
+    mask, seconds, nanoseconds = _STATX.unpack(buffer.raw)
+    return float(seconds + nanoseconds / 1e9) if mask & _STATX_BTIME else 0.0
