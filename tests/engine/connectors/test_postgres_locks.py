@@ -47,3 +47,17 @@ def test_one_lock_wait_serializes_no_later_part(postgres_dsn, lock_statement):
     publish_during_lock(postgres_dsn, sink, lock_statement)
     sink.publish(build_part(2, [{"id": 2}]))
     assert run_sql(postgres_dsn, "SELECT mode FROM events WHERE id = 2") == [("ShareLock",)]
+
+
+def test_wait_for_a_locked_row_does_not_block_other_rows(postgres_dsn):
+    def publish_row(row_id):
+        PostgresSink(postgres_dsn, "events", upsert_on="id").publish(build_part(1, [{"id": row_id}], row_id))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+    with ThreadPoolExecutor() as pool, psycopg.connect(postgres_dsn) as client:
+        client.execute("SELECT FROM events FOR UPDATE")
+        blocked = pool.submit(publish_row, 1)
+        wait_until(lambda: run_sql(postgres_dsn, LONG_WAITS))
+        pool.submit(publish_row, 2).result(timeout=20)
+    blocked.result()
+    assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY id") == [(1,), (2,)]
