@@ -1,5 +1,6 @@
 import errno
 import math
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -13,7 +14,10 @@ from streamscale.engine.connectors import postgres
 from streamscale.engine.sink_repair import get_rewind_variable
 from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_postgres_failover import PublishingJob
+from tests.engine.connectors.test_postgres_table_cursors import RoutingSink
+from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.engine.connectors.test_sinks import build_part
 from tests.support.services import run_sql
 
 
@@ -74,3 +78,25 @@ def test_idle_sink_reports_lost_rows_at_once(truncated_job, monkeypatch):
     publisher.receipts, publisher.publish_epoch = truncated_job.queue.receipts, truncated_job.epoch
     publisher.verify_idle_sinks()
     assert publisher.lost_since_s < math.inf
+
+
+@pytest.mark.xfail(reason="A custom sink's second call for one table can lose rows", strict=True, raises=AssertionError)
+def test_part_can_reach_one_table_in_two_calls(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    publish_ids(create_publisher(RoutingSink(postgres_dsn, {1: "events", 2: "events"}), Lineage("id")), 1, 1, 2)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)
+def test_shared_rows_of_a_table_with_triggers_do_not_deadlock(postgres_dsn):
+    def publish_names(index, names):
+        sink = PostgresSink(postgres_dsn, "events", upsert_on="name")
+        sink.publish(build_part(1, [{"id": index, "name": name} for name in names], index))
+        sink._session._connection.execute("SELECT pg_stat_force_next_flush()")
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int, name text PRIMARY KEY); CREATE SEQUENCE arrivals")
+    barrier = "WHILE (SELECT last_value FROM arrivals) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP"
+    create_trigger(postgres_dsn, f"PERFORM nextval('arrivals'); {barrier}")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(publish_names, (0, 1), ("aab", "bba")))
+    assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]
