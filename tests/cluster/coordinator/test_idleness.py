@@ -1,8 +1,12 @@
 """When silent partitions and sources stop holding a watermark back, with real readers and one epoch per second."""
 
+import tracemalloc
+
 import pytest
 
+from streamscale.cluster.coordinator.idleness import SourceActivity
 from streamscale.engine.operators import series_times
+from streamscale.engine.protocol import SourceTime
 from streamscale.graph.watermark import NO_WATERMARK_MS
 from tests.support.watermark_job import SeriesSource, WatermarkJob
 
@@ -224,3 +228,18 @@ def test_old_records_between_two_distant_polls_do_not_end_a_steady_lag(live_job)
     live_job.advance_time(40)
     live_job.advance_time(3, east=0, west=15)
     assert live_job.run_epochs(100) == 88
+
+
+@pytest.mark.parametrize(("timeout_s", "first_active_epochs"), [(3600, range(5584, 5601)), (float("inf"), [1])])
+def test_input_history_does_not_grow_with_the_idle_timeout(timeout_s, first_active_epochs):
+    """Each checkpoint iterates over that history while a series is silent."""
+    activity, report = SourceActivity(None), SourceTime(timeout_s, 0, has_input=True, oldest_active_epoch=1)
+    tracemalloc.start()
+    try:
+        for epoch in range(1, 20_001):
+            activity.add_report(epoch, epoch / 4, epoch / 4, report, False)
+        allocated_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert activity.rule.first_active_epoch in first_active_epochs
+    assert allocated_bytes < 1_000_000

@@ -22,6 +22,7 @@ from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
 # timeout, it does not keep the watermark from reaching the others, as at the end of a replay.
 _MAX_STOP_SKEW_MS = 5000
 _STORED_TIME_FRACTION = 0.03  # of the idle timeout: the precision with which checkpoints store the times of input
+_TIME_FRACTION = 0.001  # the same in memory, which bounds the number of _Input elements
 
 
 class _Input(NamedTuple):
@@ -79,7 +80,12 @@ class SourceActivity:
         self._max_silence_s = end_s - self._arrived_after_s
         self._has_input = report.has_input or report.last_active_epoch > self._epoch or not inputs
         if self._has_input:
-            self._add_input(_Input(self._epoch + 1, end_s, self._max_silence_s if inputs else 0.0))
+            added = _Input(self._epoch + 1, end_s, self._max_silence_s if inputs else 0.0)
+            step_s = timeout_s * _TIME_FRACTION
+            if inputs and step_s and inputs[-1].arrived_by_s // step_s == end_s // step_s:
+                last = inputs.pop()
+                added = _Input(last.first_epoch, end_s, max(last.max_silence_s, added.max_silence_s))
+            self._add_input(added)
             self._arrived_after_s, self._outages_s = self._start_s, {}
         self._epoch, self._start_s, self._min_silence_s = epoch, start_s, start_s - inputs[-1].arrived_by_s
         trailing_ms, silence_s = self.rule.trailing_ms, 0.0 if self._has_input else self._max_silence_s
