@@ -530,3 +530,35 @@ async def test_old_job_without_a_backlog_metric_gets_no_scale_down_advice_under_
     async with attach_job(cluster, apply=False) as job:
         report = await job.run_for(60)
     assert get_row(report, "store").recommended_parallelism == 20
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value"),
+    [("config", build_operator_config(1)), ("has_checkpoints", False), ("has_backlog_metric", False)],
+)
+async def test_job_that_gets_advice_only_keeps_its_lower_bounds_while_it_starts(attach_job, attribute, value):
+    cluster = build_forward_cluster(rate=500)
+    setattr(cluster, attribute, value)
+    cluster.start_execution(pause_s=30)
+    async with attach_job(cluster) as job:
+        report = await job.run_for(60)
+    assert report.messages[0].startswith("Advice only")
+    assert cluster.count_puts() == 0
+
+
+async def test_lower_bounds_are_raised_once_a_slow_start_has_ended(attach_job):
+    cluster = build_forward_cluster(rate=500)
+    cluster.start_execution(pause_s=30)
+    async with attach_job(cluster, settings=JobSettings(policy="static")) as job:
+        await job.run_for(40)
+    assert list(cluster.bounds.values()) == [(1, 1), (2, 2), (2, 2)]
+
+
+async def test_request_of_the_operator_autoscaler_is_not_modified_during_its_restore(attach_job):
+    cluster = build_forward_cluster(rate=500)
+    cluster.config, cluster.restart_pause_s = build_operator_config(1), 25
+    async with attach_job(cluster, is_sole_autoscaler=True) as job:
+        await job.run_for(20)
+        cluster.bounds |= {vertex.id: (1, 3) for vertex in cluster.vertices[1:]}
+        await job.run_for(60)
+    assert list(cluster.bounds.values()) == [(1, 1), (1, 3), (1, 3)]

@@ -92,7 +92,8 @@ class JobController:
         if snapshot.is_running and not is_rescaling:
             manual_parallelism, self._manual_parallelism = self._manual_parallelism, None
         is_blocked = advisor.diagnosis.is_read_only if manual_parallelism else advisor.diagnosis.is_advisory
-        can_write = is_enabled and not is_blocked
+        # The diagnosis is current only while all subtasks run.
+        can_write = is_enabled and snapshot.is_running and not is_blocked
         free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
         proposal = advisor.make_decision(snapshot, is_rescaling, manual_parallelism, now_s)
         decision = advisor.fit_to_limits(snapshot, free_slot_count, *proposal)
@@ -224,6 +225,8 @@ class JobController:
 
     async def _raise_lower_bounds(self, snapshot: JobSnapshot, advisor: JobAdvisor, now_s: float) -> None:
         """A job starts with lower bounds of 1, which let a lost TaskManager break a forward edge."""
+        if not snapshot.has_backlog_metric:  # The first records can still show that the job gets advice only.
+            return
         actual = snapshot.requirements or {}
         expected = advisor.topology.build_requirements(
             advisor.topology.get_parallelism(), advisor.get_min_parallelism()
@@ -239,8 +242,7 @@ class JobController:
         topology = advisor.topology
         expected = topology.build_requirements(topology.get_parallelism(), advisor.get_min_parallelism())
         if (
-            snapshot.is_running
-            and not topology.has_forward_mismatch()
+            not topology.has_forward_mismatch()
             and advisor.exceeds_max_parallelism(get_upper_bounds(snapshot.requirements))
             and not advisor.exceeds_max_parallelism(get_upper_bounds(expected))
             and not self._store.saved.overrides

@@ -63,6 +63,10 @@ class JobSnapshot:
         return self.has_graph and all(vertex.has_started for vertex in self.details.vertices)
 
     @property
+    def has_backlog_metric(self) -> bool:
+        return any(sample.get_operator_sum(BACKLOG) is not None for sample in self.samples.values())
+
+    @property
     def execution_key(self) -> tuple[object, object]:
         """Changes with every restart. Flink caches its two parts separately, so either may change first."""
         starts = {vertex.id: (vertex.start_ms, vertex.parallelism) for vertex in self.details.vertices}
