@@ -20,6 +20,7 @@ from streamscale.flink.overrides import (
     pin_overrides,
 )
 from streamscale.flink.snapshot import JobSnapshot
+from streamscale.flink.source_limits import SourceLimit, SourceLimitTracker
 from streamscale.flink.topology import Topology
 from streamscale.graph.spec import JobGraph
 
@@ -53,6 +54,7 @@ class JobAdvisor:
         options: FlinkOptions,
         slots_per_taskmanager: int,
         saved_state: bytes | None,
+        source_limits: dict[str, list[SourceLimit]],
     ) -> None:
         self.topology = topology
         self.user_settings = _restrict_settings(settings, topology.graph)
@@ -67,6 +69,7 @@ class JobAdvisor:
         self._disk_per_slot_bytes = options.taskmanager_disk_bytes / slots_per_taskmanager
         environment = build_environment(options.time_scale, options.interval_s, self._disk_per_slot_bytes)
         self.autoscaler = JobAutoscaler(topology.graph, self.settings, environment, saved_state)
+        self._source_limits = SourceLimitTracker(source_limits, environment.timing.day_s)
 
     @property
     def is_advisory(self) -> bool:
@@ -104,6 +107,10 @@ class JobAdvisor:
         if snapshot.is_running:
             metrics = self._converter.convert_snapshot(snapshot, topology, now_s)
             self.autoscaler.observe_metrics(metrics, topology.get_parallelism())
+            for name in topology.graph.sources:
+                counters = self._converter.get_counters(name)
+                if counters and counters.reading.subtask_count == topology.vertices[name].parallelism:
+                    self._source_limits.observe_counters(name, counters, now_s)
             if any(map(self._converter.is_demand_hidden, topology.graph.sources)):
                 self.diagnosis.is_demand_known = False
             sources = [metrics.operators.get(name) for name in topology.graph.sources]
@@ -139,9 +146,20 @@ class JobAdvisor:
     def fit_to_limits(
         self, snapshot: JobSnapshot, free_slot_count: float, decision: Decision, is_mandatory: bool
     ) -> Decision:
-        return fit_decision(decision, self.topology, self._build_limits(snapshot, free_slot_count), is_mandatory)
+        limits = self._build_limits(snapshot, free_slot_count, {} if is_mandatory else self._count_readers(decision))
+        return fit_decision(decision, self.topology, limits, is_mandatory)
 
-    def _build_limits(self, snapshot: JobSnapshot, free_slot_count: float) -> Limits:
+    def _count_readers(self, decision: Decision) -> Parallelism:
+        """Return Limits.min_reader_counts. The quota, an external limit and the other policies take precedence."""
+        counts: Parallelism = {}
+        if self.settings.policy == "default":
+            for row in self.autoscaler.explain_decision(decision):
+                if row.constraint not in ("slot_quota", "external_limit"):
+                    count = self._source_limits.find_min_parallelism(row, decision.headroom.max_utilization)
+                    counts[row.group] = max(count, counts.get(row.group, 1))
+        return counts
+
+    def _build_limits(self, snapshot: JobSnapshot, free_slot_count: float, min_reader_counts: Parallelism) -> Limits:
         slot_count = self.topology.count_held_slots() + free_slot_count
         quota = self.settings.slot_quota or slot_count
         return Limits(
@@ -151,6 +169,7 @@ class JobAdvisor:
             snapshot.state_bytes,
             self.diagnosis.unmeasured_groups,
             self.diagnosis.is_demand_known and self._has_source_intervals,
+            min_reader_counts,
         )
 
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -19,6 +19,7 @@ class Limits:
     state_bytes: dict[str, int] | None = None  # by vertex ID; None if unknown
     unmeasured_groups: Set[str] = frozenset()  # keep their parallelism
     is_demand_known: bool = True
+    min_reader_counts: Parallelism = field(default_factory=dict)  # at most the current parallelism
 
 
 def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mandatory: bool = False) -> Decision:
@@ -42,6 +43,8 @@ def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mand
         _keep_unmeasured(current, target, limits, is_mandatory), "missing_metrics", "A measurement is missing"
     ):
         deferral = "incomplete_metrics"
+    sufficient = {name: max(count, limits.min_reader_counts.get(name, 1)) for name, count in target.items()}
+    apply_limit(sufficient, "damping", "Fewer readers have fallen behind at this rate")
     if apply_limit(_fit_state(topology, target, limits), "state_fit", "The checkpoint would not fit the disks"):
         refusal = "state_fit"
     slot_limit = max(limits.slot_count, topology.count_held_slots())

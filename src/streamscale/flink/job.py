@@ -76,7 +76,10 @@ class JobController:
         if self._advisor is None or self._advisor.topology.graph != topology.graph:
             # What was learned about one set of forward groups does not apply to another.
             state = None if self._advisor else self._store.saved.autoscaler_state
-            self._advisor = JobAdvisor(topology, self._settings, self._options, overview.slots_per_taskmanager, state)
+            source_limits = self._store.saved.source_limits
+            self._advisor = JobAdvisor(
+                topology, self._settings, self._options, overview.slots_per_taskmanager, state, source_limits
+            )
         advisor, config = self._advisor, await self._load_config(snapshot)
         snapshot.has_checkpoint = self._track_checkpoints(snapshot)
         overrides = self._rescaler.track_overrides(snapshot, parse_operator_generation(config))

@@ -42,6 +42,9 @@ class Reading:
     records_in: int
     records_out: int
     backlog: int | None
+    # Sources: the highest value of one subtask.
+    max_records_in: float = 0.0
+    max_backlog: float = 0.0
 
     def is_continuation_of(self, previous: "Reading") -> bool:
         return (
@@ -89,6 +92,8 @@ def parse_sample(sample: VertexSample, vertex: Vertex, is_source: bool, now_ms: 
         records_in,
         records_out,
         sample.get_operator_sum(BACKLOG),
+        sample.get_operator_max(RECORDS_IN) or sample.get_operator_max(RECORDS_OUT),
+        sample.get_operator_max(BACKLOG),
     )
 
 
@@ -156,6 +161,9 @@ class MetricsConverter:
         self._attempt = 0
         self._execution_key: object = None
         self._counters: dict[str, VertexCounters] = {}
+
+    def get_counters(self, name: str) -> VertexCounters | None:
+        return self._counters.get(name)
 
     def is_demand_hidden(self, source: str) -> bool:
         """Return whether source has been backpressured recently, and reports no backlog."""

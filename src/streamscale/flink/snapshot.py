@@ -33,6 +33,11 @@ class VertexSample:
         values = [metric.sum for key, metric in self.metrics.items() if key.endswith(f".{name}") and metric.sum >= 0]
         return round(sum(values)) if values else None
 
+    def get_operator_max(self, name: str) -> float:
+        """Return the highest value that any subtask has for an operator-scoped metric, or 0 if there is none."""
+        values = [metric.max for key, metric in self.metrics.items() if key.endswith(f".{name}") and metric.max >= 0]
+        return max(values, default=0.0)
+
 
 @dataclass
 class JobSnapshot:

@@ -11,6 +11,7 @@ from streamscale.autoscaler.decision import Parallelism
 from streamscale.cluster.api import HistoryEntry
 from streamscale.errors import InvalidInputError
 from streamscale.flink.responses import JobSummary
+from streamscale.flink.source_limits import SourceLimit
 from streamscale.flink.topology import VertexEdge, sanitize_name
 from streamscale.storage.durable_files import write_atomically
 
@@ -35,6 +36,7 @@ class SavedJob(msgspec.Struct):
     upper_bounds: dict[str, int] = {}
     overrides: dict[str, int] = {}
     operator_generation: str = ""  # of the deployment to which upper_bounds and overrides apply
+    source_limits: dict[str, list[SourceLimit]] = {}  # by source name
 
 
 def name_job(directory: Path, url: str, summary: JobSummary, is_name_shared: bool) -> str:
