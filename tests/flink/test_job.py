@@ -17,7 +17,7 @@ from streamscale.flink.responses import JobSummary
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
 from streamscale.flink.slots import SlotLedger
 from streamscale.flink.store import JobStore, name_job
-from tests.flink.mock_cluster import JOB_ID, MockCluster, MockVertex
+from tests.flink.mock_cluster import JOB_ID, MockCluster, MockVertex, build_error
 
 INTERVAL_S = 10
 GIB = 2**30
@@ -562,3 +562,33 @@ async def test_request_of_the_operator_autoscaler_is_not_modified_during_its_res
         cluster.bounds |= {vertex.id: (1, 3) for vertex in cluster.vertices[1:]}
         await job.run_for(60)
     assert list(cluster.bounds.values()) == [(1, 1), (1, 3), (1, 3)]
+
+
+@pytest.mark.parametrize("is_applied", [True, False])
+async def test_lowered_upper_bounds_are_no_override_after_a_lost_reply(attach_job, is_applied):
+    cluster = build_cluster(parallelism=3, slot_count=3)
+    cluster.bounds[cluster.vertices[1].id], cluster.put_error = (1, 8), (504, is_applied)
+    settings = JobSettings(bounds={"work": Bounds(1, 3)})
+    async with attach_job(cluster, settings=settings, rescale_timeout_s=30, time_scale=240) as job:
+        with pytest.raises(FlinkRequestError):
+            await job.run_for(100)
+        cluster.put_error, cluster.rate = None, 100
+        job.restart_controller()
+        report = await job.run_for(300, until=lambda: cluster.restarts)
+    assert (report.messages, cluster.restarts) == ([], [[1, 1]])
+
+
+async def test_delayed_own_write_is_no_override(attach_job, monkeypatch):
+    cluster, delayed_bodies = build_cluster(), []
+    async with attach_job(cluster, settings=JobSettings(policy="static")) as job:
+        job.controller.apply_controls(
+            ExternalJobControls(settings=job.options.settings, manual_parallelism={"work": 5})
+        )
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "_put_requirements", lambda body: delayed_bodies.append(body) or build_error(504))
+            with pytest.raises(FlinkRequestError):
+                await job.run_for(10)
+        await job.run_for(20)
+        cluster._put_requirements(*delayed_bodies)
+        report = await job.run_for(20)
+    assert (report.messages, cluster.restarts) == ([], [[1, 5]])

@@ -251,7 +251,5 @@ class JobController:
             and not self._store.saved.overrides
             and await self._rescaler.replace_requirements(snapshot, expected)
         ):
-            self._store.saved.upper_bounds = get_upper_bounds(expected)
-            self._store.write_state()
             reason = "Lowered Flink's upper bounds, so that new slots cannot take the job beyond its bounds."
             self._store.append_history(create_entry(now_s, "configure", reason))

@@ -41,6 +41,8 @@ class Rescaler:
             saved.upper_bounds, saved.overrides = {}, {}
         saved.operator_generation = operator_generation
         requested = self.pending.upper_bounds if self.pending else {}
+        if upper_bounds == saved.written_upper_bounds:
+            requested, saved.written_upper_bounds = upper_bounds, {}
         for key, bound in upper_bounds.items() - saved.upper_bounds.items():
             if bound == requested.get(key):
                 saved.overrides.pop(key, None)
@@ -71,9 +73,17 @@ class Rescaler:
 
     async def replace_requirements(self, snapshot: JobSnapshot, requirements: Requirements) -> bool:
         """Write requirements unless Flink's have changed since snapshot. The check and the write are not atomic."""
+        self._store.saved.written_upper_bounds = get_upper_bounds(requirements)
+        self._store.write_state()
         if await fetch_requirements(self._client, self._job_id) != snapshot.requirements:
+            self._store.saved.written_upper_bounds = {}
             return False
-        await self._client.put(self._path, requirements)
+        try:
+            await self._client.put(self._path, requirements)
+        except FlinkRequestError as error:
+            if error.is_rejection:
+                self._store.saved.written_upper_bounds = {}
+            raise
         snapshot.requirements = requirements
         return True
 

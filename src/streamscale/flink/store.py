@@ -36,6 +36,7 @@ class SavedJob(msgspec.Struct):
     upper_bounds: dict[str, int] = {}
     overrides: dict[str, int] = {}
     operator_generation: str = ""  # of the deployment to which upper_bounds and overrides apply
+    written_upper_bounds: dict[str, int] = {}  # of the last write, which may apply until it has been read back
     source_limits: dict[str, list[SourceLimit]] = {}  # by source name
 
 
