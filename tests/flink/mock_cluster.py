@@ -45,6 +45,8 @@ class MockCluster:
         self.has_periodic_checkpoints = True
         self.is_only_restored = False  # the statistics have a restore, and no completed checkpoint
         self.idle_slot_job_ids = []  # the owner of each slot that is allocated, but runs no subtask
+        self.state_backend = "EmbeddedRocksDBStateBackend"
+        self.task_heap_bytes = 2**30  # of each TaskManager
         self.is_legacy_source = False
         self.authorization = None
         self.restart_pause_s = 2.0
@@ -225,7 +227,8 @@ class MockCluster:
                 free_count = self.slot_count - len(self._list_slot_owners())
                 body = {"taskmanagers": self.slot_count, "slots-total": self.slot_count, "slots-available": free_count}
             case ["taskmanagers"]:
-                body = {"taskmanagers": [{"id": f"host:{index}"} for index in range(self.slot_count)]}
+                resources = {"slotsNumber": 1, "memoryConfiguration": {"taskHeap": self.task_heap_bytes}}
+                body = {"taskmanagers": [{"id": f"host:{index}", **resources} for index in range(self.slot_count)]}
             case ["taskmanagers", taskmanager_id]:
                 owners = self._list_slot_owners()[int(taskmanager_id.removeprefix("host:")) :][:1]
                 body = {"allocatedSlots": [{"jobId": job_id} for job_id in owners]}
@@ -244,6 +247,7 @@ class MockCluster:
                 body = self._get_checkpoints() | {"counts": {"total": self.checkpoint_count}}
             case ["job", "checkpoints", "config"] if self.has_checkpoints:
                 body = {"interval": self.checkpoint_interval_s * 1000 if self.has_periodic_checkpoints else 2**63 - 1}
+                body["state_backend"] = self.state_backend
             case ["job", "checkpoints", "details", _]:
                 body = {"tasks": {vertex.id: {"state_size": vertex.state_bytes} for vertex in self.vertices}}
             case ["job", "resource-requirements"] if self.scheduler_type != "Adaptive":

@@ -592,3 +592,17 @@ async def test_delayed_own_write_is_no_override(attach_job, monkeypatch):
         cluster._put_requirements(*delayed_bodies)
         report = await job.run_for(20)
     assert (report.messages, cluster.restarts) == ([], [[1, 5]])
+
+
+@pytest.mark.parametrize(
+    ("state_backend", "task_heap_bytes", "expected"),
+    [("HashMapStateBackend", GIB, 6), ("HashMapStateBackend", None, 1), ("EmbeddedRocksDBStateBackend", GIB, 1)],
+)
+async def test_scale_down_stops_where_heap_state_fits_the_heap(attach_job, state_backend, task_heap_bytes, expected):
+    cluster = build_cluster(parallelism=12, rate=100, state_bytes=6 * GIB)
+    cluster.state_backend, cluster.task_heap_bytes = state_backend, task_heap_bytes
+    async with attach_job(cluster, time_scale=240) as job:
+        await job.run_for(100)
+        cluster.is_only_restored = True
+        await job.run_for(100)
+    assert cluster.restarts == [[1, expected]]

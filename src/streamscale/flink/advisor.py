@@ -61,6 +61,8 @@ class JobAdvisor:
         self.settings = self.user_settings  # with other clients' overrides as bounds
         self.diagnosis = Diagnosis()
         self.backlog: int | None = None
+        self.heap_per_slot_bytes = math.inf  # finite only if the job keeps its state on the heap
+        self._last_state_bytes: dict[str, int] | None = None  # a restart can reset the checkpoint statistics
         self._has_source_intervals = False  # until then the policy does not know the backlog that a restart left
         self._converter = MetricsConverter()
         self._time_scale = options.time_scale
@@ -97,6 +99,7 @@ class JobAdvisor:
         # Another autoscaler's choices do not constrain the advice.
         overrides = {} if evidence else parse_overrides(flink_config) | overrides
         self.topology, self.backlog = topology, None
+        self._last_state_bytes = snapshot.state_bytes or self._last_state_bytes
         self.user_settings = _restrict_settings(settings, topology.graph)
         self.settings = pin_overrides(self.user_settings, topology, overrides)
         if snapshot.is_running:
@@ -166,10 +169,12 @@ class JobAdvisor:
             min(slot_count, quota),
             "slot_quota" if quota < slot_count else "cluster_capacity",
             self._disk_per_slot_bytes,
-            snapshot.state_bytes,
+            # With a disk limit, a scale-down waits for the next checkpoint's sizes.
+            self._last_state_bytes if self._disk_per_slot_bytes == math.inf else snapshot.state_bytes,
             self.diagnosis.unmeasured_groups,
             self.diagnosis.is_demand_known and self._has_source_intervals,
             min_reader_counts,
+            self.heap_per_slot_bytes,
         )
 
 

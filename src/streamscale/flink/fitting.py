@@ -20,6 +20,7 @@ class Limits:
     unmeasured_groups: Set[str] = frozenset()  # keep their parallelism
     is_demand_known: bool = True
     min_reader_counts: Parallelism = field(default_factory=dict)  # at most the current parallelism
+    heap_per_slot_bytes: float = math.inf
 
 
 def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mandatory: bool = False) -> Decision:
@@ -45,7 +46,8 @@ def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mand
         deferral = "incomplete_metrics"
     sufficient = {name: max(count, limits.min_reader_counts.get(name, 1)) for name, count in target.items()}
     apply_limit(sufficient, "damping", "Fewer readers have fallen behind at this rate")
-    if apply_limit(_fit_state(topology, target, limits), "state_fit", "The checkpoint would not fit the disks"):
+    storage = "heap" if limits.heap_per_slot_bytes < limits.disk_per_slot_bytes else "disks"
+    if apply_limit(_fit_state(topology, target, limits), "state_fit", f"The checkpoint would not fit the {storage}"):
         refusal = "state_fit"
     slot_limit = max(limits.slot_count, topology.count_held_slots())
     reason = f"That needs {topology.count_slots(target)} slots and the job can have {slot_limit:g}"
@@ -89,7 +91,7 @@ def _fit_state(topology: Topology, target: Parallelism, limits: Limits) -> Paral
         return (limits.state_bytes or {}).get(vertex.id, 0) * key_group_count / vertex.max_parallelism
 
     for operators in topology.get_slot_sharing_groups():
-        while sum(map(get_subtask_bytes, operators)) > limits.disk_per_slot_bytes:
+        while sum(map(get_subtask_bytes, operators)) > min(limits.disk_per_slot_bytes, limits.heap_per_slot_bytes):
             reduced = [name for name in operators if fitted[group_names[name]] < current[group_names[name]]]
             if not any(map(get_subtask_bytes, reduced)):
                 break

@@ -17,7 +17,7 @@ from streamscale.flink.report import JobReport, build_job_detail
 from streamscale.flink.rescaler import Rescaler, get_upper_bounds, is_settled
 from streamscale.flink.responses import CheckpointConfig, ClusterOverview, ConfigEntry, JobSummary
 from streamscale.flink.rest import FlinkClient, FlinkRequestError
-from streamscale.flink.slots import SlotLedger, count_allocated_slots
+from streamscale.flink.slots import SlotLedger, count_allocated_slots, fetch_heap_per_slot_bytes
 from streamscale.flink.snapshot import JobSnapshot, fetch_restart_pause_s, fetch_snapshot
 from streamscale.flink.store import JobStore, name_job
 from streamscale.flink.topology import Topology, build_topology, find_forward_edges
@@ -53,6 +53,7 @@ class JobController:
         self._config_execution: object = None
         self._has_periodic_checkpoints = False
         self._has_completed_checkpoint = False
+        self._has_heap_state = False
         self._restart_pause_s = 0.0
         self._recorded_decision: object = None
         self._save_time_s = 0.0
@@ -97,8 +98,10 @@ class JobController:
         is_blocked = advisor.diagnosis.is_read_only if manual_parallelism else advisor.diagnosis.is_advisory
         # The diagnosis is current only while all subtasks run.
         can_write = is_enabled and snapshot.is_running and not is_blocked
-        free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
         proposal = advisor.make_decision(snapshot, is_rescaling, manual_parallelism, now_s)
+        if self._has_heap_state and proposal[0].action in ("rescale", "recommend"):
+            await self._update_heap_size(advisor)
+        free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
         decision = advisor.fit_to_limits(snapshot, free_slot_count, *proposal)
         if can_write and decision.refusal == "cluster_capacity":
             idle_slot_count = await self._count_idle_slots(overview, topology)
@@ -160,6 +163,13 @@ class JobController:
                 return max(0, await count_allocated_slots(self._client, self._summary.job_id) - held_count)
         return 0
 
+    async def _update_heap_size(self, advisor: JobAdvisor) -> None:
+        try:
+            advisor.heap_per_slot_bytes = await fetch_heap_per_slot_bytes(self._client)
+        except FlinkRequestError as error:
+            if not error.is_rejection:  # A proxy that denies `/taskmanagers` must not prevent every rescale.
+                raise
+
     async def _load_config(self, snapshot: JobSnapshot) -> dict[str, str]:
         """Read the configuration once for each execution: an upgrade can keep the job's ID."""
         if snapshot.execution_key != self._config_execution:
@@ -168,6 +178,7 @@ class JobController:
             path = f"/jobs/{self._summary.job_id}/checkpoints/config"
             checkpoint_config = await self._client.get_optional(path, CheckpointConfig)
             self._has_periodic_checkpoints = checkpoint_config is not None and checkpoint_config.is_periodic
+            self._has_heap_state = checkpoint_config is not None and checkpoint_config.has_heap_state
             # Flink can serve a cached placeholder graph, which has no checkpoint configuration.
             self._config_execution = snapshot.execution_key if checkpoint_config else None
         return self._config

@@ -18,8 +18,14 @@ class ClusterOverview(msgspec.Struct):
         return max(1, math.ceil(self.slot_count / max(1, self.taskmanager_count)))
 
 
+class MemoryConfiguration(msgspec.Struct):
+    task_heap_bytes: int | None = field(name="taskHeap", default=None)
+
+
 class TaskManager(msgspec.Struct):
     id: str
+    slot_count: int = field(name="slotsNumber", default=0)
+    memory: MemoryConfiguration = field(name="memoryConfiguration", default_factory=MemoryConfiguration)
 
 
 class TaskManagerList(msgspec.Struct):
@@ -135,6 +141,11 @@ class CheckpointCounts(msgspec.Struct):
 
 class CheckpointConfig(msgspec.Struct):
     interval_ms: int = field(name="interval")
+    state_backend: str | None = None
+
+    @property
+    def has_heap_state(self) -> bool:
+        return self.state_backend in ("HashMapStateBackend", "FsStateBackend", "MemoryStateBackend")
 
     @property
     def is_periodic(self) -> bool:

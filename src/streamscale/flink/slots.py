@@ -1,6 +1,7 @@
 """Shares one cluster's free slots among the jobs that scale up at the same time."""
 
 import asyncio
+import math
 from urllib.parse import quote
 
 from streamscale.flink.responses import ClusterOverview, TaskManagerDetails, TaskManagerList
@@ -13,6 +14,13 @@ async def count_allocated_slots(client: FlinkClient, job_id: str) -> int:
     paths = [f"/taskmanagers/{quote(taskmanager.id, safe='')}" for taskmanager in listing.taskmanagers]
     all_details = await asyncio.gather(*(client.get_optional(path, TaskManagerDetails) for path in paths))
     return sum(slot.job_id == job_id for details in all_details if details for slot in details.allocated_slots)
+
+
+async def fetch_heap_per_slot_bytes(client: FlinkClient) -> float:
+    """Return the smallest share of a TaskManager's task heap that a slot has, or infinity if none is reported."""
+    taskmanagers = (await client.get("/taskmanagers", TaskManagerList)).taskmanagers
+    shares = [(each.memory.task_heap_bytes or math.inf) / each.slot_count for each in taskmanagers if each.slot_count]
+    return min(shares, default=math.inf)
 
 
 class SlotLedger:
