@@ -68,7 +68,7 @@ async def test_disconnected_leader_forwards_to_its_successor(tmp_path):
 
 
 async def test_client_prefers_a_successor_that_the_leader_cannot_reach(tmp_path, monkeypatch):
-    monkeypatch.setattr(successor, "_has_confirmed_lease", mock.AsyncMock(return_value=False))
+    monkeypatch.setattr(successor, "_fetch_health", mock.AsyncMock(return_value=None))
     async with run_controllers(tmp_path) as (leader, standby, client):
         disconnect_metadata(leader)
         await wait_for_readiness(standby, 200)
@@ -88,3 +88,12 @@ async def test_leader_serves_reads_in_an_outage_for_all_controllers(tmp_path):
         await asyncio.sleep(4 * successor.POLL_INTERVAL_S)
         await wait_for_readiness(leader, 200)
         assert (await asyncio.to_thread(client.get_cluster_status)).controller_id == "a"
+
+
+async def test_replaced_leader_is_not_ready_if_it_reaches_no_other_controller(tmp_path, monkeypatch):
+    monkeypatch.setattr(successor, "_fetch_health", mock.AsyncMock(return_value=None))
+    async with run_controllers(tmp_path) as (leader, standby, _):
+        disconnect_metadata(leader)
+        await wait_for_readiness(standby, 200)
+        await asyncio.sleep(4 * successor.POLL_INTERVAL_S)
+        assert (await asyncio.to_thread(send_request, f"{leader.url}/readyz", None))[0] == 503

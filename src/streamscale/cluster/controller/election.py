@@ -75,6 +75,7 @@ class Term:
 class Election:
     def __init__(self, metadata: MetadataStore, controller_id: str) -> None:
         self.leader: LeaderRecord | None = None  # the last one seen
+        self.has_unreachable_standby = False  # probed only while this leader's lease is unconfirmed
         self._metadata = metadata
         self.controller_id = controller_id
         self._leader_lease: Lease | None = None

@@ -179,6 +179,8 @@ class ApiServer:
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
         self._require_leader()
+        if self._election.has_unreachable_standby and not self._election.has_confirmed_lease():
+            raise web.HTTPServiceUnavailable(text="this leader cannot renew its lease, and may have been replaced")
         return await self._get_health(request)
 
     async def _get_metrics(self, _: web.Request) -> web.Response:

@@ -30,14 +30,16 @@ async def wait_for_end_of_term(election: Election, term: Term, credentials: Cred
         with closing(PrefixMirror(term.metadata, STANDBY_PREFIX, add_standby)) as mirror:
             await mirror.start()
             while True:
-                if not term.lease.is_confirmed():
-                    await asyncio.gather(*map(probe_standby, standbys.values()))
+                probed = () if term.lease.is_confirmed() else standbys.values()
+                election.has_unreachable_standby = None in await asyncio.gather(*map(probe_standby, probed))
                 await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def probe_standby(standby: LeaderRecord) -> None:
-        if await _has_confirmed_lease(standby, credentials) and not term.lease.is_confirmed():
+    async def probe_standby(standby: LeaderRecord) -> Health | None:
+        health = await _fetch_health(standby, credentials)
+        if health and health.has_confirmed_lease and not term.lease.is_confirmed():
             election.leader = standby
             term.lease.lost.set()
+        return health
 
     async with asyncio.TaskGroup() as tasks:
         probes = tasks.create_task(probe_standbys())
@@ -45,7 +47,8 @@ async def wait_for_end_of_term(election: Election, term: Term, credentials: Cred
         probes.cancel()
 
 
-async def _has_confirmed_lease(controller: LeaderRecord, credentials: Credentials) -> bool:
+async def _fetch_health(controller: LeaderRecord, credentials: Credentials) -> Health | None:
+    """Return None if controller does not answer at its URL."""
     with suppress(ClientError, TimeoutError, InvalidInputError, msgspec.DecodeError):
         tls_context = credentials.get_client_context(urlsplit(controller.url).hostname or "") or True
         async with (
@@ -53,5 +56,5 @@ async def _has_confirmed_lease(controller: LeaderRecord, credentials: Credential
             session.get(f"{controller.url}/healthz", ssl=tls_context, allow_redirects=False) as response,
         ):
             health = msgspec.json.decode(await response.read(), type=Health)
-            return health.has_confirmed_lease and health.controller_id == controller.controller_id
-    return False
+            return health if health.controller_id == controller.controller_id else None
+    return None
