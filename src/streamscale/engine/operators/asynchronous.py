@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 from typing import Any
@@ -29,7 +30,13 @@ class CallThread:
         self._taken_cpu_s = 0.0
         self._probe_answered = threading.Event()
         self._probe_answered.set()
-        threading.Thread(target=self.loop.run_forever, name="async", daemon=True).start()
+        threading.Thread(target=self._run_loop, name="async", daemon=True).start()
+
+    def _run_loop(self) -> None:
+        while True:
+            # A task stores these exceptions as its result like any other, but also stops the loop with them.
+            with suppress(SystemExit, KeyboardInterrupt):
+                self.loop.run_forever()
 
     def probe_loop(self) -> bool:
         """Return whether the loop has run a callback since the previous call."""
