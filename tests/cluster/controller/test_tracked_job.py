@@ -1,4 +1,5 @@
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
@@ -163,3 +164,13 @@ def test_freshness_includes_the_delay_of_a_summary_but_not_the_offset_of_its_clo
     assert job.get_cached_status(104).freshness_s == job.build_status(0, "", 104).freshness_s == 4
     receive_summary(job, 104, time_s=4)
     assert job.build_status(0, "", 104).freshness_s == 1
+
+
+@pytest.mark.parametrize(("desired_state", "state"), [("cancelled", "cancelling"), ("deleted", "deleting")])
+def test_stopping_job_shows_the_current_cause_of_its_stall(desired_state, state):
+    job = TrackedJob(replace(RECORD, desired_state=desired_state), 1, 0)
+    receive_summary(job, 0)
+    receive_summary(job, 1, attempt=UNKNOWN_ATTEMPT, state="stalled", reason="damaged entry")
+    status = job.build_status(0, "", 1)
+    assert (status.state, status.reason) == (state, "damaged entry")
+    assert job.build_status(0, "", 60).reason == ""

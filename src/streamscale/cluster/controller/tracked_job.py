@@ -286,11 +286,14 @@ class TrackedJob:
         return msgspec.structs.replace(status, freshness_s=status.freshness_s + now_s - self._summary_sent_at_s)
 
     def _get_state(self, now_s: float) -> tuple[str, str]:
-        if self.record.desired_state == "deleted":
-            return "deleting", ""
-        if self.record.desired_state == "cancelled":
-            return "cancelling" if self.placement else "cancelled", ""
-        if (silence_s := now_s - self._summary_received_at_s) > SUMMARY_TIMEOUT_S:
+        silence_s = now_s - self._summary_received_at_s
+        if self.record.desired_state != "running":
+            summary = self._summary if silence_s <= SUMMARY_TIMEOUT_S else None
+            reason = summary.reason if summary and summary.state == "stalled" else ""
+            if self.record.desired_state == "deleted":
+                return "deleting", reason
+            return "cancelling" if self.placement else "cancelled", reason
+        if silence_s > SUMMARY_TIMEOUT_S:
             return "unknown", f"No coordinator has reported the job for {silence_s:.0f} s."
         if self._summary is None and now_s - self.record.submitted_at_s > SUMMARY_TIMEOUT_S:
             return "unknown", "No coordinator has reported the job to this controller yet."
