@@ -88,3 +88,17 @@ def test_file_system_without_a_reported_size_is_not_full(object_store, monkeypat
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=0, free=0))
     location = upload_bundle(object_store, 1)
     assert (object_store.is_full(), list_paths(object_store, "state")) == (False, {location.path})
+
+
+async def test_deletion_gets_space_for_a_metadata_store_on_the_same_disk(tmp_path, object_store, monkeypatch):
+    async def update_if_space(*arguments):
+        directory.write_new_file(tmp_path / "store" / "metadata-wal", [bytes(4096)])
+        return await update_record(*arguments)
+
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        await submit_job(leader)
+        object_store.reserve_space()
+        fill_disk(tmp_path / "store", monkeypatch)
+        update_record = leader.table.update_record
+        monkeypatch.setattr(leader.table, "update_record", update_if_space)
+        assert (await endpoints.delete_job(leader, "job")).status.state == "deleting"

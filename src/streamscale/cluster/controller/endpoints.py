@@ -268,12 +268,13 @@ async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None
     if external and (detail := external.get_detail(time.time())).status.state in ("cancelled", "failing", "unknown"):
         await leader.external.delete_job(name)
         return detail
-    if (await _read_record(leader, name)).desired_state != "deleted":
+    desired_state = (await _read_record(leader, name)).desired_state
+    with suppress(StoreError):  # The metadata store can be on the same full disk.
+        await asyncio.to_thread(leader.store.release_space)
+    if desired_state != "deleted":
         await _update_job(
             leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None), token
         )
-    with suppress(StoreError):
-        await asyncio.to_thread(leader.store.release_space)
     return await get_job(leader, name)
 
 
