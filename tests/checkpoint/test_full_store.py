@@ -102,3 +102,26 @@ async def test_deletion_gets_space_for_a_metadata_store_on_the_same_disk(tmp_pat
         update_record = leader.table.update_record
         monkeypatch.setattr(leader.table, "update_record", update_if_space)
         assert (await endpoints.delete_job(leader, "job")).status.state == "deleting"
+
+
+@pytest.mark.parametrize("kind", ["output"])
+def test_deletion_frees_its_part_of_a_shared_bundle_before_the_disk_is_full(tmp_path, object_store, kind):
+    owners = [("other", 1), ("job", 1), ("job", 2)]
+    parts = [BundlePart(*owner, 1, os.urandom(100_001), is_output=kind == "output") for owner in owners]
+    locations, argument = write_bundle(object_store, kind, parts), "output" if kind == "output" else "base"
+    job, other, collector = JobLog(object_store), JobLog(object_store, "other"), create_collector(object_store)
+    block_count = (path := tmp_path / "store" / locations[0].path).stat().st_blocks
+    other.commit_checkpoint(1, **{argument: locations[0]})
+    job.commit_checkpoint(1, **{argument: locations[1]})
+    job.truncate_entries()
+    collector.collect_garbage()
+    assert path.stat().st_blocks == block_count
+    job.define_job(job_id="old", is_deleted=True)
+    job.define_job(job_id="new")
+    job.commit_checkpoint(1, attempt=2, **{argument: locations[2]})
+    job.truncate_entries()
+    for _ in range(3):
+        collector.collect_garbage()
+    assert (block_count - path.stat().st_blocks) * 512 > 80_000
+    for part, location in zip(parts[::2], locations[::2], strict=True):
+        assert object_store.get_range(location.path, location.offset, location.length) == part.data

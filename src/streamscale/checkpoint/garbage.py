@@ -29,7 +29,7 @@ from streamscale.checkpoint.garbage_roots import ShardRoots
 from streamscale.checkpoint.layout import ShardObjects, list_shards
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.checkpoint.references import ObjectRange, list_bundle_paths
-from streamscale.checkpoint.retention import OutputRetention, Revision
+from streamscale.checkpoint.retention import OutputRetention, Revision, list_deleted_output
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, ObjectStore
@@ -167,6 +167,7 @@ class GarbageCollector:
         self._progress_store.save_progress()
         for (name, sequence), revision in revisions.items():
             if revision:
+                self._discard_ranges(revision.deleted_ranges)
                 self._shards[name].retention.store_revision(revision)
             progress.expired_history.remove((name, sequence))
         return deleted_count
@@ -198,12 +199,13 @@ class GarbageCollector:
                 continue
             try:
                 for commit in CommitReader(self._store, name, reports_expiry=False).read_commits():
-                    if commit.checkpoint and commit.attempt <= deleted_attempts.get(commit.job, -1):
-                        for output in commit.checkpoint.outputs:
-                            if isinstance(content := output.content, ObjectRange):
-                                self._store.discard_range(content.path, content.offset, content.length)
+                    self._discard_ranges(list_deleted_output(commit, deleted_attempts.get(commit.job, -1)))
             except StoredFormatError as error:
                 _logger.warning("cannot free the shared output of deleted jobs", shard=name, reason=str(error))
+
+    def _discard_ranges(self, ranges: list[ObjectRange]) -> None:
+        for location in ranges:
+            self._store.discard_range(location.path, location.offset, location.length)
 
     def _delete_garbage(self) -> int:
         candidates = self._progress.tracked_paths.difference(

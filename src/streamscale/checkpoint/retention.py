@@ -11,7 +11,7 @@ from streamscale.checkpoint.collector_progress import ExpiryMark
 from streamscale.checkpoint.history import History, encode_history, read_history
 from streamscale.checkpoint.layout import HistoryObject, ShardObjects
 from streamscale.checkpoint.manifest import JobCommit
-from streamscale.checkpoint.references import list_bundle_paths
+from streamscale.checkpoint.references import ObjectRange, list_bundle_paths
 from streamscale.checkpoint.shard_state import CommittedJob, ShardState
 from streamscale.checkpoint.versioning import StoredFormatError
 
@@ -38,6 +38,7 @@ class Revision(NamedTuple):
     replaced: list[HistoryObject]
     data: bytes
     released_paths: set[str]  # the bundles with the output that it no longer refers to
+    deleted_ranges: list[ObjectRange]  # the part of that output that belongs to deleted jobs
 
 
 class OutputRetention:
@@ -99,6 +100,7 @@ class OutputRetention:
         if history is None:
             return None
         released_paths: set[str] = set()
+        deleted_ranges: list[ObjectRange] = []
         revised = history._replace(commits={})
         for name, commits in history.commits.items():
             expired_sequence = self._marks.get(name, ExpiryMark()).sequence
@@ -106,11 +108,15 @@ class OutputRetention:
                 remainder: JobCommit | None = commit
                 if sequence <= expired_sequence:
                     released_paths.update(list_bundle_paths(commit.checkpoint.outputs if commit.checkpoint else []))
-                    remainder = _remove_output(commit) if sequence > jobs[name].deleted_sequence else None
+                    if sequence > jobs[name].deleted_sequence:
+                        remainder = _remove_output(commit)
+                    else:
+                        remainder = None
+                        deleted_ranges += list_deleted_output(commit, jobs[name].deleted_attempt)
                 if remainder:
                     revised.commits.setdefault(name, []).append((sequence, remainder))
         is_current = revised == history and len(replaced) == 1
-        return None if is_current else Revision(replaced, encode_history(revised), released_paths)
+        return None if is_current else Revision(replaced, encode_history(revised), released_paths, deleted_ranges)
 
     def store_revision(self, revision: Revision) -> None:
         """An empty revision stays, because readers report a missing history object as lost output."""
@@ -139,6 +145,11 @@ class OutputRetention:
         except StoredFormatError as error:
             _logger.warning("output retention skipped an object", reason=str(error))
             return revisions, None
+
+
+def list_deleted_output(commit: JobCommit, deleted_attempt: int) -> list[ObjectRange]:
+    outputs = commit.checkpoint.outputs if commit.checkpoint and commit.attempt <= deleted_attempt else []
+    return [output.content for output in outputs if isinstance(output.content, ObjectRange)]
 
 
 def _find_block_end(commits: list[tuple[int, JobCommit]], job: CommittedJob) -> _BlockEnd:
