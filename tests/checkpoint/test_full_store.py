@@ -104,7 +104,7 @@ async def test_deletion_gets_space_for_a_metadata_store_on_the_same_disk(tmp_pat
         assert (await endpoints.delete_job(leader, "job")).status.state == "deleting"
 
 
-@pytest.mark.parametrize("kind", ["output"])
+@pytest.mark.parametrize("kind", ["output", "state"])
 def test_deletion_frees_its_part_of_a_shared_bundle_before_the_disk_is_full(tmp_path, object_store, kind):
     owners = [("other", 1), ("job", 1), ("job", 2)]
     parts = [BundlePart(*owner, 1, os.urandom(100_001), is_output=kind == "output") for owner in owners]
@@ -125,3 +125,27 @@ def test_deletion_frees_its_part_of_a_shared_bundle_before_the_disk_is_full(tmp_
     assert (block_count - path.stat().st_blocks) * 512 > 80_000
     for part, location in zip(parts[::2], locations[::2], strict=True):
         assert object_store.get_range(location.path, location.offset, location.length) == part.data
+
+
+def test_deleted_jobs_state_is_freed_in_a_shared_bundle(tmp_path, object_store, monkeypatch):
+    parts = [BundlePart(name, 1, 1, os.urandom(100_000)) for name in ("other", "job")]
+    for part, location in zip(parts, write_bundle(object_store, "state", parts), strict=True):
+        (job := JobLog(object_store, part.job)).commit_checkpoint(1, location)
+    job.define_job(is_deleted=True)
+    block_count = (path := tmp_path / "store" / location.path).stat().st_blocks
+    fill_disk(tmp_path / "store", monkeypatch)
+    with suppress(StoreUnavailableError):
+        create_collector(object_store).collect_garbage()
+    assert path.stat().st_blocks < block_count
+
+
+def test_deletion_that_a_restored_backup_undoes_frees_no_state(object_store):
+    (location,) = write_bundle(object_store, "state", [part := BundlePart("job", 1, 1, os.urandom(100_000))])
+    (job := JobLog(object_store)).commit_checkpoint(1, location)
+    backup_paths, collector = list_paths(object_store, "manifests"), create_collector(object_store)
+    job.define_job(is_deleted=True)
+    collector.collect_garbage()
+    object_store.delete(list(list_paths(object_store, "manifests") - backup_paths))
+    JobLog(object_store).truncate_entries()
+    collector.collect_garbage()
+    assert object_store.get_range(location.path, location.offset, location.length) == part.data

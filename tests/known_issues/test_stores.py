@@ -24,10 +24,12 @@ def test_deleted_job_is_freed_while_s3_refuses_writes(s3_url, monkeypatch):
 
 
 @pytest.mark.xfail(reason="A deletion on a full disk leaves some shared data", strict=True, raises=AssertionError)
-def test_deleted_jobs_state_is_freed_in_a_shared_bundle(tmp_path, object_store, monkeypatch):
+def test_deleted_jobs_superseded_state_is_freed_in_a_shared_bundle(tmp_path, object_store, monkeypatch):
     parts = [BundlePart(name, 1, 1, os.urandom(100_000)) for name in ("other", "job")]
     for part, location in zip(parts, write_bundle(object_store, "state", parts), strict=True):
         (job := JobLog(object_store, part.job)).commit_checkpoint(1, location)
+    job.commit_checkpoint(2, upload_bundle(object_store, 2))
+    job.truncate_entries()
     job.define_job(is_deleted=True)
     block_count = (path := tmp_path / "store" / location.path).stat().st_blocks
     fill_disk(tmp_path / "store", monkeypatch)

@@ -98,6 +98,8 @@ class GarbageCollector:
             progress.clock = self._clock.state  # A listing changes the progress anyway, so this costs no write.
         # Deleting comes before every write, so that a pass frees space in a full store.
         deleted_count = self._free_deleted_jobs() + self._delete_garbage()
+        for shard in self._shards.values():
+            self._discard_ranges(shard.roots.take_deleted_ranges(includes_roots=self._store.is_full()))
         while progress.expired_history:
             deleted_count += self._revise_history()
         # What expires now is deleted by the next pass. A reader that has just started can still read it.

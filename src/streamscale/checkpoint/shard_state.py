@@ -19,7 +19,7 @@ from streamscale.checkpoint.manifest import (
     RescaleRecord,
 )
 from streamscale.checkpoint.receipts import SinkReceipt, select_unpublished
-from streamscale.checkpoint.references import OutputRef, SegmentRef
+from streamscale.checkpoint.references import ObjectRange, OutputRef, SegmentRef
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.watermark import Watermarks
@@ -246,11 +246,11 @@ class _Snapshot(msgspec.Struct):
     checksum: int = UNKNOWN_CHECKSUM
 
 
-def decode_segment_paths(snapshot_data: bytes) -> set[str]:
-    """Return the bundles that hold a snapshot's live segments, and those of its savepoints."""
+def decode_segment_ranges(snapshot_data: bytes) -> list[tuple[str, ObjectRange]]:
+    """Return the job and location of a snapshot's live segments, and of those of its savepoints."""
     snapshot = decode_versioned(snapshot_data, _Snapshot, FORMAT_VERSION)
-    saved = (savepoint.segments for job in snapshot.jobs.values() for savepoint in job.savepoints)
-    return {segment.location.path for segments in (*snapshot.segments.values(), *saved) for segment in segments}
+    saved = ((name, savepoint.segments) for name, job in snapshot.jobs.items() for savepoint in job.savepoints)
+    return [(name, each.location) for name, segments in (*snapshot.segments.items(), *saved) for each in segments]
 
 
 class ShardState:
