@@ -4,6 +4,7 @@ import errno
 import os
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -12,6 +13,7 @@ from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.storage import directory
 from streamscale.storage.base import StoreUnavailableError
+from streamscale.storage.factory import open_store
 from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
 from tests.cluster.controller.test_job_lifecycle import CONFIG, submit_job
 from tests.cluster.controller.test_nodes import acquire_term
@@ -149,3 +151,14 @@ def test_deletion_that_a_restored_backup_undoes_frees_no_state(object_store):
     JobLog(object_store).truncate_entries()
     collector.collect_garbage()
     assert object_store.get_range(location.path, location.offset, location.length) == part.data
+
+
+def test_deleted_job_is_freed_while_s3_refuses_writes(s3_url, monkeypatch):
+    job = JobLog(store := open_store(s3_url).initialize())
+    job.commit_checkpoint(1, output=upload_bundle(store, 1, kind="output"))
+    job.define_job(is_deleted=True)
+    for method in ("put", "create"):
+        monkeypatch.setattr(store, method, mock.Mock(side_effect=StoreUnavailableError("the quota is exceeded")))
+    with suppress(StoreUnavailableError):
+        create_collector(store).collect_garbage()
+    assert list_paths(store, "output") == set()

@@ -12,13 +12,13 @@ from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, 
 
 
 @pytest.mark.xfail(reason="A deletion frees nothing under a full quota", strict=True, raises=AssertionError)
-def test_deleted_job_is_freed_while_s3_refuses_writes(s3_url, monkeypatch):
+def test_job_is_deleted_while_s3_refuses_writes(s3_url, monkeypatch):
     job = JobLog(store := open_store(s3_url).initialize())
     job.commit_checkpoint(1, output=upload_bundle(store, 1, kind="output"))
-    job.define_job(is_deleted=True)
     for method in ("put", "create"):
         monkeypatch.setattr(store, method, mock.Mock(side_effect=StoreUnavailableError("the quota is exceeded")))
     with suppress(StoreUnavailableError):
+        job.define_job(is_deleted=True)
         create_collector(store).collect_garbage()
     assert list_paths(store, "output") == set()
 

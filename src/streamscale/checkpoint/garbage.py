@@ -32,7 +32,13 @@ from streamscale.checkpoint.references import ObjectRange, list_bundle_paths
 from streamscale.checkpoint.retention import OutputRetention, Revision, list_deleted_output
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.checkpoint.versioning import StoredFormatError
-from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectNotFoundError, ObjectStore
+from streamscale.storage.base import (
+    CorruptObjectError,
+    ObjectInfo,
+    ObjectNotFoundError,
+    ObjectStore,
+    StoreUnavailableError,
+)
 
 # Bundles are listed once their names are this old, when nearly all uploads have ended.
 LISTING_DELAY_S = 120
@@ -97,9 +103,8 @@ class GarbageCollector:
             self._list_new_bundles(now_s)
             progress.clock = self._clock.state  # A listing changes the progress anyway, so this costs no write.
         # Deleting comes before every write, so that a pass frees space in a full store.
-        deleted_count = self._free_deleted_jobs() + self._delete_garbage()
-        for shard in self._shards.values():
-            self._discard_ranges(shard.roots.take_deleted_ranges(includes_roots=self._store.is_full()))
+        deleted_count = (self._free_deleted_jobs() if self._store.is_full() else 0) + self._delete_garbage()
+        self._discard_deleted_state(includes_roots=False)
         while progress.expired_history:
             deleted_count += self._revise_history()
         # What expires now is deleted by the next pass. A reader that has just started can still read it.
@@ -107,7 +112,7 @@ class GarbageCollector:
             sequences = shard.retention.advance_marks(shard.roots.state, now_s)
             progress.expired_history.update((name, sequence) for sequence in sequences)
             self.has_backlog |= shard.retention.has_backlog
-        self._progress_store.save_progress()
+        self._save_progress()
         return deleted_count
 
     def _read_logs(self) -> None:
@@ -166,7 +171,7 @@ class GarbageCollector:
                 break
         deleted_count = self._delete_garbage()
         # After the revisions, only the progress names the released bundles that are not garbage yet.
-        self._progress_store.save_progress()
+        self._save_progress()
         for (name, sequence), revision in revisions.items():
             if revision:
                 self._discard_ranges(revision.deleted_ranges)
@@ -174,10 +179,18 @@ class GarbageCollector:
             progress.expired_history.remove((name, sequence))
         return deleted_count
 
+    def _save_progress(self) -> None:
+        """A refused write is the only sign of a quota, so it also frees the jobs whose deletion awaits writes."""
+        try:
+            self._progress_store.save_progress()
+        except StoreUnavailableError:
+            jobs = self._get_jobs().values()
+            if any(job.committed.deleted_sequence > job.mark.sequence for job in jobs):
+                self._free_deleted_jobs()
+            raise
+
     def _free_deleted_jobs(self) -> int:
         """In a full store, delete the bundles of deleted jobs at once, since the folds that release them need space."""
-        if not self._store.is_full():
-            return 0
         attempts = {
             name: attempt for name, job in self._get_jobs().items() if (attempt := job.committed.deleted_attempt)
         }
@@ -191,6 +204,7 @@ class GarbageCollector:
         garbage = [item.path for kind in _KINDS for item in self._store.list_objects(kind) if is_deleted(item.path)]
         self._store.delete(garbage)
         self._discard_deleted_output(dict(attempts.items() - self._freed_attempts.items()))
+        self._discard_deleted_state(includes_roots=True)
         self._freed_attempts = attempts
         return len(garbage)
 
@@ -204,6 +218,10 @@ class GarbageCollector:
                     self._discard_ranges(list_deleted_output(commit, deleted_attempts.get(commit.job, -1)))
             except StoredFormatError as error:
                 _logger.warning("cannot free the shared output of deleted jobs", shard=name, reason=str(error))
+
+    def _discard_deleted_state(self, includes_roots: bool) -> None:
+        for shard in self._shards.values():
+            self._discard_ranges(shard.roots.take_deleted_ranges(includes_roots))
 
     def _discard_ranges(self, ranges: list[ObjectRange]) -> None:
         for location in ranges:
