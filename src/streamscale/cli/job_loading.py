@@ -13,6 +13,7 @@ from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.submission import StoredSubmission
 from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
+from streamscale.engine.legacy_key_signatures import rebuild_graph
 from streamscale.engine.operators.source_verification import verify_positions
 from streamscale.engine.packaging import find_literal_job_name, package_job
 from streamscale.engine.program import create_import_directory, get_loaded_jobs, load_job
@@ -68,7 +69,7 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
     try:
         _require_shipped_modules(previous)
         with _load_stored_job(previous.require_program()) as job:
-            return job.build_graph()
+            return rebuild_graph(job, previous.graph)
     except InvalidInputError as error:
         message = f"the state types and keys are not compared, because the previous code does not load: {error}"
         print(f"streamscale: warning: {reveal_text(message)}", file=sys.stderr)

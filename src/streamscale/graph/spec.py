@@ -58,6 +58,10 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     publishes: bool = False
     # Of a stateful operator. Empty in a graph that a release before 0.5 built.
     keys: tuple[KeyDescription, ...] = ()
+    # Instead of keys, from release 0.3 or 0.4: each source upstream, and how its records get their key.
+    key_signatures: tuple[tuple[str, str], ...] = ()
+    # Likewise, from release 0.4: how earlier operators compute the fields of the key.
+    key_origins: tuple[tuple[str, str], ...] = ()
     # True if its state is input that it has yet to emit. False in a graph that a release before 0.5 built.
     holds_records: bool = False
 
