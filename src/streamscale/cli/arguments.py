@@ -28,7 +28,8 @@ def add_state_arguments(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="OPERATOR",
-        help="keep its state although its key is derived differently, because the keys are the same; repeatable",
+        help="keep its state although its key is derived differently, because the keys are the same; "
+        "OPERATOR.FIELD accepts a changed default; repeatable",
     )
 
 

@@ -37,6 +37,7 @@ from streamscale.engine.operators.window import (
     Window,
     WindowOperator,
 )
+from streamscale.engine.state.omitted_defaults import encode_defaults
 from streamscale.engine.state.schema import encode_schema
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorKind, OperatorSpec, Partitioning, validate_name
@@ -179,7 +180,14 @@ class Stream:
             else RecordKeyedOperator(function, codec, on_error)
         )
         return self._add_operator(
-            name, "keyed", implementation, options, function, on_timer, state_schema=encode_schema(state)
+            name,
+            "keyed",
+            implementation,
+            options,
+            function,
+            on_timer,
+            state_schema=encode_schema(state),
+            state_defaults=encode_defaults(state),
         )
 
     def sort_by_time(
@@ -226,7 +234,14 @@ class Stream:
         _refuse_async_functions(name, add, result)
         implementation = RecordWindowOperator(size_ms, state, add, result, ValueCodec(state, name), on_error)
         return self._add_operator(
-            name, "window", implementation, options, result, add, state_schema=encode_schema(state)
+            name,
+            "window",
+            implementation,
+            options,
+            result,
+            add,
+            state_schema=encode_schema(state),
+            state_defaults=encode_defaults(state),
         )
 
     def window_batches(

@@ -54,6 +54,8 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     state_signature: str = ""
     # The encoded TypeSchema of the state= type of process and window. Records of version 0.1.0 have none.
     state_schema: str = ""
+    # The defaults of the classes in that type; see engine/state/omitted_defaults.py. Empty before release 0.5.
+    state_defaults: str = ""
     # True for a sink that publishes committed output to an external system.
     publishes: bool = False
     # Of a stateful operator. Empty in a graph that a release before 0.5 built.

@@ -49,6 +49,7 @@ from streamscale.cluster.records import (
 )
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
+from streamscale.engine.state.omitted_defaults import inherit_omitted_defaults
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.scheduler.demand import NodeCapacity
@@ -90,7 +91,8 @@ class Upgrades:
                 await self._require_parameters(base, request.program)
             if token and token.is_applied(base):
                 return None
-            change = await self._plan_submission(_complete_graph(base, request.previous_graph), request)
+            change = await self._plan_submission(completed := _complete_graph(base, request.previous_graph), request)
+            graph = _inherit_defaults(completed, request.graph, change, request.kept_state)
             dropped_state = _inherit_dropped_state(base, request) + change.dropped_fields
             program, content = encode_program(replace(request.program, dropped_state=dropped_state), name)
             origin = VersionOrigin(
@@ -104,7 +106,7 @@ class Upgrades:
 
             def transform_record(record: JobRecord) -> JobRecord:
                 record = apply_options(_complete_graph(record, request.previous_graph), request)
-                return apply_code(record, program, request.graph, origin, change.reset_operators)
+                return apply_code(record, program, graph, origin, change.reset_operators)
 
             if (record := await self._deploy_code(base, content, transform_record, token)) is None:
                 return None
@@ -169,6 +171,7 @@ class Upgrades:
             uncomparable = _select_uncomparable_fields(target.graph, request.dropped_state)
             dropped = set(request.dropped_state).difference(uncomparable)
             change = plan_data_change(base, logged, target.graph, dropped, request.kept_state, is_rollback=True)
+            target = replace(target, graph=_inherit_defaults(base, target.graph, change, request.kept_state))
             dropped_paths = change.dropped_fields + uncomparable
             program = replace(program, dropped_state=base.origin.dropped_state + dropped_paths)
         summary = job.summary if (job := self._table.jobs.get(base.name)) else None
@@ -368,6 +371,11 @@ def _inherit_dropped_state(base: JobRecord, request: SubmitRequest) -> tuple[str
     return tuple("" if path == UNDECLARED_FIELDS else path for path in base.origin.dropped_state)
 
 
+def _inherit_defaults(base: JobRecord, graph: JobGraph, change: DataChange, kept_paths: tuple[str, ...]) -> JobGraph:
+    dropped_paths = change.reset_operators.union(change.dropped_fields)
+    return inherit_omitted_defaults(base.graph if base.program.path else None, graph, dropped_paths, kept_paths)
+
+
 def _select_uncomparable_fields(graph: JobGraph, paths: tuple[str, ...]) -> tuple[str, ...]:
     """Return the paths of fields of operators without a schema, whose removal find_data_losses cannot detect."""
     prefixes = tuple(each.name + separator for each in graph.operators if not each.state_schema for separator in ".[")
@@ -382,6 +390,7 @@ def _complete_graph(code: Code, rebuilt: JobGraph | None) -> Code:
         replace(
             each,
             state_schema=each.state_schema or other.state_schema,
+            state_defaults=each.state_defaults or other.state_defaults,
             keys=each.keys or other.keys,
             holds_records=each.holds_records or other.holds_records,
         )
