@@ -134,6 +134,7 @@ class StartEpoch(Message):
     initial_epoch: int = 1  # the one that loads the initial state of each operator
     merge_limits_ms: dict[str, int] = {}  # by source: it reads only records with a lower merge time
     released_until_ms: dict[str, int] = {}  # by operator: records up to this watermark cause no TimerBacklog
+    coordinator_time_ms: int = 0  # see Source.set_coordinator_time_ms
 
 
 class Commit(Message):

@@ -2,10 +2,12 @@
 
 import json
 import time
+from functools import partial
 from unittest import mock
 
 import pytest
 
+from streamscale import Job
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.watermarks import WatermarkTracker
 from streamscale.connectors import JsonLinesSource
@@ -36,3 +38,27 @@ def test_valid_time_is_accepted_directly_after_a_forward_correction(tmp_path, mo
     clock.time.return_value = time_s = time.time()
     (tmp_path / "a.jsonl").write_text(f"{json.dumps({'at': time_s})}\n" * 20)
     assert (len(job.read_records()), job.dead_letters, job.readers[0].describe_warning()) == (20, [], "")
+
+
+@pytest.mark.parametrize(("node_offset_s", "coordinator_offset_s"), [(-2 * 86_400, 0), (0, -2 * 86_400)])
+def test_time_is_rejected_only_if_it_is_in_the_future_on_both_clocks(
+    start_workers, tmp_path, monkeypatch, node_offset_s, coordinator_offset_s
+):
+    now_s = time.time()
+    clock = mock.Mock(**{"time.return_value": now_s + node_offset_s, "clock_gettime.return_value": 0.0})
+    monkeypatch.setattr(event_clock, "time", clock)
+    (input_directory := tmp_path / "input").mkdir()
+    (input_directory / "a.jsonl").write_text(
+        "".join(f"{json.dumps({'at': now_s + lead_s})}\n" for lead_s in (2 * 86_400, 0))
+    )
+
+    def build_job():
+        job = Job("job")
+        job.source("events", JsonLinesSource(input_directory, time="at", time_format="s")).sink("output")
+        return job
+
+    harness = start_workers(build_job, 1)
+    harness.start_epoch = partial(harness.start_epoch, coordinator_time_ms=round((now_s + coordinator_offset_s) * 1000))
+    for _ in range(5):
+        harness.checkpoint()
+    assert list(harness.output["output"].values()) == [[{"at": now_s}]]

@@ -145,6 +145,10 @@ class Source(ABC):
         """Date no record before time_ms, if records are dated when read. Another node's clock may have been ahead."""
         return None
 
+    def set_coordinator_time_ms(self, time_ms: int) -> None:
+        """Reject no event time that is valid at time_ms as a future one. This node's clock may be behind."""
+        return None
+
     def resume_partitions(self, offsets: Mapping[str, int]) -> None:
         """Prepare to read, from offsets, the partitions that an earlier attempt or another worker left unfinished."""
         return None

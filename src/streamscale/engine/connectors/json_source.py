@@ -60,7 +60,7 @@ class JsonSource(Source):
         self.skips_deleted_input = skip_deleted
         self.merges_by_event_time = time is not None
         self._clock = EventClock()
-        self._min_time_ms = 0
+        self._min_time_ms = self._coordinator_time_ms = 0
         self._key = self.key_selector = key
         self._time = time
         self._time_format = time_format or "iso"
@@ -73,6 +73,12 @@ class JsonSource(Source):
     def set_min_time_ms(self, time_ms: int) -> None:
         self._min_time_ms = time_ms
 
+    def set_coordinator_time_ms(self, time_ms: int) -> None:
+        self._coordinator_time_ms = time_ms
+
+    def _get_max_clock_ms(self) -> int:
+        return max(self._clock.get_max_time_ms(), self._coordinator_time_ms)
+
     def _parse_block(self, block: RecordBlock) -> None:
         """Add the records to block, and replace its default keys and times."""
         now_ms = self._clock.get_time_ms()
@@ -80,7 +86,7 @@ class JsonSource(Source):
         if self._key is not None:
             extract_keys(block, self._key)
         if self._time is not None:
-            extract_times(block, self._time, self._time_format, self._clock.get_max_time_ms())
+            extract_times(block, self._time, self._time_format, self._get_max_clock_ms())
         elif not block.times_ms:
             block.times_ms = [max(now_ms, self._min_time_ms)] * len(block.records)
 

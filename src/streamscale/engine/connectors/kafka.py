@@ -247,7 +247,7 @@ class KafkaSource(JsonSource):
         block = RecordBlock(name, offsets, values, keys, times_ms, list(times_ms) if self._uses_message_time else [])
         if self._metadata_field is not None:
             block.metadata = messages
-        reject_future_times(block, now_ms)
+        reject_future_times(block, self._get_max_clock_ms())
         return block
 
     def _decode_block(self, block: RecordBlock) -> None:

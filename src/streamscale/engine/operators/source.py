@@ -173,6 +173,9 @@ class SourceReader:
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
         self._jump_wait.record_backlog()
 
+    def set_coordinator_time_ms(self, time_ms: int) -> None:
+        self._source.set_coordinator_time_ms(time_ms)
+
     def start_epoch(self, epoch: int, record_limit: int, idle_rule: IdleRule) -> None:
         """Poll the partitions. The epoch will have about record_limit records at most."""
         self._epoch, self._record_limit, self._offsets = epoch, record_limit, {}
