@@ -8,3 +8,6 @@
   backup, and stays undetected.
 - **Test:** `tests/cluster/coordinator/test_lost_log_tail.py`.
 - **Cost:** Up to two more writes a second for each active shard, and one read at a takeover.
+- **Why the rest stays:** A store that loses every write after some moment equals, byte for byte, one whose coordinator crashed at that moment, which must resume.
+  Writing the head before each acknowledgement does not help: it is then the newest object, and is lost first. Only a record outside the store could tell
+  the two apart. Writing one to the metadata store before each commit becomes readable would stop all output during that store's outages.
