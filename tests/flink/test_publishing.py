@@ -60,3 +60,14 @@ async def test_end_of_a_job_is_published(publish_job, flink_state, expected):
         cluster.state = flink_state
         await wait_until_async(lambda: send_report.call_args.args[0].detail.status.state == expected)
     assert send_report.call_args.args[0].detail.status.subtask_count == 0
+
+
+async def test_ended_job_stays_paused(publish_job):
+    cluster, controller = build_cluster(), Mock()
+    send_report = controller.report_external_job
+    send_report.return_value = ExternalJobControls(settings=JobSettings(paused=True))
+    async with publish_job(cluster, controller):
+        await wait_until_async(lambda: send_report.call_count >= 2)
+        cluster.state = "CANCELED"
+        await wait_until_async(lambda: send_report.call_args.args[0].detail.status.state == "cancelled")
+    assert send_report.call_args.args[0].detail.status.autoscaling == "paused"

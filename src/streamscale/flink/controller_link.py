@@ -49,6 +49,7 @@ class ControllerLink:
             state = "failing" if flink_state == "FAILED" else "cancelled"
             reason = f"The job is {flink_state} in Flink."
             status = JobStatus(name=detail.status.name, backend="flink", state=state, reason=reason)
+            status = replace(status, autoscaling=detail.status.autoscaling)
             detail = replace(detail, status=status, parallelism={}, operators=[], messages=[])
             await self._send_report(ExternalJobReport(detail=detail))
 

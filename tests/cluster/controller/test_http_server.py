@@ -171,6 +171,19 @@ def test_cancelled_external_job_needs_no_further_reports():
     assert job.get_detail(3600.0).status.state == "cancelled"
 
 
+def test_failed_external_job_needs_no_further_reports():
+    job = ExternalJob(build_report("ended", state="failing").detail, 0.0, None)
+    assert job.get_detail(3600.0).status.state == "failing"
+
+
+@pytest.mark.parametrize("state", ["cancelled", "failing"])
+def test_rescale_of_an_ended_external_job_does_not_reach_its_next_deployment(client, state):
+    client.report_external_job(build_report("redeployed", state=state))
+    with pytest.raises(InvalidInputError, match="has ended"):
+        client.rescale_job("redeployed", {"output": 4})
+    assert client.report_external_job(build_report("redeployed")).manual_parallelism is None
+
+
 def test_external_report_cannot_inject_metric_labels(client):
     with pytest.raises(InvalidInputError, match="operator name"):
         client.report_external_job(build_report("labels", state_bytes={'a"} 1\n': 1}))

@@ -336,6 +336,8 @@ async def rescale_job(
 
     if external := leader.external.jobs.get(name):
         detail = external.detail
+        if external.has_ended:
+            raise InvalidInputError(f"job {name!r} has ended; its state is {detail.status.state}")
         external.manual_parallelism = resolve_manual_parallelism(detail.graph, detail.settings, body.parallelism)
     else:
         await _update_job(leader, name, transform_record, token)

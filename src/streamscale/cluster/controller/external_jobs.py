@@ -32,8 +32,12 @@ class ExternalJob:
     settings: JobSettings | None  # set through the API; replaces the reported settings
     manual_parallelism: Parallelism | None = None
 
+    @property
+    def has_ended(self) -> bool:
+        return self.detail.status.state in ("cancelled", "failing")
+
     def get_detail(self, now_s: float) -> JobDetail:
-        if (silence_s := now_s - self.reported_at_s) <= REPORT_TIMEOUT_S or self.detail.status.state == "cancelled":
+        if (silence_s := now_s - self.reported_at_s) <= REPORT_TIMEOUT_S or self.has_ended:
             return self.detail
         reason = f"No autoscaler has reported the job for {silence_s:.0f} s."
         status = replace(self.detail.status, source_rate=None, backlog=None, freshness_s=None)
