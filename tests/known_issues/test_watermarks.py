@@ -1,8 +1,11 @@
 """Watermarks and timers where the input that has arrived does not show what follows."""
 
+from functools import partialmethod
+
 import pytest
 
 from streamscale.engine.operators import series_times, source_merge
+from streamscale.engine.operators.source import SourceReader
 from tests.support.source_job import SourceJob
 from tests.support.watermark_job import SeriesSource, WatermarkJob
 
@@ -51,7 +54,9 @@ def test_lagging_partition_that_ended_during_a_stop_becomes_idle(monkeypatch):
 
 
 @pytest.mark.xfail(reason="A long run of large records from a fast clock moves the watermark", strict=True)
-def test_run_from_a_fast_clock_beyond_the_lookahead_size_moves_no_watermark(monkeypatch):
+def test_run_from_a_fast_clock_beyond_the_lookahead_size_moves_no_in_band_watermark(monkeypatch):
+    propose_cut = partialmethod(SourceReader.propose_cut, has_in_band_watermarks=True)
+    monkeypatch.setattr(SourceReader, "propose_cut", propose_cut)
     monkeypatch.setattr(source_merge, "_MAX_JUMP_LOOKAHEAD_BYTES", 1000)
     monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 0.0)  # In a slow job, no read is recent.
     source = SeriesSource(["east"])

@@ -50,6 +50,8 @@ class SeriesTimes:
     def __init__(self, state: SeriesState, max_delay_s: float, idle_timeout_s: float) -> None:
         self.lagged_at_ms = state.lagged_at_ms  # the Unix time at which a record last arrived behind the merge
         self.activity = state.activity or SeriesActivity()
+        # Whether unread records follow, and the watermark waits for them at a jump before _deferred_count.
+        self.awaits_successors = False
         self._max_step_s = max(max_delay_s, _ARRIVAL_TOLERANCE_S)
         self._min_jump_ms = min(max_delay_s, _ARRIVAL_TOLERANCE_S) * 1000
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
@@ -64,6 +66,7 @@ class SeriesTimes:
         if state.unconfirmed_times_ms:
             self.append_times(np.array(state.unconfirmed_times_ms, np.int64))
         self._taken_count = len(self._times_ms)
+        self._deferred_count = self._taken_count if state.unconfirmed_times_ms else 0
         if ages_ms := state.read_ages_ms:
             all_ages_ms = np.append(_interpolate_samples(ages_ms[: len(offsets_ms)], count), ages_ms[len(offsets_ms) :])
             self._read_at_s -= all_ages_ms / 1000 + max(0.0, time.time() - state.saved_at_ms / 1000)
@@ -118,6 +121,10 @@ class SeriesTimes:
             np.count_nonzero(np.diff(self._merge_times_ms[start : end + 1]) > self._min_jump_ms)
         )
 
+    def defer_jumps(self) -> None:
+        """The records that were read so far may be taken before LOOKAHEAD_COUNT successors are read."""
+        self._deferred_count = len(self._times_ms)
+
     def append_times(self, times_ms: Array) -> None:
         old_count, start = len(self._times_ms), max(self._history_count, len(self._times_ms) - LOOKAHEAD_COUNT)
         self._times_ms = np.concatenate([self._times_ms, times_ms])
@@ -156,11 +163,13 @@ class SeriesTimes:
 
     def get_confirmed_time_ms(self) -> int:
         """Return the time that the watermark follows, or 0 if there is none."""
-        time_ms = int(self._merge_times_ms[min(self._confirm_records(), self._taken_count + 1)])
+        index = min(self._confirm_records(), self._count_records_before_deferred_jump(), self._taken_count + 1)
+        time_ms = int(self._merge_times_ms[index])
         return min([time_ms, *self._times_ms[self._taken_count : self._taken_count + _NEXT_RECORD_COUNT].tolist()])
 
     def export_state(self) -> SeriesState:
         index = min(self._confirm_records(), self._count_records_before_clock_jump(), self._taken_count)
+        index = min(index, self._count_records_before_deferred_jump())
         count = min(index, LOOKAHEAD_COUNT)
         samples = index - count + _list_sample_indexes(count)
         read_at_s = np.append(self._read_at_s[samples], self._read_at_s[index : self._taken_count])
@@ -185,6 +194,7 @@ class SeriesTimes:
         )
         self._taken_count, self._history_count = self._taken_count - start, max(0, self._history_count - start)
         self._confirmed_count = max(0, min(self._confirmed_count, end) - start)
+        self._deferred_count = max(0, min(self._deferred_count, end) - start)
 
     def _confirm_records(self) -> int:
         """Return the number of records before the first jump that later records may still show to be an outlier."""
@@ -202,6 +212,16 @@ class SeriesTimes:
             count = next(iter((start + np.flatnonzero(is_jump[start - first :])).tolist()), count)
         self._confirmed_count = count
         return count
+
+    def _count_records_before_deferred_jump(self) -> int:
+        """Return the number of records before the first jump that unread records may show to be an outlier."""
+        count = len(self._times_ms)
+        start = max(self._history_count, count - LOOKAHEAD_COUNT)
+        if not self.awaits_successors or start >= self._deferred_count:
+            return count
+        steps_ms = np.diff(self._merge_times_ms[start : self._deferred_count + 1])
+        is_jump = steps_ms > max(self._max_step_s * 1000, 2 * (self.find_usual_step_ms() or 0))
+        return next(iter((start + np.flatnonzero(is_jump)).tolist()), count)
 
     def _count_records_before_clock_jump(self) -> int:
         """Return the number of records before a recent one that took the series ahead of the clock.

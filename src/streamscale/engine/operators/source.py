@@ -158,8 +158,8 @@ class SourceReader:
         for partition in moved_partitions:
             partition.is_end_stale |= not partition.is_deleted
         changed_indexes = [each.index for each in moved_partitions if self._changed.pop(each.index, None)]
+        self._times.release_partitions(moved_partitions)  # Its states depend on what the merger has read ahead.
         self._merger.release_partitions(moved_partitions)
-        self._times.release_partitions(moved_partitions)
         self._source.release_partitions([partition.name for partition in moved_partitions])
         return [msgspec.msgpack.encode((moved_partitions, changed_indexes))]
 
@@ -187,7 +187,7 @@ class SourceReader:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
         self._has_in_band_watermarks = has_in_band_watermarks
         unavailable = {each.series for each in self.partitions if each.name in self._unavailable}
-        horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit)
+        horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit, not has_in_band_watermarks)
         latest = self._merger.get_latest_position()
         if horizon:
             self._jump_wait.record_backlog()

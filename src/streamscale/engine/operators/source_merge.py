@@ -21,6 +21,7 @@ from streamscale.engine.sizes import estimate_batch_bytes
 _MIN_LOOKAHEAD_COUNT = 14
 _MAX_LOOKAHEAD_EPOCH_COUNT = 4
 # A jump in event time gets LOOKAHEAD_COUNT successors at any record limit, while the reader holds less than this.
+# Otherwise its records are taken with fewer, and the watermark waits for the rest.
 _MAX_JUMP_LOOKAHEAD_BYTES = 32 << 20
 _LAST_PARTITION_INDEX = 2**62
 # How long the merge waits for an unavailable series, even if it is not known to have unread records.
@@ -99,15 +100,21 @@ class EventTimeMerger:
         for partition in partitions:
             if series := self._series.pop(partition.series, None):
                 series.times.discard_pending()
+                series.times.awaits_successors = False
 
     def has_records(self, partition: Partition) -> bool:
         chunks = self._series[partition.series].chunks if partition.series in self._series else ()
         return any(chunk.partition is partition for chunk in chunks)
 
     def read_ahead(
-        self, unread: Sequence[Partition], unavailable_series: Collection[int], record_limit: int
+        self, unread: Sequence[Partition], unavailable_series: Collection[int], record_limit: int, may_defer_jumps: bool
     ) -> MergePosition | None:
-        """Return the last position up to which all records are read and fit record_limit, or None if all of them do."""
+        """Return the last position up to which all records are read and fit record_limit, or None if all of them do.
+
+        may_defer_jumps is False if a delayed watermark would change the position of results among records.
+        """
+        for series in self._series.values():
+            series.times.awaits_successors = False
         behind = self._list_unread_series(unread)
         now_s = time.monotonic()
         self._unavailable_since_s = {index: self._unavailable_since_s.get(index, now_s) for index in unavailable_series}
@@ -122,6 +129,8 @@ class EventTimeMerger:
         end = self._read_until_limit(behind, record_limit, chunk_count)
         while end and self._lookahead_count < LOOKAHEAD_COUNT and self._read_jump_successors(behind, end):
             end = self._read_until_limit(behind, record_limit, chunk_count)
+        for series in behind if may_defer_jumps else ():
+            series.times.awaits_successors = bool(series.unread or series.stalled_at_s)
         return end
 
     def read_arrivals(self, unread: Sequence[Partition], record_limit: int, end: MergePosition) -> None:
@@ -183,6 +192,8 @@ class EventTimeMerger:
             free_bytes = _MAX_JUMP_LOOKAHEAD_BYTES - sum([each.estimate_bytes() for each in self._series.values()])
             step_bytes = sum([each.estimate_bytes() / each.times.pending_count for each in selected])
             if not 0 < step_bytes <= free_bytes:
+                for each in selected:
+                    each.times.defer_jumps()
                 break
             self._read_chunks(selected, min(LOOKAHEAD_COUNT, int(free_bytes / step_bytes)))
             has_read = True
