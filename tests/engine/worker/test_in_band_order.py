@@ -15,7 +15,8 @@ from streamscale.engine.event_time import find_in_band_operators
 from streamscale.engine.exchange import relay
 from streamscale.engine.in_band import InBandOperator, ReaderSteps, compute_in_band_watermarks
 from streamscale.engine.operators import series_times, source
-from streamscale.engine.protocol import EpochWatermark
+from streamscale.engine.operators.source_cut import combine_proposals
+from streamscale.engine.protocol import EpochWatermark, IdleRule
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import copy_value, expire_state, fold_value
 from tests.engine.worker.test_replay import (
@@ -145,6 +146,29 @@ def test_jump_after_a_backlog_waits_for_its_confirmation(start_workers, clock, i
     clock.monotonic = lambda: 40.0
     run.run_until_unchanged()
     assert run.harness.output["output"]["a"] == ["first", 1, "jump"]
+
+
+@pytest.mark.parametrize("fault", [None, "roll_back", "hand_over"])
+@pytest.mark.parametrize("jump_count", [1, 5])
+def test_fault_does_not_restart_the_wait_at_a_jump(clock, fault, jump_count):
+    times_ms = [*range(1000, 1300), *[50_000] * jump_count]
+    partitions = {
+        name: [("a", start_ms + each, 0) for each in times_ms] for name, start_ms in [("p", 0), ("q", 60_000)]
+    }
+    offsets, states, owned, start_s = {}, {}, np.ones(1, bool), time.time()
+    reader = source.SourceReader(MergedSource(partitions), 0, ["p", "q"], offsets, owned)
+    for epoch in range(1, 13):
+        clock.monotonic, clock.time = partial(float, epoch), partial(float, start_s + epoch)
+        if epoch % 4 == 0 and fault == "roll_back":
+            reader = source.SourceReader(MergedSource(partitions), 0, ["p", "q"], offsets, owned, states)
+        elif epoch % 4 == 0 and fault:
+            reader.accept_handover(reader.export_handover(owned))
+        reader.start_epoch(epoch, 1000, IdleRule())
+        reader.record_proposals(combined := combine_proposals([reader.propose_cut(has_in_band_watermarks=True)]))
+        offsets |= reader.cut_epoch(combined).offsets
+        states |= reader.take_states()
+        assert epoch > 10 or offsets == {0: 300, 1: 0}
+    assert (offsets, reader.report_time().active_ms) == (dict.fromkeys([0, 1], len(times_ms)), 50_000)
 
 
 def test_only_operators_above_an_unordered_input_have_in_band_watermarks():

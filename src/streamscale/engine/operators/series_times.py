@@ -37,6 +37,9 @@ class SeriesState(msgspec.Struct, array_like=True):
     saved_at_ms: int = 0  # Unix time
     read_ages_ms: list[int] = []  # how long before it those samples, and the unconfirmed records, were read
     activity: SeriesActivity | None = None  # absent before format version 5
+    # If an unconfirmed jump was read ahead: the number of pending records, and the read age of the last.
+    pending_count: int = 0
+    pending_read_age_ms: int = 0
 
 
 class SeriesTimes:
@@ -63,13 +66,16 @@ class SeriesTimes:
         self._ranks = np.full(count + 1, state.merge_key - (state.merge_time_ms << MERGE_RANK_BITS))
         self._read_at_s = np.full(count, time.monotonic(), float)
         self._history_count = self._confirmed_count = count  # The restored history is approximate, and has no keys.
+        downtime_s = max(0.0, time.time() - state.saved_at_ms / 1000)
+        # The next records that an earlier reader has read too, and when. They keep that time.
+        self._reread_count, self._reread_at_s = 0, time.monotonic() - state.pending_read_age_ms / 1000 - downtime_s
         if state.unconfirmed_times_ms:
             self.append_times(np.array(state.unconfirmed_times_ms, np.int64))
-        self._taken_count = len(self._times_ms)
+        self._taken_count, self._reread_count = len(self._times_ms), state.pending_count
         self._deferred_count = self._taken_count if state.unconfirmed_times_ms else 0
         if ages_ms := state.read_ages_ms:
             all_ages_ms = np.append(_interpolate_samples(ages_ms[: len(offsets_ms)], count), ages_ms[len(offsets_ms) :])
-            self._read_at_s -= all_ages_ms / 1000 + max(0.0, time.time() - state.saved_at_ms / 1000)
+            self._read_at_s -= all_ages_ms / 1000 + downtime_s
 
     @property
     def pending_keys(self) -> tuple[Array, Array]:
@@ -130,6 +136,9 @@ class SeriesTimes:
         self._times_ms = np.concatenate([self._times_ms, times_ms])
         self._read_at_s = np.concatenate([self._read_at_s, np.empty(len(times_ms))])
         self._read_at_s[old_count:] = time.monotonic()
+        if self._reread_count:
+            self._read_at_s[old_count : old_count + self._reread_count] = self._reread_at_s
+            self._reread_count = max(0, self._reread_count - len(times_ms))
         inliers_ms = self._times_ms[start:]
         if inliers_ms[-1] == IMPLAUSIBLE_TIME_MS or np.count_nonzero(inliers_ms[1:] < inliers_ms[:-1]):
             is_outlier = _select_outliers(inliers_ms)
@@ -160,6 +169,7 @@ class SeriesTimes:
 
     def discard_pending(self) -> None:
         self._retain_records(0, self._taken_count)
+        self._reread_count = 0
 
     def get_confirmed_time_ms(self) -> int:
         """Return the time that the watermark follows, or 0 if there is none."""
@@ -173,6 +183,11 @@ class SeriesTimes:
         count = min(index, LOOKAHEAD_COUNT)
         samples = index - count + _list_sample_indexes(count)
         read_at_s = np.append(self._read_at_s[samples], self._read_at_s[index : self._taken_count])
+        pending_count, pending_at_s = 0, self._reread_at_s
+        if self._reread_count:
+            pending_count = self.pending_count + self._reread_count
+        elif self.find_pending_jump_ms():
+            pending_count, pending_at_s = self.pending_count, float(self._read_at_s[-1])
         return SeriesState(
             int((self._merge_times_ms[index] << MERGE_RANK_BITS) + self._ranks[index]),
             int(self._merge_times_ms[index]),
@@ -184,6 +199,8 @@ class SeriesTimes:
             round(time.time() * 1000),
             ((time.monotonic() - read_at_s) * 1000).astype(np.int64).tolist(),
             msgspec.structs.replace(self.activity),
+            pending_count,
+            round((time.monotonic() - pending_at_s) * 1000) if pending_count else 0,
         )
 
     def _retain_records(self, start: int, end: int) -> None:

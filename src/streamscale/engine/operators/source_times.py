@@ -36,6 +36,9 @@ class EventTimeTracker:
         # The last tombstone of each series that is not idle. It holds the watermark until the series' next partition.
         self._active_tombstones: list[Partition] = []
         self._unsaved: dict[int, Partition] = {}
+        self._read_ahead: dict[
+            int, Partition
+        ] = {}  # by series: the last partition that this epoch has read for a merge
         self._first_unpacked_epoch = math.inf  # from which the partition indexes do not fit order_source_records
 
     @property
@@ -104,6 +107,7 @@ class EventTimeTracker:
             if count and self._source.merges_by_event_time:
                 self._measure_lag(partition, times_ms[end - count : end], now_ms)
                 series.append_times(times_ms[end - count : end])
+                self._read_ahead[partition.series] = partition
             elif count and not self.has_append_times:
                 series.append_times(times_ms[end - min(count, 2 * LOOKAHEAD_COUNT) : end])
                 series.take_records(series.pending_count)
@@ -188,7 +192,7 @@ class EventTimeTracker:
         self._merged_until_ms = cut.end.merge_key[0]
 
     def take_unsaved_partitions(self) -> dict[int, Partition]:
-        """Return by index those whose SeriesActivity has changed without a record since the previous call."""
+        """Return by index those whose SeriesState has changed without a new offset since the previous call."""
         unsaved, self._unsaved = self._unsaved, {}
         return unsaved
 
@@ -196,6 +200,10 @@ class EventTimeTracker:
         """unread are those of partitions that still have a backlog."""
         for partition in unread:
             self.series_times[partition.series].activity.active_epoch = self._epoch
+        for series, partition in self._read_ahead.items():
+            if self.series_times[series].find_pending_jump_ms():
+                self._unsaved[partition.index] = partition
+        self._read_ahead.clear()
         self.probe_successors(unread)
         if (watermark_ms := self._append_watermark_ms) is not None:
             for partition in partitions:
