@@ -13,6 +13,13 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     # For how long it was not polled before its last records that were in order. A lag may have started in that time.
     unpolled_ms: int = 0
     blocked_epoch: int = 0  # the last in which a partition was blocked. That is no input, so it ends no outage.
+    # Since which Unix time it may have lagged while it was not polled; 0 after a read without such a gap.
+    unobserved_since_ms: int = 0
+    has_unobserved_lag: bool = False  # its last append time shows a lag, over an idle timeout after that
+
+    @property
+    def may_have_steady_lag(self) -> bool:
+        return self.has_steady_lag or self.has_unobserved_lag
 
     @property
     def timeout_start_epoch(self) -> int:

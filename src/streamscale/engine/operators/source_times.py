@@ -114,6 +114,8 @@ class EventTimeTracker:
             if latest_ms != NO_WATERMARK_MS:
                 partition.max_time_ms, series.activity.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
                 self._raise_watermark(partition, latest_ms)
+                if result.append_times_ms is not None:
+                    self._measure_unobserved_lag(series, min(now_ms, int(result.append_times_ms[end - 1])))
                 polled_at_ms = round(partition.covered_at_s * 1000)
                 series.activity.record_arrival(previous_time_ms, series.latest_time_ms, polled_at_ms, now_ms)
 
@@ -232,11 +234,11 @@ class EventTimeTracker:
                 )
             is_blocked = 0 < activity.blocked_epoch == self._epoch
             report.has_blocked_partition |= is_blocked
-            if watermark_ms >= self._idle_rule.trailing_ms or activity.has_steady_lag or is_blocked:
+            if watermark_ms >= self._idle_rule.trailing_ms or activity.may_have_steady_lag or is_blocked:
                 report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
             if report.active_ms is None or watermark_ms < report.active_ms:
                 report.active_ms, report.partition = watermark_ms, each.name
-            report.has_steady_lag |= activity.has_steady_lag
+            report.has_steady_lag |= activity.may_have_steady_lag
         report.has_input = report.last_active_epoch == self._epoch
         report.partition = report.partition and self._source.describe_partition(report.partition)
         return report
@@ -291,6 +293,10 @@ class EventTimeTracker:
         # A restored partition knows only when its last record arrived.
         arrived_at_ms = now_ms if previous_delay_ms is None else series.latest_time_ms + previous_delay_ms
         unpolled_ms = max(0, now_ms - (round(partition.covered_at_s * 1000) or arrived_at_ms))
+        if unpolled_ms <= _MAX_POLL_INTERVAL_MS or previous_delay_ms is None or previous_delay_ms >= _TOLERANCE_MS:
+            activity.unobserved_since_ms = 0
+        elif not activity.unobserved_since_ms:
+            activity.unobserved_since_ms = activity.lagging_since_ms or now_ms - unpolled_ms
         if deadline_ms < self._merged_until_ms:
             since_ms = max(1, now_ms - unpolled_ms - activity.unpolled_ms)
             activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or since_ms, now_ms
@@ -299,6 +305,14 @@ class EventTimeTracker:
             activity.unpolled_ms = unpolled_ms
             if min(unpolled_ms, now_ms - int(times_ms.max())) <= _MAX_POLL_INTERVAL_MS:
                 activity.lagging_since_ms, activity.has_steady_lag = 0, False
+
+    def _measure_unobserved_lag(self, series: SeriesTimes, appended_at_ms: int) -> None:
+        """A backlog merges in order, so only the append time of its last record shows that the series lagged."""
+        activity, timeout_ms = series.activity, self._source.idle_timeout_s * 1000
+        usual_delay_ms = 0 if activity.lagging_since_ms else activity.arrival_delay_ms or 0
+        if appended_at_ms - usual_delay_ms <= series.latest_time_ms + max(self._delay_ms, _MIN_OUTAGE_MS):
+            activity.unobserved_since_ms = activity.unobserved_since_ms and appended_at_ms
+        activity.has_unobserved_lag = 0 < activity.unobserved_since_ms < appended_at_ms - timeout_ms
 
     def _probe_successor(self, partition: Partition, head: Partition) -> None:
         """Give a partition that waits for head, an earlier one of its series, the watermark of its next record."""
