@@ -78,3 +78,33 @@ def test_short_lag_does_not_hold_the_watermark(job):
     job.run_epochs(10, east=0, west=0)
     job.run_interruption((15, {"east": 0}), (5, {"east": 0, "west": 15}), (50, {}))
     assert job.run_epochs(70) == 50
+
+
+def test_lagging_partition_that_ended_during_a_stop_becomes_idle(monkeypatch):
+    job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})
+    job.advance_time(20)
+    job.run_epochs(40, east=0, west=10)
+    job.advance_time(40, east=0)
+    job.roll_back()
+    assert job.run_epochs(100) == 100
+
+
+@pytest.mark.parametrize("observed_lag_s", [0, 10])
+@pytest.mark.parametrize(("duration_s", "expected_s"), [(25, 100), (40, 150)])
+def test_lagging_series_is_idle_if_another_continued_for_the_timeout(job, observed_lag_s, duration_s, expected_s):
+    job.run_epochs(40, east=0, west=observed_lag_s)
+    job.run_interruption((10, {"east": 0}), (40, {"east": 0, "west": 10}), (duration_s, {"east": 0}), (50, {}))
+    assert job.run_epochs(70) == expected_s
+
+
+@pytest.mark.parametrize("record_count", [1, 20])
+def test_fast_clock_before_an_outage_makes_no_lagging_series_idle(job, record_count):
+    job.run_epochs(40, east=0, west=10)
+    job.run_interruption((record_count, {"east": -60}), (100, {}))
+    assert job.run_epochs(70) == 50
+
+
+def test_series_whose_lag_grew_by_more_than_the_timeout_holds_the_watermark(job):
+    job.run_epochs(40, east=0, west=10)
+    job.run_interruption((50, {"east": 0}), (40, {"east": 0, "west": 60}))
+    assert job.run_epochs(70) <= 110
