@@ -162,3 +162,37 @@ def test_deleted_job_is_freed_while_s3_refuses_writes(s3_url, monkeypatch):
     with suppress(StoreUnavailableError):
         create_collector(store).collect_garbage()
     assert list_paths(store, "output") == set()
+
+
+def report_inodes(monkeypatch, count_free_inodes):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=1 << 39))
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_files=1000, f_favail=count_free_inodes()))
+
+
+def test_deletion_frees_a_disk_without_free_inodes(tmp_path, object_store, monkeypatch):
+    def count_inodes():
+        return len(list((tmp_path / "store").rglob("*")))
+
+    def write_if_inode(path, buffers):
+        if count_inodes() >= max_inode_count:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_new_file(path, buffers)
+
+    job = JobLog(object_store)
+    job.commit_checkpoint(1, output=upload_bundle(object_store, 1, kind="output"))
+    max_inode_count, write_new_file = count_inodes(), directory.write_new_file
+    monkeypatch.setattr(directory, "write_new_file", write_if_inode)
+    report_inodes(monkeypatch, lambda: max_inode_count - count_inodes())
+    object_store.release_space()
+    with pytest.raises(StoreUnavailableError, match="No space"):
+        upload_bundle(object_store, 2)
+    job.define_job(is_deleted=True)
+    create_collector(object_store).collect_garbage()
+    assert list_paths(object_store, "output") == set()
+
+
+@pytest.mark.parametrize("reported_count", [0, -1])
+def test_file_system_that_does_not_count_free_inodes_is_not_full(object_store, monkeypatch, reported_count):
+    report_inodes(monkeypatch, lambda: reported_count)
+    location = upload_bundle(object_store, 1)
+    assert (object_store.is_full(), list_paths(object_store, "")) == (False, {location.path})

@@ -20,6 +20,8 @@ from streamscale.storage.durable_files import create_directory, sync_directory, 
 _STAGING_DIRECTORY = ".staging"
 _RESERVE_FILE = ".reserve"
 _RESERVE_BYTES = 1 << 20
+_INODE_RESERVE_DIRECTORY = ".reserve-inodes"
+_RESERVE_INODE_COUNT = 32
 # A staged file this old belongs to a killed process. If its writer is only paused, that write fails and is retried.
 _STAGING_MAX_AGE_S = 600.0
 _STAGING_SCAN_INTERVAL_S = 60.0
@@ -48,18 +50,33 @@ class DirectoryStore(ObjectStore):
         with self._guard_request(_RESERVE_FILE):
             usage = shutil.disk_usage(self._resolve_path(""))
             # A file system without a size limit can report 0 total and 0 free bytes.
-            return usage.total > 0 and usage.free < 2 * _RESERVE_BYTES
+            return (usage.total > 0 and usage.free < 2 * _RESERVE_BYTES) or self._lacks_inodes()
+
+    def _lacks_inodes(self) -> bool:
+        usage = os.statvfs(self._root)
+        if usage.f_files and usage.f_favail == 0:  # A file system that does not count free inodes can report 0 too.
+            try:
+                write_new_file(path := self._root / _STAGING_DIRECTORY / uuid.uuid4().hex, [])
+            except OSError as error:
+                return error.errno == errno.ENOSPC
+            path.unlink()
+        return 0 < usage.f_favail < min(usage.f_files, 2 * _RESERVE_INODE_COUNT)
 
     def reserve_space(self) -> None:
         with self._guard_request(_RESERVE_FILE):
             if not os.path.exists(f"{self._root}/{_RESERVE_FILE}"):
                 if self.is_full():
                     raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+                (self._root / _INODE_RESERVE_DIRECTORY).mkdir(exist_ok=True)
+                for index in range(_RESERVE_INODE_COUNT):
+                    (self._root / _INODE_RESERVE_DIRECTORY / str(index)).touch()
                 self._put(_RESERVE_FILE, [os.urandom(_RESERVE_BYTES)])  # A file system can compress zeros.
 
     def release_space(self) -> None:
         if self.is_full():
-            self.delete(_RESERVE_FILE)
+            self.delete(
+                [_RESERVE_FILE, *(f"{_INODE_RESERVE_DIRECTORY}/{index}" for index in range(_RESERVE_INODE_COUNT))]
+            )
 
     def discard_range(self, path: str, offset: int, length: int) -> None:
         # The object can be missing, and not every file system can punch holes.
@@ -136,7 +153,7 @@ class DirectoryStore(ObjectStore):
             names = [
                 entry.name + "/" * entry.is_dir()
                 for entry in entries
-                if entry.name not in (_STAGING_DIRECTORY, _RESERVE_FILE)
+                if entry.name not in (_STAGING_DIRECTORY, _RESERVE_FILE, _INODE_RESERVE_DIRECTORY)
             ]
         for name in sorted(names):
             path = prefix + name
