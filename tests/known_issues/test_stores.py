@@ -1,3 +1,4 @@
+import errno
 import os
 from contextlib import suppress
 from unittest import mock
@@ -5,6 +6,7 @@ from unittest import mock
 import pytest
 
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
+from streamscale.storage import directory
 from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.factory import open_store
 from tests.checkpoint.test_full_store import fill_disk
@@ -36,3 +38,18 @@ def test_deleted_jobs_superseded_state_is_freed_in_a_shared_bundle(tmp_path, obj
     with suppress(StoreUnavailableError):
         create_collector(object_store).collect_garbage()
     assert path.stat().st_blocks < block_count
+
+
+@pytest.mark.xfail(
+    reason="A store with few inodes stays full after a deletion", strict=True, raises=StoreUnavailableError
+)
+def test_log_continues_within_120_inodes(tmp_path, object_store, monkeypatch):
+    def write_if_inode(path, buffers):
+        if len(list((tmp_path / "store").rglob("*"))) >= 120:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_new_file(path, buffers)
+
+    write_new_file = directory.write_new_file
+    monkeypatch.setattr(directory, "write_new_file", write_if_inode)
+    (job := JobLog(object_store)).define_job(is_deleted=True)
+    job.truncate_entries()
