@@ -41,7 +41,7 @@ from streamscale.engine.ordering import (
     MAX_PARTITION_COUNT,
     OrderedBatch,
 )
-from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
+from streamscale.engine.protocol import IdleRule, SourceTime
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
@@ -216,8 +216,6 @@ class SourceReader:
 
     def get_discovery_horizon(self) -> MergePosition | None:
         """Return a position that precedes the records of the new partitions that this epoch cannot read."""
-        if self._has_in_band_watermarks and self._list_discoveries():
-            return START_POSITION  # They hold the watermark, so any record could overtake a result.
         return min([discovery.latest for discovery in self._list_discoveries()], default=None)
 
     def find_crossings(self, combined: CombinedCut, ceilings_ms: dict[str, int]) -> CeilingCrossings:
@@ -226,7 +224,7 @@ class SourceReader:
         self._times.probe_successors(self._unread)
         pending = [each for each in self._times.series_times.values() if each.pending_count]
         next_ms = min([int(each.pending_keys[0][0]) for each in pending], default=MAX_MERGE_TIME_MS)
-        max_ms, series_times_ms = self._times.find_max_watermark_ms(self.partitions), self._list_series_times_ms()
+        max_ms, series_times_ms = self._find_max_watermark_ms(), self._list_series_times_ms()
         times_ms, delay_ms = {}, round(self._source.max_delay_s * 1000)
         for name, ceiling_ms in ceilings_ms.items():
             time_ms = find_crossing_time_ms(series_times_ms, self._idle_timeout_ms, ceiling_ms + delay_ms)
@@ -257,7 +255,7 @@ class SourceReader:
 
     def build_steps(self, source_name: str) -> ReaderSteps:
         assert self._steps is not None
-        max_ms = NO_WATERMARK_MS if self._list_discoveries() else self._times.find_max_watermark_ms(self.partitions)
+        max_ms = self._find_max_watermark_ms()
         (merge_times_ms, lowest_times_ms), delay_ms = self._steps, round(self._source.max_delay_s * 1000)
         return ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes())
 
@@ -308,6 +306,10 @@ class SourceReader:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return self._estimate_records(arrived_offsets)
+
+    def _find_max_watermark_ms(self) -> int | None:
+        """The records of a partition that this epoch cannot read follow its cut: see get_discovery_horizon."""
+        return self._times.find_max_watermark_ms([each for each in self.partitions if each.offset is not None])
 
     def _list_series_times_ms(self) -> list[Array]:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
