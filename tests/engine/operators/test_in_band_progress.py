@@ -36,3 +36,14 @@ def test_records_and_watermark_advance_while_a_new_partition_is_always_pending(m
         times_ms += epoch_times_ms
         assert watermark_ms == times_ms[-1] if epoch_times_ms else watermark_ms <= max(times_ms, default=0)
     assert times_ms[:15] == list(range(100, 1600, 100))
+
+
+@pytest.mark.parametrize("lag_ms", [50_000, 3_600_000])
+def test_lagging_partition_within_the_ceiling_delays_no_timely_record(lag_ms):
+    connector = SeriesSource(["timely", "lagging"])
+    reader = source.SourceReader(connector, 0, ["timely", "lagging"], {}, OWNED)
+    for epoch in range(1, 12):
+        connector.partitions["lagging"].append((0, epoch * 100, None))
+        connector.partitions["timely"].append((0, epoch * 100 + lag_ms, None))
+        expected_ms = [epoch * 100, epoch * 100 + lag_ms] if epoch <= 10 else []
+        assert run_epoch(reader, epoch, ceiling_ms=1000)[0] == expected_ms

@@ -27,10 +27,14 @@ def compute_lowest_times_ms(series_times_ms: Sequence[Array], idle_timeout_ms: i
 
 
 def find_crossing_time_ms(series_times_ms: Sequence[Array], idle_timeout_ms: int, limit_ms: int) -> int:
-    """Return the first merge time at which the lowest time exceeds limit_ms."""
+    """Return the first merge time at which the lowest time exceeds limit_ms.
+
+    A series without a later record holds the watermark within limit_ms, so the result is then MAX_MERGE_TIME_MS.
+    """
     crossing_ms = limit_ms + 1
     for times_ms in series_times_ms:
-        if count := int(times_ms.searchsorted(limit_ms, "right")):
-            end_ms = min([int(times_ms[count - 1]) + idle_timeout_ms, *times_ms[count : count + 1].tolist()])
-            crossing_ms = max(crossing_ms, end_ms)
+        if (count := int(times_ms.searchsorted(limit_ms, "right"))) == len(times_ms):
+            return MAX_MERGE_TIME_MS
+        if count:
+            crossing_ms = max(crossing_ms, min(int(times_ms[count - 1]) + idle_timeout_ms, int(times_ms[count])))
     return crossing_ms
