@@ -109,18 +109,6 @@ def test_job_stays_fresh_while_its_workers_wait_for_cores(tmp_path):
     assert simulate_small_job(tmp_path, core_wait_fraction=0.9) <= TARGET_S
 
 
-@pytest.mark.xfail(reason="A hot key's subtask can share its core", strict=True, raises=AssertionError)
-def test_hot_key_that_fits_one_slot_stays_fresh(tmp_path):
-    operators = [
-        build_operator("parse", "map", "events:rebalance", cost_us=1300, min_parallelism=4),
-        build_operator("counter", "keyed", "parse:hash", cost_us=900, min_parallelism=4),
-        build_operator("store", "sink", "counter:forward"),
-    ]
-    events = [build_event(20, "set_hot_key", "events", 0.9)]
-    keys = {"duration_s": 200, "cluster": {"max_nodes": 8, "node_startup_s": 0}, "job": {"operators": operators}}
-    assert simulate_max_lag_s(tmp_path, events=events, **keys) <= TARGET_S
-
-
 @pytest.mark.xfail(reason="Cheap first records of a backlog delay a checkpoint", strict=True, raises=AssertionError)
 def test_epochs_stay_short_after_a_low_first_cost_estimate():
     model = PipelineModel(EpochPacer(), depth=2, arrival_rate=0, record_cost_s=1e-4, backlog=1e9)

@@ -86,7 +86,9 @@ class SurplusObserver:
 
 def _build_move(job: ManagedJob, node: LedgerNode) -> Move:
     reason, max_load = f"Node {node.node_id} can be released.", 1.0 if job.fits_one_slot else MAX_CONSOLIDATED_LOAD
-    return Move(job, "consolidation", reason, job.get_planned_demand(), {node.node_id}, max_load=max_load)
+    demand = job.get_planned_demand()
+    max_load = max([max_load, *(slots for group in demand.values() for slots in group.get_hot_slots().values())])
+    return Move(job, "consolidation", reason, demand, {node.node_id}, max_load=max_load)
 
 
 def _get_release_order(node: LedgerNode) -> float:

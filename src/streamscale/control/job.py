@@ -13,9 +13,10 @@ from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.backoff import compute_backoff_s
 from streamscale.control.actions import PlacementAction
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
+from streamscale.control.hot_subtasks import HotSubtaskTracker
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
-from streamscale.graph.assignment import get_node_ids, get_parallelism, has_repeated_slot
+from streamscale.graph.assignment import Slot, get_node_ids, get_parallelism, has_repeated_slot
 from streamscale.graph.fitting import count_subtasks_for_key_groups, count_subtasks_for_state, is_group_divisible
 from streamscale.scheduler.demand import (
     Footprint,
@@ -42,6 +43,7 @@ class ManagedJob:
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.autoscaler.update_job_version(view.version)
         self.work = WorkComparison(view.graph)
+        self._hot_subtasks = HotSubtaskTracker()
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.
         self.is_decision_current = False
@@ -213,6 +215,7 @@ class ManagedJob:
         self.is_decision_current = False
         if metrics is not None and metrics.generation == self.view.generation:
             self.autoscaler.observe_metrics(metrics, parallelism)
+            self._hot_subtasks.add_sample(metrics, self.view)
         slot_limit = cluster.max_slot_count or cluster.max_nodes * cluster.node_capacity.slot_count
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
@@ -227,13 +230,18 @@ class ManagedJob:
             held_slots = min(previous.reserved_slots, self._held_demand[name].reserved_slots)
             slots = max(group.get_current_slots(), held_slots if now_s < self._held_until_s else 0.0)
             demand[name] = GroupDemand(
-                previous.parallelism, slots, group.state_bytes, self._is_divisible(name, metrics)
+                previous.parallelism,
+                slots,
+                group.state_bytes,
+                self._is_divisible(name, metrics),
+                self._hot_subtasks.hot_shares.get(name, ()),
             )
             if not _are_slots_close(slots, group.get_current_slots()):
                 self._measured_slots[name] = group.get_current_slots()
             is_changed |= not (
                 _are_slots_close(slots, previous.reserved_slots)
                 and demand[name].is_divisible == previous.is_divisible
+                and _are_hot_slots_close(demand[name].get_hot_slots(), previous.get_hot_slots())
                 and math.isclose(group.state_bytes, previous.state_bytes, rel_tol=LOAD_TOLERANCE)
             )
         if is_changed:
@@ -309,3 +317,7 @@ class ManagedJob:
 
 def _are_slots_close(first: float, second: float) -> bool:
     return math.isclose(first, second, rel_tol=LOAD_TOLERANCE, abs_tol=0.002)
+
+
+def _are_hot_slots_close(first: dict[Slot, float], second: dict[Slot, float]) -> bool:
+    return first.keys() == second.keys() and all(_are_slots_close(first[slot], second[slot]) for slot in first)

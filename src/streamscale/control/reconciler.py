@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from streamscale.control.cycle import Cycle, Move, PlacedMove, isolate_errors
 from streamscale.control.node_loss import count_held_slots, count_loss_tolerant_slots
 from streamscale.graph.assignment import get_node_ids, has_repeated_slot
@@ -56,7 +58,12 @@ def _list_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> list[Cand
     candidates = list_candidates(cycle.ledger, move.demand, move.job.current, _build_options(cycle, move, may_wait))
     separate = [each for each in candidates if not has_repeated_slot(each.weighted.placement)]
     may_share = move.cause == "overload" or (not separate and move.max_load > move.job.overload_limit)
-    return candidates if may_share else separate
+    candidates = candidates if may_share else separate
+    if candidates or move.cause not in ("policy", "drain") or not any(each.hot_shares for each in move.demand.values()):
+        return candidates
+    # A rescale or a drain is not refused only because no worker is free for a hot subtask.
+    demand = {name: replace(group, hot_shares=()) for name, group in move.demand.items()}
+    return _list_move_candidates(cycle, replace(move, demand=demand), may_wait)
 
 
 def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bool) -> float | None:

@@ -207,6 +207,7 @@ def _isolate_hot_key_groups(inherited: Owners, targets: Weights, loads: Weights,
     hot_owners: dict[int, int] = {}
     subtask_count, remaining_load, remaining_targets = len(targets), loads.sum(), targets.copy()
     subtask_sizes = _sum_by_subtask(inherited, sizes, subtask_count)
+    is_new = np.bincount(inherited + 1, minlength=subtask_count + 1)[1:] == 0
     for key_group in np.argsort(-loads, kind="stable")[: subtask_count - 1].tolist():
         if loads[key_group] <= max(0.0, remaining_load) / (remaining_targets / remaining_targets.max()).sum():
             break
@@ -216,7 +217,9 @@ def _isolate_hot_key_groups(inherited: Owners, targets: Weights, loads: Weights,
             remaining_targets >= _MIN_HOT_OWNER_SHARE * remaining_targets.max(), subtask_sizes, np.inf
         )
         owner, smallest, size = int(inherited[key_group]), int(candidate_sizes.argmin()), sizes[key_group]
-        if owner == _UNASSIGNED or candidate_sizes[owner] - size > candidate_sizes[smallest] + size:
+        if owner == _UNASSIGNED and (is_eligible := is_new & np.isfinite(candidate_sizes)).any():
+            owner = int(is_eligible.argmax())  # the scheduler has reserved its load there
+        elif owner == _UNASSIGNED or candidate_sizes[owner] - size > candidate_sizes[smallest] + size:
             owner = smallest
         hot_owners[owner], remaining_targets[owner] = key_group, 0.0
     return hot_owners

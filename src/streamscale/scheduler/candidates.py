@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from streamscale.graph.assignment import Slot, has_repeated_slot
+from streamscale.graph.assignment import Placement, Slot, has_repeated_slot
 from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     Footprint,
@@ -18,6 +18,7 @@ from streamscale.scheduler.demand import (
     get_footprints,
     get_total_slots,
     get_worker_slots,
+    move_hot_shares,
 )
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.levelling import SMALL_STATE_BYTES, LevellingOptions, level_job
@@ -82,8 +83,13 @@ class _Search:
         healthy_nodes = [node for node in own_nodes if not node.is_slow]
         if not healthy_nodes:
             if placement := place_job(self._ledger, self._demand, options.nodes, options.large_key_group_bytes):
-                yield evaluate_placement(self._ledger, WeightedPlacement(placement), self._demand)
-            if not own_nodes and (placement or (self._total_slots <= 1 and options.max_load <= 1)):
+                yield evaluate_placement(self._ledger, WeightedPlacement(placement), self._get_target_demand(placement))
+            has_hot_shares = any(group.hot_shares for group in self._demand.values())  # place_job ignores them
+            if (
+                not own_nodes
+                and not has_hot_shares
+                and (placement or (self._total_slots <= 1 and options.max_load <= 1))
+            ):
                 return
         nodes, others = list(healthy_nodes) if options.keeps_nodes else [], self._iterate_nodes()
         tried: list[list[LedgerNode]] = []
@@ -110,6 +116,9 @@ class _Search:
         for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes):
             if options.keeps_nodes or self._sum_capacity(nodes) >= required_slots:
                 yield from self._level_on_nodes(nodes, tried)
+
+    def _get_target_demand(self, target: Placement) -> JobDemand:
+        return move_hot_shares(self._demand, self._current.placement, target)
 
     def _find_surplus_nodes(self) -> set[LedgerNode]:
         """Return nodes that a scale-down empties without moving any subtask that remains."""
@@ -201,7 +210,9 @@ class _Search:
             placement
         ):
             return 0.0
-        worker_slots = get_worker_slots(candidate.weighted, self._demand, self._ledger.speeds, math.inf)
+        worker_slots = get_worker_slots(
+            candidate.weighted, self._get_target_demand(placement), self._ledger.speeds, math.inf
+        )
         return max(
             LOAD_TOLERANCE,
             sum(max(0.0, reserved_slots - 1) for reserved_slots in worker_slots.values()),
@@ -228,7 +239,7 @@ class _Search:
         if len(tried) > 1:  # the first candidate moves little state, and the others bring full relief
             levelling = msgspec.structs.replace(levelling, max_load=1 + LOAD_TOLERANCE)
         if result := level_job(self._current, self._demand, resources, levelling):
-            yield evaluate_placement(self._ledger, result.weighted, self._demand)
+            yield evaluate_placement(self._ledger, result.weighted, self._get_target_demand(result.weighted.placement))
 
     def _get_release_order(self, node: LedgerNode) -> tuple[bool, bool, int, float]:
         """The nodes that are best given up come last."""

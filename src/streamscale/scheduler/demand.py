@@ -36,6 +36,10 @@ class WeightedPlacement(msgspec.Struct, frozen=True):
     shares: Shares = {}
 
 
+# The measured share of a forward group's load, for each subtask to which a large key group gives more than its own.
+HotShares = tuple[tuple[Slot, float], ...]
+
+
 class GroupDemand(msgspec.Struct, frozen=True):
     """The size of one forward group. The values for one subtask are those of an equal share."""
 
@@ -43,6 +47,7 @@ class GroupDemand(msgspec.Struct, frozen=True):
     reserved_slots: float  # busy seconds per second at normal speed, divided by the target utilization
     state_bytes: int = 0
     is_divisible: bool = True  # False if a key group is too large for its subtasks to get chosen shares
+    hot_shares: HotShares = ()
 
     @property
     def subtask_slots(self) -> float:
@@ -52,6 +57,10 @@ class GroupDemand(msgspec.Struct, frozen=True):
     @property
     def subtask_bytes(self) -> int:
         return self.state_bytes // self.parallelism
+
+    def get_hot_slots(self) -> dict[Slot, float]:
+        """Return what each subtask in hot_shares reserves at normal speed."""
+        return {slot: min(1.0, share * self.reserved_slots) for slot, share in self.hot_shares}
 
 
 # By forward group name.
@@ -78,6 +87,22 @@ def resize_demand(demand: JobDemand, placement: Placement) -> JobDemand:
     return {name: msgspec.structs.replace(demand[name], parallelism=len(slots)) for name, slots in placement.items()}
 
 
+def move_hot_shares(demand: JobDemand, current: Placement, target: Placement) -> JobDemand:
+    """Return demand with the hot_shares that target must hold.
+
+    The large key group of a removed subtask goes to any of its group's new workers, or to any worker if none is new.
+    """
+    moved = {}
+    for name, group in demand.items():
+        if group.hot_shares:
+            before, after = set(current.get(name, ())), set(target[name])
+            displaced = [share for slot, share in group.hot_shares if slot in before and slot not in after]
+            shares = dict.fromkeys(after - before or after, max(displaced)) if displaced else {}
+            shares |= {slot: share for slot, share in group.hot_shares if slot in before and slot in after}
+            moved[name] = msgspec.structs.replace(group, hot_shares=tuple(sorted(shares.items())))
+    return demand | moved
+
+
 def get_worker_slots(
     weighted: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}, max_subtask_slots: float = 1.0
 ) -> dict[Slot, float]:
@@ -87,14 +112,16 @@ def get_worker_slots(
         # Only more subtasks help a group that needs more than a slot for each.
         group_slots = min(demand[name].reserved_slots, max(len(slots), demand[name].parallelism))
         shares = get_slot_shares(slots, weighted.shares.get(name))
-        if not speeds and name not in weighted.shares:
+        hot_slots = demand[name].get_hot_slots()
+        if not speeds and name not in weighted.shares and not hot_slots:
             subtask_slots = min(max_subtask_slots, group_slots / max(1, len(shares)))
             for slot in shares:
                 reserved[slot] += subtask_slots
             continue
         for slot, share in shares.items():
             fraction = share + FIXED_LOAD_FRACTION * (1 / len(shares) - share)
-            reserved[slot] += min(max_subtask_slots, group_slots * fraction / speeds.get(slot.node_id, 1.0))
+            subtask_slots = max(group_slots * fraction, hot_slots.get(slot, 0.0))
+            reserved[slot] += min(max_subtask_slots, subtask_slots / speeds.get(slot.node_id, 1.0))
     return reserved
 
 

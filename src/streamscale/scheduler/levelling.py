@@ -115,6 +115,13 @@ class _Leveller:
             for slot, share in get_slot_shares(current.placement.get(name, ()), current.shares.get(name)).items():
                 if slot in workers:
                     self._held_shares[group, workers[slot]] = share
+        # Like _held_shares: the slots that a hot subtask takes beyond an equal share. The last column is of lost ones.
+        self._hot_work = np.zeros((len(demand), len(self._slots) + 1))
+        for group, (name, each) in enumerate(demand.items()):
+            for slot, hot_slots in sorted(each.get_hot_slots().items(), key=lambda item: item[1]):
+                if slot in current.placement.get(name, ()):
+                    self._hot_work[group, workers.get(slot, -1)] = max(0.0, hot_slots - each.subtask_slots)
+        self._has_hot_work = bool(self._hot_work.any())
         self._state_penalty = _MOVED_STATE_PENALTY
         self._held_bytes = self._group_bytes @ self._held_shares  # by worker
         self._mean_bytes = max(self._group_bytes.sum() / len(self._slots), SMALL_STATE_BYTES)
@@ -149,7 +156,8 @@ class _Leveller:
 
     def _solve_shares(self, subtasks: Subtasks) -> _Solution:
         limit, worker_loads = self._options.limit, np.zeros(len(self._slots))
-        shares, loads = compute_shares(self._table, subtasks, self._group_loads, self._is_divisible, limit)
+        table, is_hot = self._build_table(subtasks), self._get_hot_work(subtasks) > 0
+        shares, loads = compute_shares(table, subtasks, self._group_loads, self._is_divisible, limit, is_hot)
         worker_loads[subtasks.workers] = loads
         held_shares, group_bytes = (
             self._held_shares[subtasks.groups, subtasks.workers],
@@ -163,14 +171,37 @@ class _Leveller:
             subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limit, 0), 4) + transfer_cost)
         )
 
+    def _get_displaced_hot_work(self, subtasks: Subtasks) -> Floats:
+        """Return each group's largest _hot_work on a worker that subtasks no longer has."""
+        if not self._has_hot_work:
+            return np.zeros(len(self._demand))
+        displaced = self._hot_work.copy()
+        displaced[subtasks.groups, subtasks.workers] = 0.0
+        return np.asarray(displaced.max(axis=1))
+
+    def _get_hot_work(self, subtasks: Subtasks) -> Floats:
+        """Return _hot_work by subtask. Each of a group's new workers can get a displaced large key group."""
+        groups, workers, _ = subtasks
+        if not self._has_hot_work:
+            return np.zeros(len(groups))
+        displaced = self._get_displaced_hot_work(subtasks)[groups]
+        return np.where(self._held_shares[groups, workers] > 0, self._hot_work[groups, workers], displaced)
+
+    def _build_table(self, subtasks: Subtasks) -> WorkerTable:
+        if not self._has_hot_work:
+            return self._table
+        hot_work = np.bincount(subtasks.workers, self._get_hot_work(subtasks), len(self._slots))
+        return self._table._replace(hot_work=hot_work.astype(np.float64))
+
     def _keep_subtasks(self) -> Subtasks:
         """Return the current subtasks. A group with too many leaves its busiest workers, then its fullest disks."""
-        work = self._held_shares * self._group_loads[:, None]
+        work = self._held_shares * self._group_loads[:, None] + self._hot_work[:, :-1]
         is_kept, free_bytes = self._held_shares > 0, self._free_bytes.copy()
         for group, demand in enumerate(self._demand.values()):
             workers = np.flatnonzero(is_kept[group])
             if len(workers) > demand.parallelism:
                 capacities = (self._table.speeds - work.sum(axis=0) + work[group])[workers]
+                capacities[self._hot_work[group, workers] > 0] = np.inf
                 surplus = workers[
                     np.lexsort((-free_bytes[self._nodes[workers]], -capacities.round(2)))[demand.parallelism :]
                 ]
@@ -210,18 +241,19 @@ class _Leveller:
             if self._options.lost_slots and count < worker_count:
                 weight = (1 - self._held_shares[group].sum()) * worker_count / (worker_count - count)
             while count < worker_count and not (count and name in self._options.redistributed_groups):
-                shares = self._estimate_shares(subtasks)
+                table, shares = self._build_table(subtasks), self._estimate_shares(subtasks)
+                added_work = demand.subtask_slots + float(self._get_displaced_hot_work(subtasks)[group])
                 work = self._group_loads[subtasks.groups] * shares
-                loads = self._predict_loads(table.sum_thread_loads(subtasks.workers, work), demand.subtask_slots)
+                loads = self._predict_loads(table.sum_thread_loads(subtasks.workers, work), added_work)
                 is_allowed = self._find_allowed_workers(subtasks, shares, group, equal_shares[group])
-                is_fitting = is_allowed & (loads <= max(limit, demand.subtask_slots) + LOAD_TOLERANCE)
+                is_fitting = is_allowed & (loads <= max(limit, added_work) + LOAD_TOLERANCE)
                 is_wide = demand.is_divisible and worker_count <= count * (1 + MAX_SURVIVOR_GROWTH)
                 if not is_allowed.any() or (is_wide and self._options.lost_slots and not is_fitting.any()):
                     break
                 if not is_fitting.any():
                     fixed_work = self._estimate_fixed_work(subtasks, work, level)
                     fixed_loads = table.sum_thread_loads(subtasks.workers, fixed_work)
-                    loads = self._predict_loads(fixed_loads, demand.subtask_slots)
+                    loads = self._predict_loads(fixed_loads, added_work)
                 # A worker is a process, so an existing one is preferred. A job below one slot never gets a second.
                 is_preferred = np.bincount(subtasks.workers, minlength=len(loads)) > 0
                 is_preferred &= is_allowed if self._group_loads.sum() <= limit else is_fitting
@@ -240,16 +272,17 @@ class _Leveller:
 
     def _iterate_moves(self, solution: _Solution) -> Iterator[Subtasks]:
         """Yield solution with one subtask of a busy worker moved or swapped, the most promising first."""
-        table, (subtasks, shares, loads, _) = self._table, solution
+        table, (subtasks, shares, loads, _) = self._build_table(solution.subtasks), solution
         groups, workers, weights = subtasks
         level = (self._options.limit + float(loads.max())) / 2
         fixed_work = self._estimate_fixed_work(subtasks, self._group_loads[groups] * shares, level)
         fixed_loads, speeds = table.sum_thread_loads(workers, fixed_work), table.speeds[workers]
         # Shares equalize a group's workers. Among those, the slow and the shared ones cause its load.
         priorities = loads + LOAD_TOLERANCE * ((np.bincount(workers)[workers] > 1) - 4 * speeds)
+        hot_work = self._get_hot_work(subtasks)
         before = self._predict_loads(fixed_loads, 0.0)
-        # Moving as much state as the average worker has doubles the price of a move.
-        prices = 1 + self._group_bytes[groups] * shares / self._mean_bytes
+        # Moving as much state as the average worker has, or a hot subtask, doubles the price of a move.
+        prices = 1 + self._group_bytes[groups] * shares / self._mean_bytes + (hot_work > 0)
 
         def get_cost(load: Floats) -> Floats:
             return np.maximum(load - self._options.limit, 0) ** 4
@@ -258,7 +291,7 @@ class _Leveller:
         for source in np.argsort(-priorities, kind="stable")[: 2 * _TRIAL_COUNT].tolist():
             if loads[source] <= self._options.limit:
                 continue
-            group, worker, work = groups[source], workers[source], fixed_work[source]
+            group, worker, work = groups[source], workers[source], fixed_work[source] + hot_work[source]
             is_allowed = self._find_allowed_workers(subtasks, shares, group, shares[source])
             remaining_load, costs = (
                 fixed_loads[worker] - work / speeds[source],
@@ -270,6 +303,7 @@ class _Leveller:
                 gain = costs[target] - get_cost(move_loads[target]) - get_cost(remaining_load)
                 moves.append((min(gain, gain / prices[source]), [source], [target]))
             can_swap = self._is_accepting[worker] & is_allowed[workers] & ~np.isin(groups, groups[workers == worker])
+            can_swap &= hot_work + hot_work[source] == 0
             if can_swap.any():
                 gains = costs[workers] - get_cost(remaining_load + fixed_work / speeds[source])
                 gains -= get_cost(fixed_loads[workers] + (work - fixed_work) / speeds)
@@ -283,7 +317,7 @@ class _Leveller:
 
     def _estimate_fixed_work(self, subtasks: Subtasks, work: Floats, level: float) -> Floats:
         """Return the part of each subtask's work that its group's other workers cannot take without exceeding level."""
-        table, (groups, workers, _) = self._table, subtasks
+        table, (groups, workers, _) = self._build_table(subtasks), subtasks
         slack = (np.maximum(level - table.sum_thread_loads(workers, work), 0) * table.speeds)[workers]
         movable = (np.bincount(groups, slack)[groups] - slack) * self._is_divisible[groups]
         fixed_work: Floats = np.maximum(work - movable, MIN_RELATIVE_SHARE * work)

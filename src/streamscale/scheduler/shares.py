@@ -24,10 +24,11 @@ class WorkerTable(NamedTuple):
     node_indexes: Indexes
     node_slot_counts: Floats  # by worker
     foreign_loads: Floats  # by worker: the total load of other jobs on its node
+    hot_work: Floats | float = 0.0  # by worker: the slots that its hot subtasks take beyond an equal share
 
     def sum_thread_loads(self, workers: Indexes, work: Floats) -> Floats:
         """Return each worker's load. work has the slots that each subtask takes at normal speed."""
-        return np.bincount(workers, work, len(self.speeds)) / self.speeds
+        return (np.bincount(workers, work, len(self.speeds)) + self.hot_work) / self.speeds
 
     def sum_node_loads(self, thread_loads: Floats) -> Floats:
         """Return, for each worker, the mean load of its node's slots."""
@@ -47,12 +48,18 @@ class Subtasks(NamedTuple):
 
 
 def compute_shares(
-    table: WorkerTable, subtasks: Subtasks, group_loads: Floats, is_divisible: NDArray[np.bool_], limit: float
+    table: WorkerTable,
+    subtasks: Subtasks,
+    group_loads: Floats,
+    is_divisible: NDArray[np.bool_],
+    limit: float,
+    is_hot: NDArray[np.bool_] | bool = False,
 ) -> tuple[Floats, Floats]:
     """Return each subtask's share of its group, and the load of its worker or node, whichever is higher.
 
     This is iterative proportional fitting. Shares start in proportion to weights, and only workers above limit are
     discounted, so no state moves unless a worker needs it. A group that is not divisible keeps equal shares.
+    is_hot is by subtask. A hot one is not discounted, since that would only move its large key group to another.
     """
     groups, workers, weights = subtasks
     totals, is_weighted = group_loads[groups], is_divisible[groups]
@@ -60,7 +67,7 @@ def compute_shares(
     min_shares = MIN_RELATIVE_SHARE * equal_shares
     discounts, loads = np.ones(len(workers)), np.zeros(len(workers))
     for _ in range(round(1 / LOAD_TOLERANCE)):  # at worst, the error is the inverse of the iteration count
-        shares = np.where(is_weighted, weights * discounts, 1.0)
+        shares = np.where(is_weighted, weights * np.maximum(discounts, is_hot), 1.0)
         shares /= np.bincount(groups, shares)[groups]
         discounts *= np.maximum(1.0, min_shares / shares)
         shares = np.maximum(shares, min_shares)

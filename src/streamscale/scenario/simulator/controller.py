@@ -41,7 +41,8 @@ class Controller:
         self._loop = ControlLoop(settings)
         self._collector = MetricsCollector(dataflow)
         self._work_counters = {view.name: WorkCounters(dataflow) for view in views}
-        # Counters by worker cost time, and show nothing on equal nodes whose workers have their cores.
+        # Counters by worker cost time, and show nothing on equal nodes whose workers have their cores,
+        # unless a key group is large.
         cluster, has_slow_node = dataflow.table.cluster, any(each.action == "slow" for each in dataflow.table.events)
         self._measures_work = has_slow_node or cluster.speed_spread > 0 or cluster.core_wait_fraction > 0
         self.deferred: Counter[str] = Counter()
@@ -143,6 +144,9 @@ class Controller:
             metrics = None
             if job.is_running:
                 metrics = self._collector.get_metrics(index, (job.attempt, job.assignment.generation), now_s)
-                if self._measures_work:
+                operators = metrics.operators.values()
+                if self._measures_work or any(
+                    each.large_key_group_count and each.subtask_count > 1 for each in operators
+                ):
                     metrics.work = self._work_counters[job.spec.name].list_work(job, metrics)
             self._loop.evaluate_job(job.spec.name, metrics, now_s)

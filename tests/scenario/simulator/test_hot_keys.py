@@ -1,0 +1,38 @@
+"""A key that alone fits one slot gets a worker that holds it."""
+
+import pytest
+
+from streamscale.scenario.simulator.run import Simulation
+from tests.support.scenarios import build_event, build_operator, create_scenario
+
+
+def simulate_hot_key(directory, first_kind, first_cost_us, parallelism=4, events=(), **cluster):
+    edge = "events:rebalance" if first_kind == "map" else "events:hash"
+    operators = [
+        build_operator("parse", first_kind, edge, cost_us=first_cost_us, min_parallelism=parallelism),
+        build_operator("counter", "keyed", "parse:hash", cost_us=900, min_parallelism=parallelism),
+        build_operator("store", "sink", "counter:forward"),
+    ]
+    scenario = create_scenario(
+        directory,
+        duration_s=400,
+        events=[build_event(20, "set_hot_key", "events", 0.9), *events],
+        cluster={"max_nodes": 8, "node_startup_s": 0} | cluster,
+        job={"operators": operators},
+    )
+    return Simulation(scenario).run_to_end()
+
+
+@pytest.mark.parametrize(
+    ("first_kind", "first_cost_us", "parallelism"), [("map", 1300, 4), ("map", 4000, 8), ("keyed", 800, 4)]
+)
+def test_hot_key_that_fits_one_slot_stays_fresh(tmp_path, first_kind, first_cost_us, parallelism):
+    run = simulate_hot_key(tmp_path, first_kind, first_cost_us, parallelism)
+    assert run.freshness_s.max() <= 5
+    assert len(run.rescales) <= 2
+
+
+def test_hot_key_causes_no_repeated_moves_on_a_full_cluster(tmp_path):
+    run = simulate_hot_key(tmp_path, "map", 1300, max_nodes=2)
+    assert run.freshness_s[-1] <= 5
+    assert len(run.rescales) <= 2
