@@ -260,3 +260,20 @@ def test_jobs_that_each_run_on_one_node_are_pooled():
             job.set_node_speed("a", 0.5 if time_s >= 30 else 1.0)
             job.run_for(1)
     assert estimator.speeds == {"a": pytest.approx(0.5, abs=0.06)}
+
+
+@pytest.mark.parametrize("groups", [WIDE, ONE_WORKER_PER_NODE])
+def test_node_that_starves_its_peers_is_found(groups):
+    job = start_job(groups)
+    job.set_node_speed("a", 0.1)
+    job.rate_factors = defaultdict(lambda: 0.13)
+    for duration_s in (4, 60):
+        assert job.run_for(duration_s) == {"a": pytest.approx(0.1, abs=0.05)}
+
+
+def test_waiting_key_of_an_otherwise_idle_job_is_not_a_slow_node():
+    job = ScriptedJob(ONE_WORKER_PER_NODE)
+    job.rate_factors = defaultdict(lambda: 0.13)
+    job.run_for(30)
+    job.speeds["a0"] = 0.1
+    assert job.run_for(60) == {}

@@ -82,6 +82,28 @@ def _get_core_fraction(parts: list[_Comparison]) -> float:
     return sum(part.interval.cpu_s for part in parts) / sum(part.interval.work_s for part in parts)
 
 
+def _get_largest_part(parts: list[_Comparison]) -> _Comparison:
+    return max(parts, key=lambda part: part.interval.work_s)
+
+
+def _is_saturated(parts: list[_Comparison]) -> bool:
+    elapsed_s = sum({part.interval.slot: part.interval.elapsed_s for part in parts}.values())
+    return sum(part.interval.work_s for part in parts) >= SATURATED_LOAD * elapsed_s
+
+
+def _select_starved_peers(
+    samples: Mapping[tuple[str, int | str], list[_Comparison]], observed_ids: Container[str]
+) -> dict[str, list[_Comparison]]:
+    """Return, by node ID, the peers of saturated workers on the nodes that are too idle to be in observed_ids."""
+    groups = {_get_largest_part(parts).group for parts in samples.values() if _is_saturated(parts)}
+    peers = defaultdict(list)
+    for (node_id, _), parts in samples.items():
+        for part in parts:
+            if part.group in groups and node_id not in observed_ids:
+                peers[node_id].append(part)
+    return peers
+
+
 class WorkComparison:
     def __init__(self, graph: JobGraph) -> None:
         self._graph = graph
@@ -91,6 +113,7 @@ class WorkComparison:
         self._fired_counts: dict[str, int] = {}  # by operator
         self._firing_groups: set[str] = set()
         self._cost_histories: dict[str, deque[float]] = {}  # by forward group: seconds per record at normal speed
+        self._observed_ids = deque[set[str]](maxlen=COST_HISTORY_LENGTH)  # of the nodes, in each recent sample
         self._throttled_nodes: dict[str, str] = {}  # by forward group without peers: where it last seemed throttled
 
     def add_sample(
@@ -149,6 +172,11 @@ class WorkComparison:
             changes = [
                 get_median_near_one(each.select_values()) / speeds.get(key, 1.0) for key, each in observations.items()
             ]
+            # Nodes that a very slow one has recently made idle give no observation, but their costs count here.
+            starved = _select_starved_peers(samples, observations)
+            for node_id in starved.keys() & set[str]().union(*self._observed_ids) if starved else ():
+                changes.append(_get_ratio(starved[node_id]) / speeds.get(node_id, 1.0))
+            self._observed_ids.append(set(observations))
             common_change = get_median_near_one(changes)
             for values in (*computing.values(), *waiting.values()):
                 values[:] = [value / common_change for value in values]
@@ -199,11 +227,9 @@ class WorkComparison:
 
     def _is_throttled(self, node_id: str, parts: list[_Comparison]) -> bool:
         """Return whether a saturated worker has a core for too little of its time."""
-        work_s = sum(part.interval.work_s for part in parts)
-        elapsed_s = sum({part.interval.slot: part.interval.elapsed_s for part in parts}.values())
-        if work_s < SATURATED_LOAD * elapsed_s or _get_core_fraction(parts) >= SLOW_NODE_SPEED:
+        if not _is_saturated(parts) or _get_core_fraction(parts) >= SLOW_NODE_SPEED:
             return False
-        largest = max(parts, key=lambda part: part.interval.work_s)
+        largest = _get_largest_part(parts)
         # A group that seems throttled on a second node too has begun to wait for something else.
         return largest.has_peers or self._throttled_nodes.setdefault(largest.group, node_id) == node_id
 
