@@ -6,7 +6,7 @@ from streamscale.control.cycle import Cycle, Move
 from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
-from streamscale.graph.assignment import get_slot_shares
+from streamscale.graph.assignment import get_node_ids, get_slot_shares
 from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
 
@@ -15,7 +15,7 @@ MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at 
 
 class SlowNodeObserver:
     def __init__(self) -> None:
-        self._horizons = Horizons()
+        self._horizons, self._suspect_horizons = Horizons(), Horizons()
 
     def replace_nodes(self, cycle: Cycle, measured_speeds: Mapping[str, float]) -> None:
         """Only the time in which a node is measured as slow counts, not the time in which it is still planned so."""
@@ -37,6 +37,18 @@ class SlowNodeObserver:
                 if moves and not reconcile_moves(cycle, moves, horizon_s, cost) and cycle.is_full:
                     self._horizons.back_off(node_id)
         self._horizons.remove_ended_conditions(cycle.now_s)
+
+    def leave_suspect_nodes(self, cycle: Cycle, job_names: Collection[str]) -> None:
+        for name in sorted(job_names) if cycle.settings.can_replace_nodes else ():
+            job = cycle.jobs[name]
+            node_ids = job.suspect_nodes.node_ids & get_node_ids(job.current.placement)
+            may_move = node_ids and cycle.is_movable(job) and not job.lacks_metrics
+            if self._suspect_horizons.observe_condition(name, 1.0, cycle.now_s) and may_move:
+                reason = f"A saturated worker on node {min(node_ids)} is slower than its peers."
+                move = Move(job, "drain", reason, job.demand, node_ids, max_load=job.overload_limit)
+                if not reconcile_moves(cycle, [move]):
+                    self._suspect_horizons.back_off(name)
+        self._suspect_horizons.remove_ended_conditions(cycle.now_s)
 
 
 def reserve_replacement(cycle: Cycle, job: ManagedJob) -> None:

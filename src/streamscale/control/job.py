@@ -14,6 +14,7 @@ from streamscale.backoff import compute_backoff_s
 from streamscale.control.actions import PlacementAction
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.hot_subtasks import HotSubtaskTracker
+from streamscale.control.suspect_nodes import SuspectNodes
 from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import Slot, get_node_ids, get_parallelism, has_repeated_slot
@@ -43,6 +44,7 @@ class ManagedJob:
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.autoscaler.update_job_version(view.version)
         self.work = WorkComparison(view.graph)
+        self.suspect_nodes = SuspectNodes()
         self._hot_subtasks = HotSubtaskTracker()
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.

@@ -46,6 +46,7 @@ class ControlLoop:
         self._plan = CyclePlan()
         self._changed_jobs: set[str] = set()  # their footprints in the ledger are out of date
         self._jobs_on_unknown_nodes: set[str] = set()
+        self._jobs_on_suspect_nodes: set[str] = set()
         self._resizing_jobs: set[str] = set()
         self._pending_jobs: set[str] = set()
         self._moving_jobs: set[str] = set()
@@ -99,6 +100,7 @@ class ControlLoop:
         self._recorded_outcomes.pop(name, None)
         self._shortage_ends_s.pop(name, None)
         self._overloads.remove_job(name)
+        self._jobs_on_suspect_nodes.discard(name)
         self.provisioner.remove_job(name)
         self._ledger.set_footprints(name, {})
         for names in (self._changed_jobs, self._jobs_on_unknown_nodes, self._resizing_jobs, self._pending_jobs):
@@ -162,6 +164,13 @@ class ControlLoop:
             if max(observations[node_id].select_values()) >= SLOW_NODE_SPEED:
                 del observations[node_id]
         self.node_speeds.add_observations(job.view.name, observations, now_s)
+        if len(node_ids) > 1 and (straggler_ids := job.work.find_straggler_nodes()) is not None:
+            unexplained_ids = {
+                key for key in straggler_ids - transferring_ids if self.get_node_speed(key) >= SLOW_NODE_SPEED
+            }
+            job.suspect_nodes.add_sample(unexplained_ids, (metrics.attempt, metrics.generation), now_s)
+            if job.suspect_nodes.node_ids and metrics.freshness_s > job.view.settings.freshness_target_s:
+                self._jobs_on_suspect_nodes.add(job.view.name)
         speeds = self.node_speeds.get_provisional_speeds(node_ids)
         return job.work.normalize_metrics(metrics, job.current, speeds)
 
@@ -262,6 +271,10 @@ class ControlLoop:
         self._overloads.relieve_workers(cycle)
         self._overloads.relieve_nodes(cycle)
         self._slow_nodes.replace_nodes(cycle, self.node_speeds.speeds)
+        self._jobs_on_suspect_nodes = {
+            key for key in self._jobs_on_suspect_nodes if self.jobs[key].suspect_nodes.node_ids
+        }
+        self._slow_nodes.leave_suspect_nodes(cycle, self._jobs_on_suspect_nodes)
         resize_jobs(is_catching_up=True)
         end_s = cycle.now_s + self.settings.policy_timing.reversal_window_s
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)

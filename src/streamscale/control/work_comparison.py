@@ -197,6 +197,26 @@ class WorkComparison:
                     values[:] = 2 * [max(values[0], SLOW_NODE_SPEED)]
         return observations
 
+    def find_straggler_nodes(self) -> set[str] | None:
+        """Return the nodes with a saturated worker that is slower per record than its peers, or None without a sample.
+
+        Unlike observe_speeds, this includes subtasks that have a hot key.
+        """
+        workers: dict[Slot, list[_Comparison]] = defaultdict(list)
+        for group, intervals in self._intervals.items():
+            has_peers = len({each.slot.node_id for each in intervals}) > 1
+            cost_s = statistics.median_low(self._cost_histories.get(group) or [0.0])
+            for each in intervals:
+                expected_s = cost_s * each.record_count
+                is_comparable = has_peers and cost_s and not each.is_waiting(min(expected_s, each.work_s))
+                workers[each.slot].append(
+                    _Comparison(group, each, expected_s if is_comparable else each.work_s, has_peers)
+                )
+        stragglers = (
+            slot for slot, parts in workers.items() if _is_saturated(parts) and _get_ratio(parts) < SLOW_NODE_SPEED
+        )
+        return {slot.node_id for slot in stragglers} if workers else None
+
     def normalize_metrics(
         self, metrics: JobMetrics, current: WeightedPlacement, speeds: Mapping[str, float]
     ) -> JobMetrics:

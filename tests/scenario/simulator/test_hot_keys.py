@@ -36,3 +36,22 @@ def test_hot_key_causes_no_repeated_moves_on_a_full_cluster(tmp_path):
     run = simulate_hot_key(tmp_path, "map", 1300, max_nodes=2)
     assert run.freshness_s[-1] <= 5
     assert len(run.rescales) <= 2
+
+
+def test_hot_key_leaves_its_node_when_that_becomes_slow(tmp_path):
+    scenario = create_scenario(
+        tmp_path,
+        duration_s=300,
+        events=[build_event(10, "set_hot_key", "events", 0.6)],
+        cluster={"max_nodes": 8, "node_startup_s": 10, "slots_per_node": 1},
+        counter={"cost_us": 1200, "min_parallelism": 3},
+    )
+    simulation = Simulation(scenario)
+    for _ in range(round(100 / simulation.step_s)):
+        simulation.advance_step()
+    layout = simulation._dataflow.layout
+    hot_subtask = (layout.hot_key_shares * (layout.subtask_groups == 1)).argmax()
+    layout.set_node_speed(layout.worker_nodes[layout.subtask_workers[hot_subtask]], 0.4)
+    run = simulation.run_to_end()
+    assert run.freshness_s[-1] <= 5
+    assert sum("slower than its peers" in rescale.reason for rescale in run.rescales) == 1
