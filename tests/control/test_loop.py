@@ -541,3 +541,14 @@ def test_start_gives_each_large_key_group_a_disk(parallelism):
     cluster.set_view(cluster.views["job"], large_key_group_bytes={"events": [500] * 3})
     cluster.run_cycles(STARTUP_S + 2)
     assert len(get_node_ids(cluster.views["job"].placement)) == 3
+
+
+def test_move_off_a_slow_node_is_not_withdrawn_for_the_saturation_that_it_relieves():
+    cluster = start_cluster({"job": (48, 47)}, max_nodes=30, min_spare_slots=2)
+    cluster.loop.node_speeds.restore_speeds(SavedSpeeds({"n0": 0.6}, {}), 100)
+    plans = []
+    for now_s, utilization in ((100, 0.75), (110, 1.2)):
+        cluster.set_decision("job", 48, 47, utilization=utilization)
+        cluster.loop.evaluate_job("job", None, now_s)
+        plans.append(cluster.loop.plan_cycle(list(cluster.nodes.values()), now_s))
+    assert [(len(plan.rescales), plan.withdrawn_jobs) for plan in plans] == [(1, []), (0, [])]

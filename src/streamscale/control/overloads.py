@@ -46,6 +46,10 @@ class OverloadObserver:
         """Return whether the transfer in flight delays a scale-up, or a migration off a slow node."""
         if now_s - job.moved_at_s <= RESCALE_OVERHEAD_S:
             return False
+        footprints = self._ledger.get_footprints(job.view.name)
+        slow_footprints = (footprints[node_id] for node_id in self._list_slow_nodes(job))
+        if not job.is_move_optional and any(each.final_slots < each.reserved_slots for each in slow_footprints):
+            return False  # It relieves a slow node, so it would only be planned again.
         return job.is_scale_up_delayed or (job.is_move_optional and self.must_shed_load(job))
 
     def relieve_workers(self, cycle: Cycle) -> None:
