@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from streamscale.autoscaler.decision import Decision, GroupDecision
+from streamscale.autoscaler.decision import Decision, GroupDecision, Headroom
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.autoscaler.settings import Bounds, JobSettings, Period
 from streamscale.autoscaler.work import GroupWork
@@ -12,7 +12,14 @@ from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.graph.assignment import Slot, get_node_ids
 from streamscale.graph.spec import JobGraph, OperatorSpec
-from streamscale.scheduler.demand import GroupDemand, NodeCapacity, WeightedPlacement, compute_peak_worker_load
+from streamscale.scheduler.demand import (
+    GroupDemand,
+    NodeCapacity,
+    NodeResources,
+    WeightedPlacement,
+    compute_peak_worker_load,
+)
+from streamscale.scheduler.recovery import place_lost_subtasks
 from tests.support.reported_jobs import GRAPH as STATEFUL_GRAPH
 
 CAPACITY = NodeCapacity(slot_count=2, memory_bytes=2**32, disk_bytes=1000)
@@ -552,3 +559,20 @@ def test_move_off_a_slow_node_is_not_withdrawn_for_the_saturation_that_it_reliev
         cluster.loop.evaluate_job("job", None, now_s)
         plans.append(cluster.loop.plan_cycle(list(cluster.nodes.values()), now_s))
     assert [(len(plan.rescales), plan.withdrawn_jobs) for plan in plans] == [(1, []), (0, [])]
+
+
+def test_wide_job_takes_spare_slots_after_a_lost_node():
+    cluster = FakeCluster(max_nodes=120, min_spare_slots=10)
+    cluster.submit_job("job", 200, 197)
+    job = cluster.loop.jobs["job"]
+    job.autoscaler.get_headroom = lambda: Headroom(0.88)
+    cluster.set_decision("job", 200, 197, load_slots=173, utilization=173 / 200)
+    cluster.run_cycles(30)
+    slots = cluster.get_slots("job")
+    lost_slots = {slot for slot in slots if slot.node_id == slots[0].node_id}
+    del cluster.nodes[slots[0].node_id]
+    survivors = {slot.node_id: NodeResources(2, 0.27, 2**30, 1000) for slot in slots if slot not in lost_slots}
+    recovered = place_lost_subtasks(job.current, lost_slots, {"events": GroupDemand(200, 173)}, survivors)
+    cluster.set_view(cluster.views["job"], placement=recovered.placement, shares=recovered.shares, generation=9)
+    cluster.run_cycles(120)
+    assert len(set(cluster.get_slots("job"))) == 200

@@ -4,15 +4,11 @@ import random
 
 import pytest
 
-from streamscale.autoscaler.decision import Headroom
 from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.scenario.simulator.run import Simulation
-from streamscale.scheduler.demand import GroupDemand, NodeResources
-from streamscale.scheduler.recovery import place_lost_subtasks
 from streamscale.storage.write_throttle import WriteThrottle
 from tests.cluster.coordinator.pipeline_model import PipelineModel
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
-from tests.control.test_loop import FakeCluster
 from tests.support.scenarios import build_event, build_operator, create_scenario
 
 TARGET_S = 5
@@ -57,24 +53,6 @@ def test_simulated_jobs_are_fresh_without_a_trigger(tmp_path):
 @pytest.mark.parametrize("event", [("kill", "node"), ("slow", "node", 0.1)], ids=["lost", "slow"])
 def test_busy_job_stays_fresh_through_a_node_fault(tmp_path, event):
     assert simulate_busy_job(tmp_path, [build_event(60, *event)]) <= TARGET_S
-
-
-@pytest.mark.xfail(reason="A lost or slow machine makes a busy job late", strict=True, raises=AssertionError)
-def test_wide_job_takes_spare_slots_after_a_lost_node():
-    cluster = FakeCluster(max_nodes=120, min_spare_slots=10)
-    cluster.submit_job("job", 200, 197)
-    job = cluster.loop.jobs["job"]
-    job.autoscaler.get_headroom = lambda: Headroom(0.88)
-    cluster.set_decision("job", 200, 197, load_slots=173, utilization=173 / 200)
-    cluster.run_cycles(30)
-    slots = cluster.get_slots("job")
-    lost_slots = {slot for slot in slots if slot.node_id == slots[0].node_id}
-    del cluster.nodes[slots[0].node_id]
-    survivors = {slot.node_id: NodeResources(2, 0.27, 2**30, 1000) for slot in slots if slot not in lost_slots}
-    recovered = place_lost_subtasks(job.current, lost_slots, {"events": GroupDemand(200, 173)}, survivors)
-    cluster.set_view(cluster.views["job"], placement=recovered.placement, shares=recovered.shares, generation=9)
-    cluster.run_cycles(120)
-    assert len(set(cluster.get_slots("job"))) == 200
 
 
 @pytest.mark.xfail(reason="Moving large state makes a busy job late", strict=True, raises=AssertionError)

@@ -12,6 +12,7 @@ from streamscale.control.consolidation import SurplusObserver
 from streamscale.control.cycle import Cycle, isolate_errors
 from streamscale.control.evictions import SlowNodeObserver, evict_jobs, reserve_replacement
 from streamscale.control.job import ManagedJob
+from streamscale.control.lost_workers import LostWorkerObserver
 from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.overloads import OverloadObserver
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
@@ -41,6 +42,7 @@ class ControlLoop:
         self.node_speeds = NodeSpeeds()
         self._transfers = TransferringNodes()
         self._slow_nodes = SlowNodeObserver()
+        self._lost_workers = LostWorkerObserver()
         self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
         self._plan = CyclePlan()
@@ -241,6 +243,7 @@ class ControlLoop:
                 if not footprints.keys() <= ledger.nodes.keys():
                     self._jobs_on_unknown_nodes.add(name)
                 self._overloads.update_load(job)
+                self._lost_workers.update_job(job)
         self._changed_jobs.clear()
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
@@ -276,6 +279,7 @@ class ControlLoop:
         }
         self._slow_nodes.leave_suspect_nodes(cycle, self._jobs_on_suspect_nodes)
         resize_jobs(is_catching_up=True)
+        self._lost_workers.replace_workers(cycle)
         end_s = cycle.now_s + self.settings.policy_timing.reversal_window_s
         self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)
         return refusals

@@ -1,0 +1,35 @@
+"""Proposes to give workers back to the subtasks that a recovery has put on other workers of their groups."""
+
+from streamscale.control.cycle import Cycle, Move
+from streamscale.control.horizons import Horizons
+from streamscale.control.job import ManagedJob
+from streamscale.control.reconciler import reconcile_moves
+
+# A rescale during the recovery's own catch-up would add lag. An overload is relieved sooner.
+_MIN_DELAY_S = 30.0
+
+
+class LostWorkerObserver:
+    def __init__(self) -> None:
+        self._job_names: set[str] = set()
+        self._horizons = Horizons()
+
+    def update_job(self, job: ManagedJob) -> None:
+        """Call it when the job's footprints have changed."""
+        if _lacks_workers(job):
+            self._job_names.add(job.view.name)
+
+    def replace_workers(self, cycle: Cycle) -> None:
+        """Only ready nodes are used: without an overload, no node is worth a request."""
+        self._job_names = {name for name in self._job_names if name in cycle.jobs and _lacks_workers(cycle.jobs[name])}
+        for name in sorted(self._job_names):
+            job, horizon_s = cycle.jobs[name], self._horizons.observe_condition(name, 1.0, cycle.now_s)
+            if horizon_s >= _MIN_DELAY_S and cycle.is_movable(job) and not job.lacks_metrics:
+                move = Move(job, "drain", "A lost node is replaced.", job.demand, max_load=job.overload_limit)
+                if not reconcile_moves(cycle, [move], may_wait=False):
+                    self._horizons.back_off(name)
+        self._horizons.remove_ended_conditions(cycle.now_s)
+
+
+def _lacks_workers(job: ManagedJob) -> bool:
+    return job.has_lost_node and not job.view.restarts_to_rescale and job.is_overcommitted
