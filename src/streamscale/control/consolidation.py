@@ -76,6 +76,7 @@ class SurplusObserver:
             cycle.now_s >= self._retry_at_s.get(job, cycle.now_s)
             and cycle.is_movable(job)
             and job.is_measured
+            and not job.hot_subtasks.outdated_groups
             and job.decision is not None
             and job.decision.deferral is None
             and not job.decision.is_catching_up

@@ -15,6 +15,7 @@ _MIN_INTERVAL_S = 2.5
 class HotSubtaskTracker:
     def __init__(self) -> None:
         self.hot_shares: dict[str, HotShares] = {}  # by forward group
+        self.outdated_groups: set[str] = set()  # their hot_shares are of an earlier attempt or generation
         self._execution = (0, 0)  # (attempt, generation)
         self._counters: dict[str, dict[Slot, GroupWork]] = {}  # by forward group, at the start of its interval
 
@@ -22,11 +23,13 @@ class HotSubtaskTracker:
         """metrics must be of view's generation."""
         if (execution := (metrics.attempt, metrics.generation)) != self._execution:
             self._execution, self._counters = execution, {}
+            self.outdated_groups = set(self.hot_shares)
         key_group_slots: dict[str, float] = defaultdict(float)
         for name in metrics.operators.keys() & view.graph.group_names.keys():
             key_group_slots[view.graph.group_names[name]] += metrics.operators[name].max_key_group_busy_fraction
         for group, slots in (view.placement or {}).items():
-            if len(slots) == 1 or key_group_slots[group] < LARGE_KEY_GROUP_SLOTS:
+            if len(slots) == 1 or (key_group_slots[group] < LARGE_KEY_GROUP_SLOTS and group not in self.hot_shares):
+                self.outdated_groups.discard(group)
                 self.hot_shares.pop(group, None)
                 self._counters.pop(group, None)
                 continue
@@ -46,10 +49,15 @@ class HotSubtaskTracker:
             rates[slot] = (work.record_count - start.record_count) / elapsed_s
             busy_slots += (work.busy_s - start.busy_s) / elapsed_s
         self._counters[group], total_rate = counters, sum(rates.values())
-        # Balancing the key groups removes any other skew.
-        is_indivisible = key_group_slots > _MIN_SKEW * busy_slots / len(shares)
+        # Balancing removes any other skew. key_group_slots starts at 0 in each generation.
+        is_indivisible = group in self.outdated_groups or key_group_slots >= max(
+            LARGE_KEY_GROUP_SLOTS, _MIN_SKEW * busy_slots / len(shares)
+        )
+        self.outdated_groups.discard(group)
         self.hot_shares[group] = tuple(
             (slot, rate / total_rate)
             for slot, rate in sorted(rates.items())
             if is_indivisible and rate > _MIN_SKEW * max(shares[slot], 1 / len(shares)) * total_rate
         )
+        if not self.hot_shares[group]:
+            del self.hot_shares[group]

@@ -45,7 +45,7 @@ class ManagedJob:
         self.autoscaler.update_job_version(view.version)
         self.work = WorkComparison(view.graph)
         self.suspect_nodes = SuspectNodes()
-        self._hot_subtasks = HotSubtaskTracker()
+        self.hot_subtasks = HotSubtaskTracker()
         self.decision: Decision | None = None
         # False once the job has changed since decision was made.
         self.is_decision_current = False
@@ -217,7 +217,7 @@ class ManagedJob:
         self.is_decision_current = False
         if metrics is not None and metrics.generation == self.view.generation:
             self.autoscaler.observe_metrics(metrics, parallelism)
-            self._hot_subtasks.add_sample(metrics, self.view)
+            self.hot_subtasks.add_sample(metrics, self.view)
         slot_limit = cluster.max_slot_count or cluster.max_nodes * cluster.node_capacity.slot_count
         self.decision = decision = self.autoscaler.make_decision(now_s, parallelism, is_rescaling, slot_limit)
         self.is_decision_current = True
@@ -236,7 +236,7 @@ class ManagedJob:
                 slots,
                 group.state_bytes,
                 self._is_divisible(name, metrics),
-                self._hot_subtasks.hot_shares.get(name, ()),
+                self.hot_subtasks.hot_shares.get(name, ()),
             )
             if not _are_slots_close(slots, group.get_current_slots()):
                 self._measured_slots[name] = group.get_current_slots()

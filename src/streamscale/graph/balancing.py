@@ -212,15 +212,15 @@ def _isolate_hot_key_groups(inherited: Owners, targets: Weights, loads: Weights,
         if loads[key_group] <= max(0.0, remaining_load) / (remaining_targets / remaining_targets.max()).sum():
             break
         remaining_load -= loads[key_group]
-        # Either the current owner's other key groups move, or this one and those of the smallest subtask do.
         candidate_sizes = np.where(
             remaining_targets >= _MIN_HOT_OWNER_SHARE * remaining_targets.max(), subtask_sizes, np.inf
         )
-        owner, smallest, size = int(inherited[key_group]), int(candidate_sizes.argmin()), sizes[key_group]
+        # The scheduler has reserved its load on its current owner, or else on the new workers.
+        owner = int(inherited[key_group])
         if owner == _UNASSIGNED and (is_eligible := is_new & np.isfinite(candidate_sizes)).any():
-            owner = int(is_eligible.argmax())  # the scheduler has reserved its load there
-        elif owner == _UNASSIGNED or candidate_sizes[owner] - size > candidate_sizes[smallest] + size:
-            owner = smallest
+            owner = int(is_eligible.argmax())
+        elif owner == _UNASSIGNED or candidate_sizes[owner] == np.inf:
+            owner = int(candidate_sizes.argmin())
         hot_owners[owner], remaining_targets[owner] = key_group, 0.0
     return hot_owners
 
