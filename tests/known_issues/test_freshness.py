@@ -1,14 +1,12 @@
 """Late output, in simulated scenarios and in the coordinator's virtual time."""
 
-import random
-
 import pytest
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.scenario.simulator.run import Simulation
-from streamscale.storage.write_throttle import WriteThrottle
 from tests.cluster.coordinator.pipeline_model import PipelineModel
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
+from tests.storage.test_write_faults import simulate_max_write_gap_s
 from tests.support.scenarios import build_event, build_operator, create_scenario
 
 TARGET_S = 5
@@ -96,16 +94,8 @@ def test_epochs_stay_short_after_a_low_first_cost_estimate():
 
 
 @pytest.mark.xfail(reason="Heavy throttling by the store stops output", strict=True, raises=AssertionError)
-def test_writes_continue_while_the_store_accepts_a_fifth():
-    throttle, generator, gaps_s = WriteThrottle(), random.Random(0), [0.0]
-    for _ in range(200):
-        gaps_s[-1] += throttle._get_interval_s()
-        if generator.random() < 0.8:
-            throttle.record_rejection("SlowDown")
-        else:
-            throttle.record_success()
-            gaps_s.append(0.0)
-    assert max(gaps_s) <= TARGET_S
+def test_writes_continue_while_the_store_accepts_a_twentieth():
+    assert simulate_max_write_gap_s(0.95) <= TARGET_S
 
 
 @pytest.mark.xfail(reason="A silent stall is detected late", strict=True, raises=AssertionError)

@@ -105,3 +105,19 @@ def test_error_of_a_bulk_deletion_names_the_cause_but_not_every_key(server):
     with pytest.raises(StoreUnavailableError, match="InternalError") as raised:
         open_store("s3://bucket/prefix").delete([f"state/{index}" for index in range(500)])
     assert len(str(raised.value)) < 1200
+
+
+def simulate_max_write_gap_s(rejected_share):
+    throttle, generator, gaps_s = write_throttle.WriteThrottle(), random.Random(0), [0.0]
+    for _ in range(200):
+        gaps_s[-1] += throttle._get_interval_s()
+        if generator.random() < rejected_share:
+            throttle.record_rejection("SlowDown")
+        else:
+            throttle.record_success()
+            gaps_s.append(0.0)
+    return max(gaps_s)
+
+
+def test_writes_continue_while_the_store_accepts_a_fifth():
+    assert simulate_max_write_gap_s(0.8) <= 5

@@ -11,14 +11,14 @@ INITIAL_INTERVAL_S = 0.125
 _MAX_INTERVAL_S = 2.0
 _MAX_REJECTION_COUNT = 5
 _MAX_WAIT_S = 5.0
-_RETRIES_PER_SUCCESS = 3
-_MAX_RETRY_BUDGET = 10
+_RETRIES_PER_SUCCESS = 9
+_MAX_RETRY_BUDGET = 40  # if a fifth of the writes is accepted, 1 in 7,500 needs more
 
 
 class WriteThrottle:
     """Accepted writes earn a retry budget. Each rejection beyond it doubles the interval between writes.
 
-    A store that still accepts a quarter of the writes therefore delays none for long. See journal/store-faults.md.
+    A store that still accepts a fifth of the writes therefore delays none for long. See journal/store-faults.md.
     """
 
     def __init__(self) -> None:
