@@ -6,3 +6,4 @@
 - **Fix:** The counters cannot tell the two apart, but a move can. A late job leaves the node of a lasting straggler. If the straggler reappears elsewhere, its keys are the cause, and it is not moved again. Node speeds are unchanged.
 - **Test:** `test_hot_key_leaves_its_node_when_that_becomes_slow`, `tests/control/test_suspect_nodes.py`.
 - **Cost:** A costly key that makes a job late causes one migration, and can cause a node request.
+- **Left:** A group that runs only on the slow node has no peers, so the slowdown counts as its cost. One of the 30 jobs still stays late for that reason.

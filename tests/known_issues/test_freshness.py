@@ -6,6 +6,7 @@ from streamscale.cluster.coordinator.pacing import EpochPacer
 from streamscale.scenario.simulator.run import Simulation
 from tests.cluster.coordinator.pipeline_model import PipelineModel
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
+from tests.scenario.simulator.test_hot_keys import simulate_slow_node
 from tests.storage.test_write_faults import simulate_max_write_gap_s
 from tests.support.scenarios import build_event, build_operator, create_scenario
 
@@ -51,6 +52,11 @@ def test_simulated_jobs_are_fresh_without_a_trigger(tmp_path):
 @pytest.mark.parametrize("event", [("kill", "node"), ("slow", "node", 0.1)], ids=["lost", "slow"])
 def test_busy_job_stays_fresh_through_a_node_fault(tmp_path, event):
     assert simulate_busy_job(tmp_path, [build_event(60, *event)]) <= TARGET_S
+
+
+@pytest.mark.xfail(reason="A lost or slow machine makes a busy job late", strict=True, raises=AssertionError)
+def test_hot_key_leaves_a_slow_node_that_runs_its_whole_operator(tmp_path):
+    assert simulate_slow_node(tmp_path, slots_per_node=4).freshness_s[-1] <= TARGET_S
 
 
 @pytest.mark.xfail(reason="Moving large state makes a busy job late", strict=True, raises=AssertionError)

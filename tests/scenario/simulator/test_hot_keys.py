@@ -38,12 +38,13 @@ def test_hot_key_causes_no_repeated_moves_on_a_full_cluster(tmp_path):
     assert len(run.rescales) <= 2
 
 
-def test_hot_key_leaves_its_node_when_that_becomes_slow(tmp_path):
+def simulate_slow_node(directory, slots_per_node):
+    """The node of the hot subtask slows down after 100 s."""
     scenario = create_scenario(
-        tmp_path,
+        directory,
         duration_s=300,
         events=[build_event(10, "set_hot_key", "events", 0.6)],
-        cluster={"max_nodes": 8, "node_startup_s": 10, "slots_per_node": 1},
+        cluster={"max_nodes": 8, "node_startup_s": 10, "slots_per_node": slots_per_node},
         counter={"cost_us": 1200, "min_parallelism": 3},
     )
     simulation = Simulation(scenario)
@@ -52,6 +53,10 @@ def test_hot_key_leaves_its_node_when_that_becomes_slow(tmp_path):
     layout = simulation._dataflow.layout
     hot_subtask = (layout.hot_key_shares * (layout.subtask_groups == 1)).argmax()
     layout.set_node_speed(layout.worker_nodes[layout.subtask_workers[hot_subtask]], 0.4)
-    run = simulation.run_to_end()
+    return simulation.run_to_end()
+
+
+def test_hot_key_leaves_its_node_when_that_becomes_slow(tmp_path):
+    run = simulate_slow_node(tmp_path, slots_per_node=1)
     assert run.freshness_s[-1] <= 5
     assert sum("slower than its peers" in rescale.reason for rescale in run.rescales) == 1
