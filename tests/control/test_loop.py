@@ -576,3 +576,12 @@ def test_wide_job_takes_spare_slots_after_a_lost_node():
     cluster.set_view(cluster.views["job"], placement=recovered.placement, shares=recovered.shares, generation=9)
     cluster.run_cycles(120)
     assert len(set(cluster.get_slots("job"))) == 200
+
+
+def test_start_is_not_requested_while_the_disks_cannot_hold_the_large_key_groups():
+    cluster = FakeCluster(max_nodes=3)
+    cluster.submit_job("job", 4, 0.5, state_bytes=2200)
+    cluster.set_view(cluster.views["job"], large_key_group_bytes={"events": [550] * 4})
+    cluster.set_view(cluster.views["job"], initial_demand={"events": GroupDemand(6, 0.5, 2200)})
+    cluster.run_cycles(3 * STARTUP_S)
+    assert (cluster.views["job"].placement, cluster.errors) == (None, {})

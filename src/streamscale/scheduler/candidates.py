@@ -238,8 +238,24 @@ class _Search:
         levelling = LevellingOptions(limit, options.evicted_slots, move_limit=move_limit)
         if len(tried) > 1:  # the first candidate moves little state, and the others bring full relief
             levelling = msgspec.structs.replace(levelling, max_load=1 + LOAD_TOLERANCE)
-        if result := level_job(self._current, self._demand, resources, levelling):
+        result = level_job(self._current, self._demand, resources, levelling)
+        if result and self._holds_large_key_groups(result.weighted.placement):
             yield evaluate_placement(self._ledger, result.weighted, self._get_target_demand(result.weighted.placement))
+
+    def _holds_large_key_groups(self, placement: Placement) -> bool:
+        """Return whether they fit if each, largest first, goes to the emptiest disk of its forward group."""
+        entries = [(size, name) for name, sizes in self._options.large_key_group_bytes.items() for size in sizes]
+        added_bytes = Counter[LedgerNode]()
+
+        def get_free_bytes(node: LedgerNode) -> int:
+            return node.capacity.disk_bytes - node.total.state_bytes - added_bytes[node]
+
+        for size_bytes, name in sorted((entry for entry in entries if entry[1] in placement), reverse=True):
+            node = max((self._ledger.nodes[slot.node_id] for slot in placement[name]), key=get_free_bytes)
+            if size_bytes > get_free_bytes(node):
+                return False
+            added_bytes[node] += size_bytes
+        return True
 
     def _get_release_order(self, node: LedgerNode) -> tuple[bool, bool, int, float]:
         """The nodes that are best given up come last."""
