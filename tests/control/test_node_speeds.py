@@ -277,3 +277,12 @@ def test_waiting_key_of_an_otherwise_idle_job_is_not_a_slow_node():
     job.run_for(30)
     job.speeds["a0"] = 0.1
     assert job.run_for(60) == {}
+
+
+def test_former_node_of_a_waiting_key_is_no_starved_peer():
+    job = ScriptedJob(ONE_WORKER_PER_NODE)
+    job.rate_factors = defaultdict(lambda: 0.13)
+    job.run_for(30)
+    for slot in ("a0", "b0", "c0"):
+        job.speeds = defaultdict(lambda: 1.0, {slot: 0.1})
+        assert job.run_for(8) == {}

@@ -174,7 +174,8 @@ class WorkComparison:
             ]
             # Nodes that a very slow one has recently made idle give no observation, but their costs count here.
             starved = _select_starved_peers(samples, observations)
-            for node_id in starved.keys() & set[str]().union(*self._observed_ids) if starved else ():
+            concurrent_ids = (node_ids for node_ids in self._observed_ids if observations.keys() <= node_ids)
+            for node_id in starved.keys() & set[str]().union(*concurrent_ids) if starved else ():
                 changes.append(_get_ratio(starved[node_id]) / speeds.get(node_id, 1.0))
             self._observed_ids.append(set(observations))
             common_change = get_median_near_one(changes)
