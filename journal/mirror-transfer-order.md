@@ -1,9 +1,8 @@
-# A mirror's generations were read out of order
+# A mirror's generations are read out of order
 
 - **Found by:** a review of the fix of files 10.
-- **Symptom:** A listing between the transfers of `app.jsonl` and `app.jsonl.1` read the new file before the end of its predecessor.
-- **Cause:** Later files waited only while one of rsync's temporary files existed.
-- **Fix:** If a rename replaces the latest file of a series that grew or has rotated files, later files wait up to 5 s for its rotated version.
-  A first file that never grew cannot be told from a batch that a producer renames onto one name. There the next batch would replace a file that waits, so it is read at once.
-- **Test:** `test_mirrored_successor_waits_for_the_rotated_versions` in `tests/engine/connectors/test_file_copies.py`.
-- **Cost:** A mirror that omits rotated files is read 5 s later after each rotation.
+- **Symptom:** A listing between the transfers of `app.jsonl` and `app.jsonl.1` reads the new file before the end of its predecessor.
+- **Cause:** Later files wait only while one of rsync's temporary files exists.
+- **Tried:** If a rename replaced the latest file of a series that grew or had rotated files, later files waited up to 5 s for its rotated version.
+  That [lost batches](deferred-batches.md), and was undone. The bug is open. A further attempt must open the successor at once, and delay only its position in the series.
+- **Test:** `test_generation_that_a_mirror_receives_late_is_not_overtaken`, an expected failure.

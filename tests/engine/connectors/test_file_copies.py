@@ -354,31 +354,6 @@ def test_split_line_without_a_lease_is_a_dead_letter_once_the_successor_is_writt
         assert (read_all_ids(log), [letter.record for letter in log.dead_letters]) == ([1], ['{"id"'])
 
 
-@pytest.mark.parametrize("rotation_count", [0, 1, 2])
-def test_mirrored_successor_waits_for_the_rotated_versions(tmp_path, monkeypatch, rotation_count):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
-    log = start_log(tmp_path, [0])
-    generations = [[0, 1, 2], [3]][:rotation_count]
-    transfers = [(log.path, [0, 1]), (log.path, [4])]
-    transfers += [(log.get_path(counter), ids) for counter, ids in enumerate(reversed(generations), 1)]
-    received = []
-    for path, ids in transfers:
-        log.replace_file(path.name, *ids)
-        os.utime(path, (0, get_context().submitted_at_s + 100 + ids[-1]))
-        received += read_all_ids(log)
-    if not rotation_count:
-        monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
-    assert received + read_all_ids(log) == [1, *[2, 3][:rotation_count], 4]
-
-
-def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkeypatch):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
-    log = start_log(tmp_path, [0])
-    for value in (1, 2):
-        log.replace_file(log.path.name, value)
-        assert read_all_ids(log) == [value]
-
-
 @pytest.mark.parametrize("is_polled", [False, True])
 def test_truncation_after_a_listed_copy_causes_a_discovery(tmp_path, monkeypatch, is_polled):
     monkeypatch.setattr(input_directory, "_TIMESTAMP_RESOLUTION_NS", -1)
@@ -391,3 +366,15 @@ def test_truncation_after_a_listed_copy_causes_a_discovery(tmp_path, monkeypatch
     for reader in log.readers if is_polled else ():
         reader.poll_end_offsets()
     assert any(source.may_have_new_partitions() for source in sources)
+
+
+@pytest.mark.parametrize("sibling", ["events-2.jsonl", "events-b.jsonl"])
+def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkeypatch, sibling):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log = start_log(tmp_path, [0])
+    log.append_ids(-2, name=sibling)
+    assert read_all_ids(log) == [-2]
+    for value in (1, 2):
+        log.replace_file(log.path.name, value)
+        os.utime(log.path, (0, get_context().submitted_at_s + value))
+        assert read_all_ids(log) == [value]

@@ -7,9 +7,9 @@ from contextlib import suppress
 
 import xxhash
 
-from streamscale.engine.connectors.compressed_files import Entry, get_decompressed_name, open_entry, read_gzip_trailer
+from streamscale.engine.connectors.compressed_files import Entry, open_entry, read_gzip_trailer
 from streamscale.engine.connectors.departed_file import has_writer, is_prepared_replacement
-from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation, list_original_names
+from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -65,20 +65,6 @@ def is_stale_version(entry: Entry, rotated: Entry) -> bool:
         attributes.st_size == rotated_attributes.st_size
     )
     return is_older and may_be_copy(entry, rotated, default=False)
-
-
-def awaits_rotated_version(file: FollowedFile, entries: list[Entry]) -> bool:
-    """Return whether a mirror has just replaced file by its successor. rsync transfers app.jsonl before app.jsonl.1.
-
-    A producer that renames batches onto one name has no rotated files, and its files do not grow.
-    """
-    name = file.partition.file_name
-    if file.entry or file.proof.archive or file.proof.name != name or not file.has_changed_recently():
-        return False
-    is_transferred = any(each.name == name and each.stat().st_ctime_ns != each.stat().st_mtime_ns for each in entries)
-    names = (get_decompressed_name(each.name) or each.name for each in entries)
-    has_grown = file.proof.modified_ns != file.proof.first_modified_ns
-    return is_transferred and (has_grown or any(name in list_original_names(each) for each in names))
 
 
 def is_complete_copy(file: FollowedFile, entry: Entry) -> bool:

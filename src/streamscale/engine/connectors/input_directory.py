@@ -23,7 +23,6 @@ from streamscale.engine.connectors.directory_listing import list_directory
 from streamscale.engine.connectors.equal_generations import GenerationIndex
 from streamscale.engine.connectors.file_copies import (
     MAX_HEADER_BYTES,
-    awaits_rotated_version,
     contains_entry,
     has_backup_name,
     has_file_prefix,
@@ -755,7 +754,6 @@ class InputDirectory:
             except FileNotFoundError:
                 self._defer_entry(entry)
         self._defer_replaced_files(found.values(), entries)
-        self._defer_early_successors(found.values(), entries)
         proposed_count = len(self._proposed)
         self._propose_partitions(list(found.values()))
         self._check_expired_generations(list(self._proposed.values())[proposed_count:], entries)
@@ -782,11 +780,6 @@ class InputDirectory:
             for entry, name in modified:
                 if added.has_predecessor(entry, name.file_name):
                     self._defer_entry(entry)
-
-    def _defer_early_successors(self, found: Iterable[tuple[Entry, PartitionName]], entries: list[Entry]) -> None:
-        for entry, name in found:
-            if (previous := self.get_latest_file(name.file_name)) and awaits_rotated_version(previous, entries):
-                self._defer_entry(entry)
 
     def _propose_partitions(self, found: list[tuple[Entry, PartitionName]]) -> None:
         originals = {entry.name: entry for entry, name in found if entry.name == name.file_name}
