@@ -3,6 +3,6 @@
 - **Found by:** a review, with random runs of logrotate and rsync.
 - **Symptom:** If such a file was compressed or mirrored between two listings, the next file's header was skipped.
 - **Cause:** The successor started with all its bytes and had its name, so it counted as a longer copy.
-- **Fix:** A removed file of up to 8 KiB does not continue under its first name if it has an archive, or a rotated copy with its size and time.
-- **Test:** `test_file_with_only_a_header_does_not_continue_in_its_successor`.
-- **Cost:** A backup under a rotated name that directly precedes a longer copy repeats up to 8 KiB.
+- **Tried:** A removed file of up to 8 KiB did not continue under its first name if it had an archive, or a rotated copy with its size and time.
+  That [repeated small files with backups](small-file-with-a-backup.md), and was undone. The bug is open.
+- **Test:** `test_file_with_only_a_header_does_not_continue_in_its_successor`, an expected failure.

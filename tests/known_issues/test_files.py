@@ -2,6 +2,7 @@
 
 import fcntl
 import gzip
+import shutil
 import time
 from unittest import mock
 
@@ -97,3 +98,11 @@ def test_split_line_of_a_second_writer_waits_without_a_lease(tmp_path):
         read_all_ids(log)
         file.write(b": 1}\n")
     assert read_all_ids(log) == [1]
+
+
+@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
+def test_file_with_only_a_header_does_not_continue_in_its_successor(tmp_path):
+    log = start_log(tmp_path, [-1, -2])
+    shutil.copy2(log.path, log.get_path(1))
+    log.replace_file(log.path.name, -1, -2, 1)
+    assert read_all_ids(log) == [-1, -2, 1]

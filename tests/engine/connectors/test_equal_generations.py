@@ -1,7 +1,6 @@
 """Generations of a JSON Lines log are each read once, even if their contents are equal."""
 
 import random
-import shutil
 
 import pytest
 
@@ -56,19 +55,4 @@ def test_equal_generations_are_not_read_again_from_a_copy_without_times(tmp_path
         log.append_ids(1, 2)
         assert read_all_ids(log) == [1, 2]
     copy_without_times(log, seed)
-    log.assert_remaining_ids([])
-
-
-@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
-@pytest.mark.parametrize("header", [[-1], [-1, -2]])
-@pytest.mark.parametrize("suffix", [None, "gz"])
-def test_file_with_only_a_header_does_not_continue_in_its_successor(tmp_path, suffix, header, interrupt):
-    log = start_log(tmp_path, header)
-    for counter, ids in [(3, header), (2, header), (1, [*header, 1])]:
-        shutil.copy2(log.path, log.get_path(counter))
-        if suffix:
-            compress_file(log.get_path(counter))
-        log.replace_file(log.path.name, *ids)
-        interrupt(log)
-        assert read_all_ids(log) == ids
     log.assert_remaining_ids([])

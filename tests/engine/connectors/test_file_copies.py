@@ -378,3 +378,20 @@ def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkey
         log.replace_file(log.path.name, value)
         os.utime(log.path, (0, get_context().submitted_at_s + value))
         assert read_all_ids(log) == [value]
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("is_listed_between", [False, True])
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_small_file_with_a_copied_backup_continues_in_its_longer_copy(tmp_path, suffix, is_listed_between, interrupt):
+    log = start_log(tmp_path, [0, 1])
+    for value in (2, 3):
+        shutil.copy2(log.path, backup := log.get_path(20240100 + value))
+        if suffix:
+            compress_file(backup)
+        if is_listed_between:
+            assert read_all_ids(log) == []
+        log.replace_file(log.path.name, *range(value + 1))
+        interrupt(log)
+        assert read_all_ids(log) == [value]
+    log.assert_remaining_ids([])

@@ -207,8 +207,7 @@ class InputDirectory:
         self._admitted.clear()
         entries = self._list_entries() if entries is None else entries
         for _ in range(_MAX_LISTING_COUNT):
-            open_files = (file for file in self.files.values() if file.is_open and file.is_selected)
-            if self._list_missing_files() or any(map(self._is_replaced_header, open_files)):
+            if self._list_missing_files():
                 self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
             self._remove_duplicate_partitions()
@@ -258,10 +257,6 @@ class InputDirectory:
 
     def _list_missing_files(self) -> list[FollowedFile]:
         return [file for file in self.files.values() if not (file.is_open or file.is_finished)]
-
-    def _is_replaced_header(self, file: FollowedFile) -> bool:
-        """Return whether file was removed, and is so small that its successor may start with all of it."""
-        return file.proof.inode not in self._listed_inodes and 0 < file.size_bytes <= MAX_HEADER_BYTES
 
     def _find_incomplete_copy(self, missing: FollowedFile, entries: Iterable[Entry]) -> Entry | None:
         if missing.proof.inode not in self._listed_inodes:
@@ -660,13 +655,6 @@ class InputDirectory:
                 each
                 for each in matches
                 if (each.stat().st_size > offset and not file.proof.archive) or not self._is_successor(each, file)
-            ]
-        if self._is_replaced_header(file) and (
-            (file.proof.archive and file.proof.archive.name != file.proof.name)
-            or any(self._is_rotation(each.name, file) and _has_same_status(each, file) for each in matches)
-        ):
-            matches = [
-                each for each in matches if each.name != file.partition.file_name or _has_same_status(each, file)
             ]
         if not matches:
             return []
