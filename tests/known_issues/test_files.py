@@ -11,7 +11,8 @@ import pytest
 from streamscale.engine.connectors import followed_file, input_directory
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_copies import start_log
+from tests.engine.connectors.test_file_archives import combine_hourly_files
+from tests.engine.connectors.test_file_copies import RotatedLog, start_log
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
 
 
@@ -106,3 +107,10 @@ def test_file_with_only_a_header_does_not_continue_in_its_successor(tmp_path):
     shutil.copy2(log.path, log.get_path(1))
     log.replace_file(log.path.name, -1, -2, 1)
     assert read_all_ids(log) == [-1, -2, 1]
+
+
+@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
+def test_unread_end_of_a_concatenation_is_read(tmp_path):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, 2, b'{"id": 6}\n')
+    assert read_all_ids(log) == [6]

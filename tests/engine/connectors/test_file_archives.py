@@ -130,30 +130,6 @@ def test_archive_with_an_edited_start_is_not_read(tmp_path):
     assert read_all_ids(log) == []
 
 
-def test_unread_end_of_a_concatenation_is_read(tmp_path):
-    log = RotatedLog(tmp_path)
-    combine_hourly_files(log, 2, b'{"id": 6}\n')
-    assert read_all_ids(log) == [6]
-
-
-@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
-@pytest.mark.parametrize("record_count", [2, 500])
-def test_growing_concatenation_is_read_once_through_interruptions(tmp_path, record_count, interrupt):
-    log = RotatedLog(tmp_path)
-    combine_hourly_files(log, record_count)
-    if interrupt is RotatedLog.restart:
-        read_all_ids(log)  # An unfinished file must not leave during a stop.
-    for ids in ([-2, -3, -4], [-5, -6]):
-        with gzip.open(tmp_path / "app-2024-01-31.jsonl.gz", "ab") as archive:
-            archive.writelines(b'{"id": %d}\n' % value for value in ids)
-        received = []
-        for _ in range(3):
-            interrupt(log)
-            received += [record["id"] for _ in range(2) for record in log.run_epoch(1)]
-        log.assert_remaining_ids(ids[len(received) :])
-        assert received == ids[: len(received)]
-
-
 @pytest.mark.parametrize("interrupt", INTERRUPTIONS)
 @pytest.mark.parametrize(
     ("record_count", "old", "new"), [(1000, b'{"id": 0}\n', b""), (1000, b"9}", b"9 }"), (9, b'{"id": 5}\n', b"")]
@@ -197,3 +173,27 @@ def test_numbered_file_of_a_mirror_waits_for_the_rest_of_its_transfer(tmp_path, 
     assert read_all_ids(log) == []
     log.replace_file("events.jsonl", *([3] if is_rotation else [0, 1, 3]))
     assert sorted(read_all_ids(log)) == ([2, 3] if is_rotation else [0, 1, 2, 3])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("is_listed_between", [False, True])
+@pytest.mark.parametrize("last_hour", [1, 2])
+def test_unread_member_of_a_concatenation_is_read_once(tmp_path, last_hour, is_listed_between, interrupt):
+    log = RotatedLog(tmp_path)
+    for hour in range(2):
+        log.append_ids(2 * hour, 2 * hour + 1, name=f"app-2024-01-31T0{hour}.jsonl")
+    assert read_all_ids(log) == [0, 1, 2, 3]
+    content = b"".join(b'{"id": %d}\n' % value for value in range(6))
+    (tmp_path / "app-2024-01-31.jsonl.gz").write_bytes(gzip.compress(content))
+    received = read_all_ids(log) if is_listed_between else []
+    log.append_ids(4, 5, name=f"app-2024-01-31T0{last_hour}.jsonl")
+    interrupt(log)
+    assert received + read_all_ids(log) == [4, 5]
+
+
+@pytest.mark.parametrize("record_count", [2, 500])
+def test_first_member_does_not_continue_in_a_concatenation_after_a_rescale(tmp_path, record_count):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, record_count)
+    log.rescale()
+    log.assert_remaining_ids([])

@@ -87,7 +87,6 @@ class DecompressedEntry:
     def __init__(self, compressed: "Entry", max_bytes: int | None = None) -> None:
         name, suffix = os.path.splitext(compressed.name)
         self.name: str = name
-        self.start_offset = 0  # see PartitionName
         self._file = tempfile.TemporaryFile()  # noqa: SIM115
         self.path: str = f"/proc/self/fd/{self._file.fileno()}"
         try:
@@ -130,7 +129,3 @@ def open_entry(entry: Entry) -> Iterator[int]:
         if os.fstat(descriptor).st_ino != entry.stat().st_ino:
             raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
         yield descriptor
-
-
-def get_start_offset(entry: Entry) -> int:
-    return entry.start_offset if isinstance(entry, DecompressedEntry) else 0

@@ -100,7 +100,7 @@ def measure_concatenation(entry: Entry, files: Iterable[FollowedFile]) -> int:
     with open_entry(entry) as descriptor:
         while matches := [file for file in remaining if _has_file_at(descriptor, offset, file)]:
             offset += matches[0].size_bytes
-            member_count += 2 if matches[0].partition.start_offset else 1
+            member_count += 1
             # Files that match at one offset count once, since a log of identical lines is no concatenation.
             remaining = [file for file in remaining if file not in matches]
     return offset if member_count > 1 else 0

@@ -39,11 +39,9 @@ class PartitionName(NamedTuple):
     inode: int = 0
     generation: int = 0  # the number of earlier partitions with this fingerprint and inode
     prefix: Prefix = EMPTY_PREFIX
-    start_offset: int = 0  # the bytes before it repeat other partitions; omitted if 0
 
     def __str__(self) -> str:
-        numbers = self.inode, self.generation, *self.prefix, *filter(None, [self.start_offset])
-        identity = ".".join(f"{number:x}" for number in numbers)
+        identity = ".".join(f"{number:x}" for number in (self.inode, self.generation, *self.prefix))
         return f"{self.file_name}@{self.fingerprint}#{identity}"
 
 
@@ -52,8 +50,8 @@ def parse_partition_name(partition: str) -> PartitionName:
     fingerprint, _, identity = suffix.partition("#")
     if not identity:
         return PartitionName(file_name, fingerprint)
-    inode, generation, length, checksum, *start_offset = (int(number, 16) for number in identity.split("."))
-    return PartitionName(file_name, fingerprint, inode, generation, Prefix(length, checksum), *start_offset)
+    inode, generation, length, checksum = (int(number, 16) for number in identity.split("."))
+    return PartitionName(file_name, fingerprint, inode, generation, Prefix(length, checksum))
 
 
 def compute_archive_inode(name: PartitionName) -> int:

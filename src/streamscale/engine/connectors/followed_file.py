@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, Position
-from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, get_start_offset, open_entry
+from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, open_entry
 from streamscale.engine.connectors.content_checksum import ContentChecksum, ContentVerifier
 from streamscale.engine.connectors.departed_file import (
     DepartedEntry,
@@ -92,8 +92,7 @@ class FollowedFile:
 
     def __init__(self, partition: PartitionName, position: Position) -> None:
         self.partition = partition
-        offset = position.offset or partition.start_offset
-        self.proof = FileProof(partition.file_name, partition.inode, partition.prefix, offset)
+        self.proof = FileProof(partition.file_name, partition.inode, partition.prefix, position.offset or 0)
         if position.proof:
             self.proof = msgspec.msgpack.decode(position.proof, type=FileProof)
         self.is_finished = position.offset == DELETED_OFFSET
@@ -146,8 +145,6 @@ class FollowedFile:
         is_rotated says that entry has a rotated name of this file, and that a successor has taken the original name.
         """
         attributes, proof = entry.stat(), self.proof
-        if get_start_offset(entry) not in (0, self.partition.start_offset):
-            return False  # It continues with the bytes of other partitions.
         is_other_file = attributes.st_ino != proof.inode and attributes.st_mtime_ns != proof.departed_modified_ns
         may_be_new = is_selected and not (is_rotated and attributes.st_size > proof.offset)
         if proof.departed_modified_ns is not None and may_be_new and is_other_file:

@@ -14,7 +14,6 @@ from streamscale.engine.connectors.compressed_files import (
     DecompressedEntry,
     Entry,
     get_decompressed_name,
-    get_start_offset,
     open_entry,
     read_original_time_s,
 )
@@ -71,7 +70,7 @@ from streamscale.engine.connectors.line_files import (
     read_prefix,
 )
 from streamscale.engine.connectors.pending_files import PendingFiles
-from streamscale.engine.connectors.rewritten_archives import contains_file_start, find_file_with_end
+from streamscale.engine.connectors.rewritten_archives import find_file_with_end
 from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
@@ -426,17 +425,11 @@ class InputDirectory:
         return True
 
     def _recognize_rewritten_archive(
-        self, entry: Entry, decompressed: DecompressedEntry, originals: list[FollowedFile], entries: list[Entry]
+        self, entry: Entry, decompressed: Entry, originals: list[FollowedFile], entries: list[Entry]
     ) -> bool:
-        """Return whether entry combines followed files, or is an edited copy of one. originals have its prefix.
-
-        If only unread bytes follow the combined files, set decompressed.start_offset and return False.
-        """
+        """Return whether entry combines followed files, or is an edited copy of one. originals have its prefix."""
         if length := self._measure_concatenation(decompressed):
             if length < decompressed.stat().st_size:
-                if not contains_file_start(decompressed, length, self._list_known_starts(entries)):
-                    decompressed.start_offset = length
-                    return False
                 problem = f"is not read, because its first {length} bytes repeat other files; the rest may be unread"
                 self._warnings.add_warning(entry.name, problem)
             return True
@@ -458,18 +451,8 @@ class InputDirectory:
 
     def _may_be_member(self, file: FollowedFile, decompressed: Entry) -> bool:
         """Return False if file is missing, and would continue in decompressed."""
-        may_continue = file.partition.start_offset or self._is_rotation(decompressed.name, file)
+        may_continue = self._is_rotation(decompressed.name, file)
         return file.is_open or file.is_finished or not (may_continue or decompressed.name == file.proof.name)
-
-    def _list_known_starts(self, entries: list[Entry]) -> list[tuple[str, Prefix]]:
-        """Return the fingerprint and prefix of each partition, and of each of entries, which may become one."""
-        prefixes = {name: name.prefix for name in self._comparer.partitions}
-        prefixes |= {file.partition: file.proof.prefix for file in (self.files | self._proposed).values()}
-        starts = [(name.fingerprint, prefix) for name, prefix in prefixes.items()]
-        for entry in entries:
-            with suppress(OSError, InputDeletedError):
-                starts.append(_identify_content(_decompress_head(entry)))
-        return starts
 
     def _list_similar_files(self, decompressed: Entry, entries: list[Entry]) -> list[FollowedFile]:
         """Return the files of the series of decompressed that its end or its first line identifies."""
@@ -735,7 +718,7 @@ class InputDirectory:
                 if not is_candidate:
                     continue
                 if matches_pattern or self._was_missed(entry, name):
-                    if name.start_offset or not self._recognize_copy(entry, name, files_by_name):
+                    if not self._recognize_copy(entry, name, files_by_name):
                         found.setdefault(_get_identity(entry), (entry, name))
                 elif entry.stat().st_mtime < get_context().submitted_at_s:
                     self.ignored_files.add_file(entry, name.file_name)
@@ -790,8 +773,7 @@ class InputDirectory:
                 if original is not entry and is_stale_version(original, entry):
                     file.record_copy(original.stat().st_ino, original.stat().st_mtime_ns, self._listed_inodes)
                     stale_identities.add(_get_identity(original))
-                if not name.start_offset:
-                    self._check_repetition(file)
+                self._check_repetition(file)
                 self._warnings.record_discovery(name)
             else:
                 pending.add_file(*self._defer_entry(entry))
@@ -890,7 +872,7 @@ class InputDirectory:
                 fingerprint, prefix = self._fingerprints[version] = cached.get(version) or _identify_content(entry)
                 if fingerprint:
                     inode = DECOMPRESSED_INODE if isinstance(entry, DecompressedEntry) else attributes.st_ino
-                    name = PartitionName(input_name, fingerprint, inode, 0, prefix, get_start_offset(entry))
+                    name = PartitionName(input_name, fingerprint, inode, 0, prefix)
                     identified.append((entry, name))
                 else:
                     self._watched_versions[entry.path] = version

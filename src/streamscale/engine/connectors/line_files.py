@@ -95,11 +95,7 @@ def read_fingerprint(descriptor: int) -> str:
     if line_end := _LINE_END_PATTERN.search(prefix):
         prefix = prefix[: line_end.start()]
     is_complete = line_end or len(prefix) == _FINGERPRINT_BYTES or _measure_whole_value(prefix)
-    return compute_fingerprint(prefix) if is_complete else ""
-
-
-def compute_fingerprint(line: bytes) -> str:
-    return xxhash.xxh32_hexdigest(line[:_FINGERPRINT_BYTES].rstrip())
+    return xxhash.xxh32_hexdigest(prefix.rstrip()) if is_complete else ""
 
 
 def _find_line_end(descriptor: int, start: int, end: int) -> int:
