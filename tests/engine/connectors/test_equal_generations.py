@@ -1,5 +1,6 @@
 """Generations of a JSON Lines log are each read once, even if their contents are equal."""
 
+import gzip
 import random
 
 import pytest
@@ -56,3 +57,24 @@ def test_equal_generations_are_not_read_again_from_a_copy_without_times(tmp_path
         assert read_all_ids(log) == [1, 2]
     copy_without_times(log, seed)
     log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize(
+    ("counter", "suffix", "rotation_count"), [(3, "gz", 0), (2, None, 1), (2, "zst", 1), (2, "zst", 2)]
+)
+def test_second_copy_of_an_archive_is_not_read(tmp_path, counter, suffix, rotation_count, interrupt):
+    log = start_log(tmp_path, [0, 1])
+    for value in (2, 4):
+        log.rotate_file(suffix="gz")
+        log.append_ids(value, value + 1)
+        assert read_all_ids(log) == [value, value + 1]
+    log.get_path(counter).write_bytes(gzip.decompress(log.get_path(2, "gz").read_bytes()))
+    if suffix:
+        compress_file(log.get_path(counter), suffix)
+    expected = list(range(6, 6 + rotation_count))
+    for value in expected:
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    interrupt(log)
+    log.assert_remaining_ids(expected)

@@ -2,9 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterable
+from functools import lru_cache
 
 from streamscale.engine.connectors.compressed_files import Entry, get_decompressed_name
-from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
+from streamscale.engine.connectors.file_names import (
+    ReadOrder,
+    get_counter,
+    get_name_format,
+    get_read_order,
+    get_series,
+    is_generation,
+)
 from streamscale.engine.connectors.followed_file import FollowedFile
 
 
@@ -38,11 +46,16 @@ class GenerationIndex:
         if modified_ns <= file.proof.get_last_modified_ns():
             return False
         name_format, input_name = get_name_format(name), file.partition.file_name
-        times_ns = {
-            time_ns
+        order = _get_name_order(name, input_name)
+        others = [
+            (_get_name_order(each, input_name), time_ns)
             for each, time_ns in self._entries_by_format[name_format]
-            if time_ns < modified_ns and each != name and is_generation(each, input_name)
-        } | {modified_ns}
+            if time_ns != modified_ns and is_generation(each, input_name)
+        ]
+        times_ns = {modified_ns}
+        # A rotation gives each generation its own name, which follows those of all older generations.
+        if all(each < order if time_ns < modified_ns else each != order for each, time_ns in others):
+            times_ns.update(time_ns for _, time_ns in others if time_ns < modified_ns)
         # Otherwise a copy of the directory may have reset the times, in any order.
         has_original_times = min(times_ns) <= self._latest_discoveries_ns[get_series(input_name)]
         return any(
@@ -59,3 +72,9 @@ class GenerationIndex:
 
 def _get_content_key(file: FollowedFile) -> Hashable:
     return get_series(file.partition.file_name), file.proof.prefix, file.size_bytes
+
+
+@lru_cache(1 << 14)
+def _get_name_order(name: str, input_name: str) -> tuple[ReadOrder, int]:
+    """Return a sort key for rising dates and falling counters."""
+    return get_read_order(name, input_name, 0), -(get_counter(name) or 0)
