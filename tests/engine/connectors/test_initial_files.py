@@ -37,3 +37,14 @@ def test_only_the_generation_that_was_current_at_the_submission_is_read(
     for value in range(2, 2 + rotation_count):
         rotate_and_append(value)
     log.assert_remaining_ids([0, *[1] * is_written, *range(2, 2 + rotation_count)])
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_earlier_generation_that_a_mirror_delivers_after_the_submission_is_not_read(tmp_path, suffix):
+    log, submitted_at_s = RotatedLog(tmp_path), get_context().submitted_at_s
+    for path, value, delay_s in [(log.path, 0, 0.5), (log.get_path(1), -2, -3600)]:
+        log.replace_file(path.name, value)
+        os.utime(path, (0, submitted_at_s + delay_s))
+    if suffix:
+        compress_file(log.get_path(1))
+    log.assert_remaining_ids([0])
