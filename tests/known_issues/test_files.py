@@ -114,3 +114,46 @@ def test_unread_end_of_a_concatenation_is_read(tmp_path):
     log = RotatedLog(tmp_path)
     combine_hourly_files(log, 2, b'{"id": 6}\n')
     assert read_all_ids(log) == [6]
+
+
+@pytest.mark.xfail(reason="A leftover plain file hides an archive", strict=True, raises=InputDeletedError)
+def test_archive_beside_a_decompressed_copy_of_another_generation_is_read(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.rotate_file(suffix="gz")
+    log.append_ids(2)
+    read_all_ids(log)
+    log.get_path(2).write_bytes(gzip.decompress(log.get_path(1, "gz").read_bytes()))
+    for value in (3, 4):
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    log.restart()
+    assert read_all_ids(log) == [3, 4]
+
+
+@pytest.mark.xfail(reason="A new mirror can get a false warning", strict=True, raises=AssertionError)
+def test_new_file_that_is_transferred_twice_between_two_listings_is_not_reported(tmp_path):
+    log = RotatedLog(tmp_path)
+    read_all_ids(log)
+    for record_count in (1, 2):
+        log.replace_file(log.path.name, *range(record_count))
+    log.assert_remaining_ids([0, 1])
+
+
+@pytest.mark.xfail(reason="A mirror without times can repeat a generation", strict=True, raises=AssertionError)
+def test_plain_generation_that_has_two_names_during_a_transfer_is_read_once(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.rotate_file()
+    read_all_ids(log)
+    log.replace_file(log.get_path(2).name, 0, 1)
+    assert read_all_ids(log) == []
+
+
+@pytest.mark.xfail(reason="A mirror's first file can be skipped", strict=True, raises=AssertionError)
+def test_mirrored_file_that_is_rotated_before_the_first_listing_is_read(tmp_path):
+    log = RotatedLog(tmp_path)
+    log.append_ids(0)
+    get_context().submitted_at_s = time.time()
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    shutil.copy2(log.path, log.get_path(1))
+    log.replace_file(log.path.name, 1)
+    assert read_all_ids(log) == [0, 1]
