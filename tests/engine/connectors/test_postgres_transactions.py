@@ -1,5 +1,6 @@
 """A rewind of a table without upsert_on or a commit column."""
 
+import psycopg
 import pytest
 
 from streamscale import get_context
@@ -128,3 +129,16 @@ def test_server_can_reuse_the_transaction_ids_of_a_dump(postgres_dsn):
     )
     publish_epochs(postgres_dsn, 2)
     assert rewind_and_select(postgres_dsn) == [1, 2]
+
+
+@pytest.mark.parametrize("upsert_on", [(), "id"], ids=["insert", "upsert"])
+def test_locked_partition_blocks_no_write_to_another(postgres_dsn, upsert_on):
+    run_sql(postgres_dsn, PARTITIONED_TABLE + "CREATE UNIQUE INDEX ON output (id)")
+    function = "suppress_redundant_updates_trigger()"
+    run_sql(postgres_dsn, f"CREATE TRIGGER filter BEFORE UPDATE ON others FOR EACH ROW EXECUTE FUNCTION {function}")
+    dsn = psycopg.conninfo.make_conninfo(postgres_dsn, options="-c lock_timeout=1s")
+    publisher = create_publisher(PostgresSink(dsn, "output", upsert_on=upsert_on), LINEAGE)
+    with psycopg.connect(postgres_dsn) as connection:
+        connection.execute("LOCK twos")
+        assert publish_ids(publisher, 1, 1) == 1, publisher.stall_reason
+    assert run_sql(postgres_dsn, "TABLE output") == [(1,)]

@@ -44,17 +44,24 @@ _TIMESTAMP_FUNCTION_PATTERN = r"""(?ix) ^\s* (moddatetime | begin \s+ (
     new\.(\w+|"\w+") \s* :?= \s* ((now|(clock|statement|transaction)_timestamp)\(\) | (current_|local)timestamp)
     (\s+ at \s+ time \s+ zone \s+ '\w+')? \s*;\s*
 )+ return \s+ new \s*;\s* end \s* ;?) \s*$"""
+# A table and its partitions. pg_partition_tree would lock each, and so wait for the maintenance of any.
+TABLE_TREE = """unnest(ARRAY(
+    WITH RECURSIVE tree (relid) AS (
+        SELECT {name}::regclass::oid UNION ALL SELECT unnest(ARRAY(
+            SELECT inhrelid FROM pg_inherits WHERE inhparent = relid
+        )) FROM tree WHERE (SELECT relkind FROM pg_class WHERE oid = relid) = 'p'
+    ) TABLE tree
+))"""
 # For each trigger, whether it only sets timestamps; and whether the unique index has NULLS NOT DISTINCT. to_jsonb
 # reads that flag without failing on servers before version 15, which lack it.
-_SELECT_UPSERT_PROPERTIES = """
+_SELECT_UPSERT_PROPERTIES = f"""
 SELECT ARRAY(
-    SELECT tgqual IS NULL AND prosrc ~ {pattern} FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-    WHERE NOT tgisinternal AND tgenabled <> 'D'
-        AND (tgrelid = {table}::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree({table}::regclass)))
+    SELECT tgqual IS NULL AND prosrc ~ {{pattern}} FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgrelid IN (SELECT {TABLE_TREE})
 ), EXISTS (
     SELECT FROM pg_index
-    WHERE indrelid = {table}::regclass AND to_jsonb(pg_index) ->> 'indnullsnotdistinct' = 'true'
-    AND {columns}::name[] @> ARRAY(
+    WHERE indrelid = {{name}}::regclass AND to_jsonb(pg_index) ->> 'indnullsnotdistinct' = 'true'
+    AND {{columns}}::name[] @> ARRAY(
         SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])
     )
 )
@@ -116,7 +123,7 @@ class InsertBuilder:
         self._has_trigger = self._needs_every_record = self._are_nulls_equal = False
         if conflict_columns:
             query = SQL(_SELECT_UPSERT_PROPERTIES).format(
-                table=self._table.as_string(), columns=conflict_columns, pattern=_TIMESTAMP_FUNCTION_PATTERN
+                name=self._table.as_string(), columns=conflict_columns, pattern=_TIMESTAMP_FUNCTION_PATTERN
             )
             timestamp_flags, self._are_nulls_equal = connection.execute(query).fetchall()[0]
             self._has_trigger, self._needs_every_record = bool(timestamp_flags), not all(timestamp_flags)

@@ -12,7 +12,7 @@ from psycopg import errors
 from psycopg.sql import SQL, Identifier
 
 from streamscale.engine.connectors.base import OutputPart
-from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE
+from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, TABLE_TREE
 
 # It lets an index scan skip those rows, in any collation.
 IS_NOT_TRANSACTION_ROW = "(cluster_id < 'transaction' OR cluster_id > 'transactioo')"
@@ -21,7 +21,7 @@ _PRUNING_INTERVAL_COUNT = 1000  # of one session's parts
 _SCAN_BLOCK_COUNT = 10_000  # of one statement
 _MIN_SERVER_VERSION = 140_000  # An earlier one reads the whole table for each range of blocks.
 
-_TABLE_TREE = "(SELECT relid FROM pg_partition_tree({name}::regclass) UNION SELECT {name}::regclass)"
+_TABLE_TREE = f"(SELECT {TABLE_TREE} AS relid)"
 # Whether an INSERT writes, and a DELETE removes, only the rows that it names. Bit 8 of tgtype stands for DELETE.
 _IS_PLAIN_TABLE = f"""
 NOT EXISTS (
