@@ -87,3 +87,16 @@ def test_failover_between_the_tables_of_a_part_is_detected(object_store, postgre
     job.run_epochs(1)
     assert sorted(run_sql(job.dsn, "TABLE copies")) == [(0, 1), (0, 2), (1, 1), (1, 2)]
     assert job.list_epochs() == [[1, 2]] * 2
+
+
+class SubclassedSink(PostgresSink):
+    def publish(self, part):
+        super().publish(part)
+
+
+def test_renamed_table_of_a_subclass_gets_no_part_again(postgres_dsn, lineage):
+    publish_ids(create_publisher(SubclassedSink(postgres_dsn, "events"), lineage), 1, 1)
+    run_sql(postgres_dsn, "ALTER TABLE events RENAME TO renamed")
+    for epoch in (1, 2):
+        assert publish_ids(create_publisher(SubclassedSink(postgres_dsn, "renamed"), lineage), epoch, epoch) == epoch
+    assert run_sql(postgres_dsn, "TABLE renamed") == [(1,), (2,)]

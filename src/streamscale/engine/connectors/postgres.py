@@ -43,6 +43,8 @@ class PostgresSink(Sink):
     def publish(self, part: OutputPart) -> None:
         if len(part.batch) or part.deferred_calls is None:
             with self._use_session(part) as session:
+                if part.deferred_calls is not None and session.has_complete_part(part):
+                    return
                 session.publish_part(part, self._table, self._conflict_columns, self._max_row_count)
         if part.deferred_calls is not None:
             # The part's cursor shows that every table has its rows, so a repetition of this call writes it last.

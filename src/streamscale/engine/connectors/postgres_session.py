@@ -110,6 +110,12 @@ EXISTS (
     AND job = {job} AND sink = {sink} AND key_group = ANY({key_groups}::integer[]) AND epoch >= {epoch}
 )
 """
+_IS_PUBLISHED_IN_ANY_TABLE = f"""
+EXISTS (
+    SELECT FROM {{cursors}} WHERE {_IS_OWN_CURSOR} AND split_part(cluster_id, '/', 2) = {{term_id}}
+    AND key_group = ANY({{key_groups}}::integer[]) AND epoch >= {{epoch}}
+)
+"""
 _HAS_PARTS = """
 (
     SELECT count(*) = cardinality({key_groups}::integer[]) FROM {cursors}
@@ -216,6 +222,14 @@ class PostgresSession:
                 deletion += b";" + self._transactions.build_deletion(part, term_id, epoch)
             with self._report_notices(part):
                 self._connection.execute(rewind + deletion)
+
+    def has_complete_part(self, part: OutputPart) -> bool:
+        """Return whether all tables of a custom sink have part, even those that have been renamed since."""
+        values = {"term_id": part.term_id, "epoch": part.epoch}
+        has_cursor = self._compose_sql(_HAS_PARTS, part, **values, key_groups=[_get_part_cursor(part.part_index)])
+        key_groups = np.unique(part.key_groups).tolist()
+        has_rows = self._compose_sql(_IS_PUBLISHED_IN_ANY_TABLE, part, **values, key_groups=key_groups)
+        return bool(self._select_row("SELECT {} AND {}", part, has_cursor, has_rows)[0])
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = self._build_cursor_values(part)
