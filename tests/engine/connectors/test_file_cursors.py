@@ -44,8 +44,7 @@ def test_consumed_files_of_two_terms_are_not_written_again(tmp_path):
         assert (consume_ids(tmp_path), os.listdir(tmp_path)) == (expected, [])
 
 
-@pytest.mark.parametrize("crash_index", range(8))
-def test_consumer_gets_a_part_once_after_a_crash_at_any_step(tmp_path, monkeypatch, crash_index):
+def publish_until_crash(tmp_path, monkeypatch, crash_index):
     def wrap_call(function):
         def call_or_crash(*arguments):
             if next(call_indexes) == crash_index:
@@ -59,19 +58,34 @@ def test_consumer_gets_a_part_once_after_a_crash_at_any_step(tmp_path, monkeypat
         for name in ("fsync", "replace", "setxattr"):
             patch.setattr(os, name, wrap_call(getattr(os, name)))
         publish_epoch(tmp_path, 1)
+
+
+@pytest.mark.parametrize("crash_index", range(8))
+def test_deleting_hidden_files_after_a_crash_loses_nothing(tmp_path, monkeypatch, crash_index):
+    publish_until_crash(tmp_path, monkeypatch, crash_index)
+    for path in tmp_path.glob(".*.pending"):
+        path.unlink()
+    assert (publish_epoch(tmp_path, 1), consume_ids(tmp_path)) == (1, [1])
+
+
+@pytest.mark.parametrize("crash_index", range(8))
+def test_consumer_gets_a_part_once_after_a_crash_at_any_step(tmp_path, monkeypatch, crash_index):
+    publish_until_crash(tmp_path, monkeypatch, crash_index)
     ids = consume_ids(tmp_path)
     assert publish_epoch(tmp_path, 1) == 1
     assert (ids + consume_ids(tmp_path), os.listdir(tmp_path)) == ([1], [])
 
 
-def test_pending_file_that_is_deleted_under_a_worker_is_written_again(tmp_path):
-    def delete_and_set(*arguments):
-        for path in tmp_path.iterdir():
-            path.unlink()
-        set_attribute(*arguments)
+@pytest.mark.parametrize("deletes_all_files", [True, False])
+def test_pending_file_that_is_deleted_under_a_worker_is_written_again(tmp_path, deletes_all_files):
+    def delete_and_replace(source, target):
+        if source.suffix == ".pending":
+            for path in tmp_path.iterdir() if deletes_all_files else [source]:
+                path.unlink()
+        replace_file(source, target)
 
-    set_attribute = os.setxattr
-    with mock.patch("os.setxattr", delete_and_set):
+    replace_file = os.replace
+    with mock.patch("os.replace", delete_and_replace):
         assert publish_epoch(tmp_path, 1) is None
     assert (publish_epoch(tmp_path, 1), consume_ids(tmp_path)) == (1, [1])
 
@@ -95,3 +109,13 @@ def test_consumed_output_of_lost_commits_stalls_the_sink(tmp_path, monkeypatch):
         # The directory's files may have been restored too, so an unpublished part of the backup is written.
         assert publish_epoch(tmp_path, 1, restored) == 1
     assert (publish_epoch(tmp_path, 2, restored), consume_ids(tmp_path)) == (2, [1, 2])
+
+
+def test_paused_worker_does_not_write_a_consumed_file_again(tmp_path):
+    class PausedSink(JsonLinesSink):
+        def _encode_records(self, records):
+            assert [publish_epoch(tmp_path, epoch) for epoch in (1, 2)] == consume_ids(tmp_path) == [1, 2]
+            return super()._encode_records(records)
+
+    assert publish_ids(create_publisher(PausedSink(tmp_path), LINEAGE), 1, 1) == 1
+    assert (publish_epoch(tmp_path, 2), os.listdir(tmp_path)) == (2, [])

@@ -65,19 +65,35 @@ class FileSink(Sink):
         return FileCursors(self._directory, _format_prefix(part) + self._suffix)
 
     def _publish_with_cursor(self, part: OutputPart, path: Path) -> None:
-        """The cursor advances while the file is hidden. From then on, the hidden file's absence shows the rename."""
+        """The cursor advances after the rename. Until then, a marker without the pending file shows the rename.
+
+        A consumer that deletes the pending file deletes the marker too, so the part is then written again.
+        """
         cursors, pending_path = self._get_cursors(part), path.with_name(f".{path.stem}.pending")
-        is_new = not path.exists() and cursors.read_epoch(part.part_index, part.term_id) < part.epoch
+        marker_path = path.with_name(f".{path.stem}.marker.pending")
+
+        def is_published() -> bool:
+            return path.exists() or cursors.read_epoch(part.part_index, part.term_id) >= part.epoch
+
+        is_new = not marker_path.exists() and not is_published()
         if is_new:
             self._write_file(part, path.stem, pending_path)
             sync_directory(self._directory)
+        # Another worker may have published the part while this one was paused.
+        if not is_published():
+            if is_new:
+                marker_path.touch()
+            try:
+                os.replace(pending_path, path)
+            except FileNotFoundError:
+                if (is_new or not marker_path.exists()) and not is_published():
+                    marker_path.unlink(missing_ok=True)
+                    raise
+        sync_directory(self._directory)
+        if cursors.read_epoch(part.part_index, part.term_id) < part.epoch:
             cursors.write_epoch(part.part_index, part.term_id, part.epoch)
-        try:
-            os.replace(pending_path, path)
-        except FileNotFoundError:
-            if is_new and not path.exists():
-                cursors.write_epoch(part.part_index, part.term_id, part.epoch - 1)
-                raise
+        marker_path.unlink(missing_ok=True)
+        pending_path.unlink(missing_ok=True)
 
     def _write_file(self, part: OutputPart, stem: str, path: Path) -> None:
         # pandas skips hidden files, and a glob on the suffix does not match this name.
