@@ -119,3 +119,11 @@ def test_paused_worker_does_not_write_a_consumed_file_again(tmp_path):
 
     assert publish_ids(create_publisher(PausedSink(tmp_path), LINEAGE), 1, 1) == 1
     assert (publish_epoch(tmp_path, 2), os.listdir(tmp_path)) == (2, [])
+
+
+def test_directory_that_is_restored_in_place_gets_the_unpublished_output_of_the_backup(tmp_path):
+    """Term a1 commits epoch 1 before the backup. Term b2 publishes it, and the restored store lacks that term."""
+    assert (publish_epoch(tmp_path, 1, LINEAGE.enter_term("b2", 1)), consume_ids(tmp_path)) == (1, [1])
+    restored = LINEAGE.enter_term("c3", 1)
+    for lineage, expected in [(restored, [1]), (restored, []), (restored.enter_term("d4", 2), [])]:
+        assert (publish_epoch(tmp_path, 1, lineage), consume_ids(tmp_path)) == (1, expected)

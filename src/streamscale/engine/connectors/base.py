@@ -201,6 +201,7 @@ class OutputPart:
     report_progress: Callable[[], None] = lambda: None  # a long publish calls it, so that it is not taken for a hang
     is_for_builtin_sink: bool = False  # False if a custom publish method may divide or repeat the part
     deferred_calls: list[Callable[[], None]] | None = None  # if a list, its calls follow a custom publish method
+    known_term_ids: tuple[str, ...] = ()  # the job's terms in the store, oldest first; the last is the current one
 
 
 class RejectedRecordsError(ValueError):

@@ -1,11 +1,12 @@
 """A file sink's cursors, in extended attributes of its directory, where they outlast the files that a consumer removes.
 
 Each part index has one attribute. Without support or space for it, only the files show what has been published.
+A cursor's key is the term ID of the commit, followed by "/" and that of the publication if it differs.
 """
 
 import errno
 import os
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -28,28 +29,34 @@ def _suppress_unavailable_attribute() -> Iterator[None]:
 
 
 class FileCursors:
-    def __init__(self, directory: Path, owner: str) -> None:
-        """owner identifies the job, the sink and the file format."""
+    def __init__(self, directory: Path, owner: str, known_term_ids: Sequence[str]) -> None:
+        """owner identifies the job, the sink and the file format. See OutputPart for known_term_ids."""
+        self._known_term_ids = known_term_ids
         self._directory = directory
         self._prefix = f"user.streamscale.{xxhash.xxh3_64_hexdigest(owner.encode())}."
 
     def read_epoch(self, part_index: int, term_id: str) -> int:
-        return self._read_attribute(f"{self._prefix}{part_index}").get(term_id, 0)
+        """Ignore publications in terms that the store lacks: the directory may have been restored with the store."""
+        epochs = self._read_attribute(f"{self._prefix}{part_index}")
+        return max(epochs.get(key, 0) for key in (term_id, *(f"{term_id}/{each}" for each in self._known_term_ids)))
 
     def write_epoch(self, part_index: int, term_id: str, epoch: int) -> None:
         name = f"{self._prefix}{part_index}"
-        epochs = self._read_attribute(name) | {term_id: epoch}
+        current_term_id = self._known_term_ids[-1] if self._known_term_ids else term_id
+        key = term_id if term_id == current_term_id else f"{term_id}/{current_term_id}"
+        epochs = self._read_attribute(name) | {key: epoch}
         content = msgspec.msgpack.encode(dict(list(epochs.items())[-_MAX_TERM_COUNT:]))
         with _suppress_unavailable_attribute():
             os.setxattr(self._directory, name, content)
 
     def list_epochs(self) -> list[tuple[str, int]]:
         """Return the term ID and the epoch of each cursor."""
-        return [item for name in self._list_attributes() for item in self._read_attribute(name).items()]
+        items = (item for name in self._list_attributes() for item in self._read_attribute(name).items())
+        return [(key.partition("/")[0], epoch) for key, epoch in items]
 
     def remove_terms(self, term_ids: Container[str]) -> None:
         for name in self._list_attributes():
-            if any(term_id in term_ids for term_id in self._read_attribute(name)):
+            if any(key.partition("/")[0] in term_ids for key in self._read_attribute(name)):
                 with _suppress_unavailable_attribute():
                     os.removexattr(self._directory, name)
 

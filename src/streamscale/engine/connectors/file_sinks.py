@@ -62,7 +62,7 @@ class FileSink(Sink):
             sync_directory(self._directory)
 
     def _get_cursors(self, part: OutputPart) -> FileCursors:
-        return FileCursors(self._directory, _format_prefix(part) + self._suffix)
+        return FileCursors(self._directory, _format_prefix(part) + self._suffix, part.known_term_ids)
 
     def _publish_with_cursor(self, part: OutputPart, path: Path) -> None:
         """The cursor advances after the rename. Until then, a marker without the pending file shows the rename.

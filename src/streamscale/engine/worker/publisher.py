@@ -425,6 +425,7 @@ class Publisher:
             self._lineage.get_term_id(info.epoch),
             _MAX_REJECTION_COUNT if _allows_dead_letters(info.sink, info.epoch) else 1,
             report_progress=partial(self._report_late_progress, time.monotonic() + _PROGRESS_DELAY_S),
+            known_term_ids=tuple(term.term_id for term in self._lineage.terms),
         )
 
     def _report_late_progress(self, first_report_s: float) -> None:
