@@ -100,3 +100,25 @@ def test_renamed_table_of_a_subclass_gets_no_part_again(postgres_dsn, lineage):
     for epoch in (1, 2):
         assert publish_ids(create_publisher(SubclassedSink(postgres_dsn, "renamed"), lineage), epoch, epoch) == epoch
     assert run_sql(postgres_dsn, "TABLE renamed") == [(1,), (2,)]
+
+
+def test_part_can_reach_one_table_in_two_calls(postgres_dsn):
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    publish_ids(create_publisher(RoutingSink(postgres_dsn, {1: "events", 2: "events"}), Lineage("id")), 1, 1, 2)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("first_keys", [[None], [1, None], [1, 2, None], [1, 2, 3, None], [1, 1, 2, 1, 2, 3]], ids=str)
+def test_retry_of_several_calls_writes_each_record_once(postgres_dsn, lineage, first_keys):
+    class DividingSink(PostgresSink):
+        def publish(self, part):
+            for key in keys:
+                if key is None:
+                    raise ConnectionError("the attempt is interrupted")
+                super().publish(select_key(part, key))
+
+    for epoch in (1, 2):
+        for keys in (first_keys, [1, 2, 3], [1, 2, 3]):
+            publisher = create_publisher(DividingSink(postgres_dsn, "events"), lineage)
+            assert publish_ids(publisher, epoch, 1, 2, 3) == (None if None in keys else epoch)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,), (3,)] * 2

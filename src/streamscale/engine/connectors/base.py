@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from streamscale.engine.batch import Array, Batch
+from streamscale.engine.connectors.call_history import CallHistory
 
 # The end offset of a partition that no longer exists.
 DELETED_OFFSET = -1
@@ -202,6 +203,8 @@ class OutputPart:
     is_for_builtin_sink: bool = False  # False if a custom publish method may divide or repeat the part
     deferred_calls: list[Callable[[], None]] | None = None  # if a list, its calls follow a custom publish method
     known_term_ids: tuple[str, ...] = ()  # the job's terms in the store, oldest first; the last is the current one
+    call_history: CallHistory | None = None  # for a custom publish method
+    call_index: int = 0  # see CallHistory.record_call
 
 
 class RejectedRecordsError(ValueError):

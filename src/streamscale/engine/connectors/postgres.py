@@ -41,6 +41,11 @@ class PostgresSink(Sink):
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
+        if part.call_history:
+            destination_id = PostgresSink.get_receipt_destination_id(self)
+            with part.call_history.record_call(destination_id, part.batch, part.key_groups) as index:
+                PostgresSink.publish(self, dataclasses.replace(part, call_history=None, call_index=index))
+            return
         if len(part.batch) or part.deferred_calls is None:
             with self._use_session(part) as session:
                 if part.deferred_calls is not None and session.has_complete_part(part):

@@ -85,9 +85,10 @@ WHERE {_IS_OWN_CURSOR} AND split_part(cluster_id, '/', 2) = {{term_id}};
 """
 # A custom sink can write a key group's records to several tables, so its key groups have a cursor for each table, under
 # "CLUSTER_ID/TERM_ID/SCHEMA.TABLE". Both kinds are read, because another version of the job may have written the other.
+# Each later call for the same table and key group appends "/CALL_INDEX".
 _SINK_CURSOR_ID = "concat_ws('/', {cluster_id}, nullif({term_id}, ''))"
 _TABLE_CURSOR_ID = """(
-    SELECT concat_ws('/', {cluster_id}, {term_id}, identity)
+    SELECT concat_ws('/', {cluster_id}, {term_id}, identity, nullif({call_index}, 0))
     FROM pg_identify_object('pg_class'::regclass, to_regclass({name}), 0)
 )"""
 _ADVANCE_CURSORS = """
@@ -303,7 +304,9 @@ class PostgresSession:
 
     def _build_cursor_values(self, part: OutputPart) -> dict[str, Any]:
         sink_cursor_id, table_cursor_id = (
-            self._compose_sql(text, part, term_id=part.term_id, name=self._table.as_string())
+            self._compose_sql(
+                text, part, term_id=part.term_id, name=self._table.as_string(), call_index=part.call_index
+            )
             for text in (_SINK_CURSOR_ID, _TABLE_CURSOR_ID)
         )
         part_cursors = [_get_part_cursor(part.part_index)] if part.deferred_calls is None else []

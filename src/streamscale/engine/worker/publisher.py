@@ -31,6 +31,7 @@ from streamscale.engine.connectors.base import (
     Sink,
     SinkBehindError,
 )
+from streamscale.engine.connectors.call_history import CallHistory
 from streamscale.engine.connectors.file_sinks import FileSink
 from streamscale.engine.connectors.postgres import PostgresSink
 from streamscale.engine.context import get_context
@@ -478,7 +479,8 @@ class Publisher:
 
 def _publish_part(sink: Sink, part: OutputPart) -> None:
     calls: list[Callable[[], None]] | None = [] if part.previous and not part.is_for_builtin_sink else None
-    _require_synchronous_call(sink.publish, dataclasses.replace(part, deferred_calls=calls))
+    history = None if part.is_for_builtin_sink else CallHistory()
+    _require_synchronous_call(sink.publish, dataclasses.replace(part, deferred_calls=calls, call_history=history))
     for call in calls or ():
         call()
     sink.record_publication(part)
