@@ -61,3 +61,20 @@ def test_wait_for_a_locked_row_does_not_block_other_rows(postgres_dsn):
         pool.submit(publish_row, 2).result(timeout=20)
     blocked.result()
     assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY id") == [(1,), (2,)]
+
+
+def test_workers_that_wait_for_a_locked_row_do_not_deadlock(postgres_dsn):
+    def publish_rows(index, row_ids):
+        sink = PostgresSink(postgres_dsn, "events", upsert_on="id")
+        part = build_part(1, [{"id": row_id} for row_id in row_ids], index)
+        part.key_groups[:] = index
+        sink.publish(part)
+        sink._session._connection.execute("SELECT pg_stat_force_next_flush()")
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1), (2), (3)")
+    with ThreadPoolExecutor() as pool, psycopg.connect(postgres_dsn) as client:
+        client.execute("SELECT FROM events WHERE id = 2 FOR UPDATE")
+        results = pool.map(publish_rows, (0, 1), ([1, 2, 3], [3, 2, 1]))
+        wait_until(lambda: len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
+    list(results)
+    assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]

@@ -149,6 +149,10 @@ SELECT pg_advisory_xact_lock_shared(hashtext('streamscale'), {}::regclass::integ
 _LOCK_EXCLUSIVE = """
 SELECT pg_advisory_xact_lock(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
 """
+# Of the transactions that wait for another client's lock, which would otherwise deadlock when it is released.
+_LOCK_FOR_WAIT = """
+SELECT pg_advisory_xact_lock(hashtext('streamscale.wait'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
+"""
 # Other workers' transactions can outlast the statement timeout, so the wait for them is repeated at this interval.
 _ADVISORY_LOCK_TIMEOUT = "10s"
 _EXCLUSIVE_DURATION_S = 60.0
@@ -350,9 +354,9 @@ class PostgresSession:
             with suppress(errors.LockNotAvailable):
                 self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE + _SET_CONFLICT_TIMEOUT)
                 return
-            # Another client holds the lock. A wait for it under the advisory lock would block all other rows too.
+            # Another client holds the lock. A wait for it under _LOCK_EXCLUSIVE would block all other rows too.
             with suppress(errors.DeadlockDetected):
-                self._insert_part(part, builder)
+                self._insert_with_lock(part, builder, _LOCK_FOR_WAIT)
                 return
         self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)
 
