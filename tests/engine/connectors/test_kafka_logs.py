@@ -4,11 +4,12 @@ import json
 import pickle
 from contextlib import closing
 from datetime import UTC, datetime
+from unittest import mock
 
 import pytest
 
 from streamscale.connectors import KafkaSource
-from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.base import InputDeletedError, OffsetRange, Position
 from streamscale.engine.protocol import IdleRule
 from streamscale.errors import InvalidInputError
 from tests.support.scripted_broker import PartitionLog, ScriptedBroker
@@ -180,3 +181,29 @@ def test_running_job_fails_if_a_longer_topic_replaces_its_own(broker):
     broker.logs[0] = log
     with pytest.raises(InputDeletedError, match="its topic was created again"):
         read_indexes(job)
+
+
+def test_reads_of_single_partitions_share_one_round_of_probes():
+    with closing(ScriptedBroker(8)) as broker:
+        source, names = KafkaSource(broker.servers, "events"), [f"events-{number}" for number in range(8)]
+        source.acquire_partitions(dict.fromkeys(names, Position(0, b"")))
+        fetcher = source._fetcher
+
+        def has_fetched(offset):
+            fetcher._poll_messages()
+            return all(buffer.fetched_offset == offset for buffer in fetcher._buffers.values())
+
+        def read_message(name, offset):
+            wait_until(lambda: len(source.read([OffsetRange(name, offset, offset + 1)]).batch))
+
+        for log in broker.logs:
+            append_indexes(log, [0])
+        for name in names:
+            read_message(name, 0)
+        for log in broker.logs:
+            append_indexes(log, [1])
+        wait_until(lambda: has_fetched(2))
+        with mock.patch.object(fetcher._prober, "start_probes", wraps=fetcher._prober.start_probes) as start_probes:
+            for name in names:
+                read_message(name, 1)
+        assert [len(call.args[0]) for call in start_probes.call_args_list if call.args[0]] == [8]

@@ -154,6 +154,10 @@ class TopicFetcher:
 
     def _verify_fetches(self, end_offsets: Mapping[int, int]) -> None:
         """Advance each verified_offset over what was fetched before end_offsets, unless the brokers reply too late."""
+        if not self._select_unverified(end_offsets):
+            return
+        # A merge reads one partition per call, so all partitions share the round trip.
+        end_offsets = {number: buffer.fetched_offset for number, buffer in self._buffers.items()}
         deadline_s = time.monotonic() + _FETCH_TIMEOUT_S
         while (unverified := self._start_probes(end_offsets)) and time.monotonic() < deadline_s:
             if result := self._prober.poll_result(_POLL_TIMEOUT_S):
@@ -165,8 +169,8 @@ class TopicFetcher:
             elif unverified <= self._monitor.unavailable.keys():
                 break
 
-    def _start_probes(self, end_offsets: Mapping[int, int]) -> set[int]:
-        """Return the partitions that need the result of a probe."""
+    def _select_unverified(self, end_offsets: Mapping[int, int]) -> dict[int, MessageProof]:
+        """Return the last read message of each partition that has unverified messages before end_offsets."""
         proofs = {}
         for number, end_offset in end_offsets.items():
             buffer = self._buffers[number]
@@ -177,6 +181,11 @@ class TopicFetcher:
                 buffer.verified_offset = buffer.fetched_offset
             elif not buffer.is_suspended and buffer.verified_offset < min(end_offset, buffer.fetched_offset):
                 proofs[number] = compute_proof(buffer.returned[-1]) if buffer.returned else buffer.history[-1]
+        return proofs
+
+    def _start_probes(self, end_offsets: Mapping[int, int]) -> set[int]:
+        """Return the partitions that need the result of a probe."""
+        proofs = self._select_unverified(end_offsets)
         added = {number: proofs[number] for number in proofs.keys() - self._prober.pending.keys()}
         for number in added:
             self._buffers[number].probed_offset = self._buffers[number].fetched_offset
