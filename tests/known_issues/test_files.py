@@ -101,7 +101,7 @@ def test_split_line_of_a_second_writer_waits_without_a_lease(tmp_path):
     assert read_all_ids(log) == [1]
 
 
-@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="A file with only a header continues in its successor", strict=True, raises=AssertionError)
 def test_file_with_only_a_header_does_not_continue_in_its_successor(tmp_path):
     log = start_log(tmp_path, [-1, -2])
     shutil.copy2(log.path, log.get_path(1))
@@ -157,3 +157,22 @@ def test_mirrored_file_that_is_rotated_before_the_first_listing_is_read(tmp_path
     shutil.copy2(log.path, log.get_path(1))
     log.replace_file(log.path.name, 1)
     assert read_all_ids(log) == [0, 1]
+
+
+@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
+def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
+    log = start_log(tmp_path, [1, 1])
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    log.append_ids(1, 1)
+    log.rotate_file(suffix="gz")
+    assert read_all_ids(log) == [1, 1]
+
+
+@pytest.mark.xfail(reason="A file with only a header continues in its successor", strict=True, raises=AssertionError)
+def test_records_after_a_header_are_read_in_order_after_copytruncate(tmp_path):
+    log = start_log(tmp_path, [-1])
+    log.append_ids(0, 1)
+    log.rotate_file(copies=True)
+    log.append_ids(-1, 2)
+    assert [value for value in read_all_ids(log) if value >= 0] == [0, 1, 2]

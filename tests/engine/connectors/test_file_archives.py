@@ -10,7 +10,7 @@ import pytest
 from streamscale.engine.connectors import compressed_files, followed_file, input_directory
 from streamscale.engine.context import get_context
 from tests.engine.connectors.test_file_copies import RotatedLog, start_log
-from tests.engine.connectors.test_file_losses import INTERRUPTIONS, get_warnings, read_all_ids
+from tests.engine.connectors.test_file_losses import INTERRUPTIONS, copy_without_times, get_warnings, read_all_ids
 from tests.engine.connectors.test_file_rotation import HEADER_ID, compress_file
 from tests.support.waiting import wait_until
 
@@ -197,3 +197,59 @@ def test_first_member_does_not_continue_in_a_concatenation_after_a_rescale(tmp_p
     combine_hourly_files(log, record_count)
     log.rescale()
     log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize(("counter", "ids"), [(1, [2, 3]), (2, [0, 1])])
+def test_rewritten_generation_that_shared_its_time_with_others_is_not_read(tmp_path, counter, ids, suffix):
+    log = start_log(tmp_path, [0, 1])
+    for value in (2, 4):
+        log.rotate_file()
+        log.append_ids(value, value + 1)
+        assert read_all_ids(log) == [value, value + 1]
+    modified_ns = time.time_ns()
+    for path in tmp_path.iterdir():
+        os.utime(path, ns=(0, modified_ns))
+    log.restart()
+    assert read_all_ids(log) == []
+    log.replace_file(log.get_path(counter).name, *ids)
+    if suffix:
+        compress_file(log.get_path(counter))
+    log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("compressed_count", [0, 2, 3])
+def test_equal_generations_are_not_read_again_from_a_copy_without_times(tmp_path, compressed_count, seed):
+    (tmp_path / "input").mkdir()
+    log = start_log(tmp_path / "input", [1, 2])
+    for index in range(3):
+        log.path.rename(log.get_path(3 - index))
+        if index < compressed_count:
+            compress_file(log.get_path(3 - index))
+        read_all_ids(log)
+        log.append_ids(1, 2)
+        assert read_all_ids(log) == [1, 2]
+    copy_without_times(log, seed)
+    log.assert_remaining_ids([])
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize(
+    ("counter", "suffix", "rotation_count"), [(3, "gz", 0), (2, None, 1), (2, "zst", 1), (2, "zst", 2)]
+)
+def test_second_copy_of_an_archive_is_not_read(tmp_path, counter, suffix, rotation_count, interrupt):
+    log = start_log(tmp_path, [0, 1])
+    for value in (2, 4):
+        log.rotate_file(suffix="gz")
+        log.append_ids(value, value + 1)
+        assert read_all_ids(log) == [value, value + 1]
+    log.get_path(counter).write_bytes(gzip.decompress(log.get_path(2, "gz").read_bytes()))
+    if suffix:
+        compress_file(log.get_path(counter), suffix)
+    expected = list(range(6, 6 + rotation_count))
+    for value in expected:
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    interrupt(log)
+    log.assert_remaining_ids(expected)

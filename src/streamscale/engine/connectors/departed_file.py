@@ -3,7 +3,6 @@
 import fcntl
 import os
 import signal
-import struct
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -11,7 +10,6 @@ from typing import NamedTuple
 
 # A rescale's switch ends within 120 s.
 _HANDOVER_TIMEOUT_S = 150.0
-_FS_IOC_GETVERSION = 0x80087601  # see linux/fs.h
 
 
 class DepartedEntry(NamedTuple):
@@ -57,13 +55,6 @@ def has_writer(descriptor: int, default: bool = False) -> bool:
     except OSError as error:
         return default or isinstance(error, BlockingIOError)
     return False
-
-
-def read_inode_generation(descriptor: int) -> int:
-    """Return the number that distinguishes successive files with one inode, or 0 if the file system reports none."""
-    with suppress(OSError):
-        return int(struct.unpack_from("I", fcntl.ioctl(descriptor, _FS_IOC_GETVERSION, bytes(8)))[0])
-    return 0
 
 
 def is_prepared_replacement(replacement: os.stat_result, renamed: os.stat_result) -> bool:

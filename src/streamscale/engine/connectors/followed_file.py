@@ -4,7 +4,6 @@ import errno
 import os
 import time
 from collections.abc import Container
-from contextlib import suppress
 from io import FileIO
 from typing import NamedTuple
 
@@ -20,7 +19,6 @@ from streamscale.engine.connectors.departed_file import (
     get_process_path,
     has_writer,
     is_prepared_replacement,
-    read_inode_generation,
 )
 from streamscale.engine.connectors.directory_listing import ListedEntry
 from streamscale.engine.connectors.file_names import PartitionName
@@ -49,8 +47,6 @@ class Archive(NamedTuple):
 
     name: str  # when it was found, without the suffix of its format
     checksum: str | None  # of the compressed bytes
-    modified_ns: int = 0  # the latest that it was seen to have
-    has_changed_time: bool = False  # it was copied without its modification time, or compressed again
 
 
 class FileProof(msgspec.Struct, array_like=True):
@@ -74,11 +70,7 @@ class FileProof(msgspec.Struct, array_like=True):
     # Until the first read: the size at the first opening, with its checksum. prefix may cover only a header.
     first_end: tuple[int, int | None] | None = None
     process_path: bytes = b""  # of the descriptor that keeps the file readable, if it was deleted
-    inode_generation: int = 0  # see read_inode_generation
     is_renamed: bool = False  # its inode was once seen under a new name
-
-    def get_last_modified_ns(self) -> int:
-        return (self.archive and self.archive.modified_ns) or self.modified_ns
 
     def get_last_name(self) -> str:
         return self.archive.name if self.archive else self.name
@@ -173,14 +165,6 @@ class FollowedFile:
             if self._file:
                 self._file.set_path(entry.path)
         return True
-
-    def discard_reused_inode(self, entry: Entry) -> None:
-        """Forget proof.inode, which entry has, if the file was deleted and entry is another one."""
-        if self.is_open or not self.proof.inode_generation or entry.stat().st_mtime_ns == self.proof.modified_ns:
-            return
-        with suppress(FileNotFoundError, PermissionError), open_entry(entry) as descriptor:
-            if read_inode_generation(descriptor) not in (0, self.proof.inode_generation):
-                self.proof.inode = 0
 
     def rewind_proof(self, entry: Entry, read_offset: int) -> None:
         """Make the proof that of entry, a copy that ends before read_offset. Nothing more is read from it."""
@@ -351,7 +335,6 @@ class FollowedFile:
         self._file, self._changed_at_s, self.is_awaited = PooledFile(file), time.monotonic(), False
         self.status = inspect_file(file.fileno(), attributes, FileStatus())
         proof.inode, proof.modified_ns = attributes.st_ino, attributes.st_mtime_ns
-        proof.inode_generation = read_inode_generation(file.fileno())
         if proof.checksum is None:
             proof.checksum = compute_checksum(file.fileno(), proof.offset)
             proof.first_modified_ns = attributes.st_mtime_ns

@@ -19,7 +19,6 @@ from streamscale.engine.connectors.compressed_files import (
 )
 from streamscale.engine.connectors.departed_file import close_after_handover
 from streamscale.engine.connectors.directory_listing import list_directory
-from streamscale.engine.connectors.equal_generations import GenerationIndex
 from streamscale.engine.connectors.file_copies import (
     MAX_HEADER_BYTES,
     contains_entry,
@@ -115,8 +114,6 @@ class InputDirectory:
         self._checked_archives: set[tuple[int, int, bool, str | None]] = set()
         self._decompressor = BackgroundDecompressor()
         self._is_primary = False  # at the latest discovery
-        self._listed_entries: list[Entry] = []
-        self._generation_index: GenerationIndex | None = None  # None if it is outdated
         self._listed_inodes: set[int] = set()
         self._changing_names: list[str] = []  # during the latest search for a missing file
         self._input_names: set[str] = set()  # of all partitions
@@ -329,7 +326,7 @@ class InputDirectory:
     def _decompress_missed_files(self, entries: list[Entry]) -> None:
         """Add the compressed files that may have unread records to decompressed_entries."""
         is_primary, unfinished_keys = self._is_primary, set()
-        for name, entry in sorted(self._list_archives(entries), key=lambda item: item[1].stat().st_mtime_ns):
+        for name, entry in self._list_archives(entries):
             input_name = self._find_input_name(name)
             key = (*_get_archive_key(entry), is_primary, input_name)
             if key in self._checked_archives or self._is_selected(entry):
@@ -368,27 +365,22 @@ class InputDirectory:
             self._warnings.add_warning(entry.name, "may have unread records, but cannot be decompressed")
 
     def _check_archive(self, entry: Entry, input_name: str | None, entries: list[Entry]) -> bool:
-        """Return False if entry needs another check. Without input_name, it only counts as a file's archive."""
+        """Return False while entry is being decompressed. Without input_name, it only counts as a file's archive."""
         head = DecompressedEntry(entry, CHECKSUM_BYTES)
         fingerprint, prefix = _identify_content(head)
         name = PartitionName(input_name or head.name, fingerprint, DECOMPRESSED_INODE, 0, prefix)
         if not (fingerprint and self._is_responsible(head, name, self._is_primary)):
             return True
         files = self._select_files(fingerprint)
-        for file in files:
-            if file.is_open:
-                file.refresh_status()
-        archive = Archive(head.name, compute_file_checksum(entry), entry.stat().st_mtime_ns)
+        archive = Archive(head.name, compute_file_checksum(entry))
         if not files and (input_name is None or (fingerprint, 0) in self._latest_partitions):
             return True  # With an input name, release 0.1 finished it, and stored no proof.
+        if any(file.proof.archive and file.proof.archive.checksum == archive.checksum for file in files):
+            return True
         related = [file for file in files if head.name == file.proof.name or self._is_rotation(head.name, file)]
         gzip_originals = select_gzip_originals(related, entry)
-        equal_files = [
-            file
-            for file in files
-            if (file.proof.archive and file.proof.archive.checksum == archive.checksum) or file in gzip_originals
-        ]
-        if self._assign_archive(entry, archive, equal_files):
+        if original := next((file for file in related if file in gzip_originals), None):
+            self._record_archive(original, archive)
             return True
         originals = [file for file in files if file.proof.prefix == prefix and (file.is_open or file.is_finished)]
         is_large = any(max(file.size_bytes, entry.stat().st_size) > _MAX_SYNCHRONOUS_BYTES for file in originals)
@@ -402,16 +394,10 @@ class InputDirectory:
         else:
             decompressed = DecompressedEntry(entry)
         size_bytes = decompressed.stat().st_size
-        equal_files = [
-            file
-            for file in (related if is_single_line(decompressed, size_bytes) else related + files)
-            if file.size_bytes == size_bytes and is_complete_copy(file, decompressed)
-        ]
-        if self._assign_archive(entry, archive, equal_files):
-            return True
-        if equal_files and _is_recent(entry):
-            self._defer_entry(entry)  # During a transfer, a mirror can have one generation under two names.
-            return False
+        for file in related if is_single_line(decompressed, size_bytes) else related + files:
+            if file.size_bytes == size_bytes and is_complete_copy(file, decompressed):
+                self._record_archive(file, archive)
+                return True
         if input_name and self._recognize_rewritten_archive(entry, decompressed, originals, entries):
             self.ignored_files.add_file(entry, input_name)
             return True
@@ -477,30 +463,11 @@ class InputDirectory:
         latest = self.files.get(self._latest_partitions.get(get_series(file.partition.file_name), ""), file)
         return entry.name == file.partition.file_name or not has_file_prefix(entry, latest)
 
-    def _assign_archive(self, entry: Entry, archive: Archive, equal_files: list[FollowedFile]) -> bool:
-        """Record entry as the archive of the first of equal_files that it does not succeed. Return False if none."""
-        file = next((each for each in equal_files if not self._is_successor(entry, each)), None)
-        if file is None:
-            return False
-        previous = file.proof.archive
-        if previous and previous.modified_ns:
-            if previous.checksum == archive.checksum and previous.modified_ns >= archive.modified_ns:
-                return True
-            archive = archive._replace(
-                modified_ns=max(previous.modified_ns, archive.modified_ns),
-                has_changed_time=previous.modified_ns != archive.modified_ns,
-            )
+    def _record_archive(self, file: FollowedFile, archive: Archive) -> None:
         file.proof.archive = archive
         self._record_change(file)
-        return True
-
-    def _is_successor(self, entry: Entry, file: FollowedFile) -> bool:
-        if self._generation_index is None:
-            self._generation_index = GenerationIndex((self.files | self._proposed).values(), self._listed_entries)
-        return self._generation_index.is_successor(entry, file)
 
     def _record_change(self, file: FollowedFile) -> None:
-        self._generation_index = None
         self.changed_partitions.update(partition for partition, each in self.files.items() if each is file)
 
     def _has_known_start(self, entry: Entry) -> bool:
@@ -558,7 +525,6 @@ class InputDirectory:
                 )
                 if file.attach_file(entry, entry.name in selected_names, is_rotated):
                     attached.add(_get_identity(entry))
-                    self._generation_index = None
                     return True
             return False
 
@@ -596,8 +562,6 @@ class InputDirectory:
         for file in sorted((self.files | self._proposed).values(), key=lambda each: each.is_finished):
             if file.is_open:
                 file.refresh_status()
-            elif file.proof.inode in by_inode:
-                file.discard_reused_inode(by_inode[file.proof.inode][0])
             if (
                 may_be_truncated(file)
                 and matches_proof(file, entry := by_inode[file.proof.inode][0])
@@ -633,16 +597,8 @@ class InputDirectory:
                 for each in matches
                 if is_complete_copy(file, each) or (each.name == file.proof.name and not is_single_line(each, offset))
             ]
-        if file.is_finished or file.proof.archive:
-            matches = [
-                each
-                for each in matches
-                if (each.stat().st_size > offset and not file.proof.archive) or not self._is_successor(each, file)
-            ]
         if not matches:
             return []
-        # Of equal generations, file is the first that was modified no earlier than it.
-        matches.sort(key=lambda entry: (entry.stat().st_mtime_ns < file.proof.modified_ns, entry.stat().st_mtime_ns))
         matches.sort(key=lambda entry: (-entry.stat().st_size, entry.name != file.proof.name))
         if file.is_finished:
             equal = [entry for entry in matches if entry.stat().st_size == offset]
@@ -949,12 +905,10 @@ class InputDirectory:
             elif is_contained and is_recent and attributes.st_size < file.size_bytes:
                 self._defer_entry(entry)  # `cp --backup` may still be writing it.
                 return True
-        candidates = (file for file in reversed(originals) if not is_later_generation(file, entry))
-        if original := next((file for file in candidates if not self._is_successor(entry, file)), None):
+        if original := next((file for file in reversed(originals) if not is_later_generation(file, entry)), None):
             original.record_copy(attributes.st_ino, attributes.st_mtime_ns, self._listed_inodes)
             self._record_change(original)
-            # The checksum of a whole generation would also exclude later ones that equal it.
-            if not (is_selected or any(_has_same_status(entry, file) for file in originals if not file.is_selected)):
+            if not is_selected:
                 self.ignored_files.add_file(entry, name.file_name)
         elif originals and is_recent:
             self._defer_entry(entry)  # During a transfer, a mirror can have one generation under two names.
@@ -1007,8 +961,7 @@ class InputDirectory:
         entries, missing_names = list_directory(self.path)
         self._pending_files = [(name, 0) for name in missing_names]
         self._listed_inodes = {entry.stat().st_ino for entry in entries}
-        self._listed_entries, self._generation_index = list(entries), None
-        return self._listed_entries
+        return list(entries)
 
 
 def _list_relation_keys(name: PartitionName) -> list[Hashable]:
@@ -1042,10 +995,6 @@ def _get_listing_keys(entries: Iterable[Entry]) -> set[tuple[str, tuple[int, int
 
 def _get_archive_key(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_ino, entry.stat().st_mtime_ns
-
-
-def _has_same_status(entry: Entry, file: FollowedFile) -> bool:
-    return (entry.stat().st_size, entry.stat().st_mtime_ns) == (file.size_bytes, file.proof.get_last_modified_ns())
 
 
 def _is_modified(entry: Entry) -> bool:
