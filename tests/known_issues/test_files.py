@@ -11,7 +11,7 @@ import pytest
 from streamscale.engine.connectors import followed_file, input_directory
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_archives import combine_hourly_files
+from tests.engine.connectors.test_file_archives import combine_hourly_files, transfer_generations
 from tests.engine.connectors.test_file_copies import RotatedLog, start_log
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
 
@@ -139,7 +139,7 @@ def test_new_file_that_is_transferred_twice_between_two_listings_is_not_reported
     log.assert_remaining_ids([0, 1])
 
 
-@pytest.mark.xfail(reason="A mirror without times can repeat a generation", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="A mirror can repeat a generation", strict=True, raises=AssertionError)
 def test_plain_generation_that_has_two_names_during_a_transfer_is_read_once(tmp_path):
     log = start_log(tmp_path, [0, 1])
     log.rotate_file()
@@ -176,3 +176,15 @@ def test_records_after_a_header_are_read_in_order_after_copytruncate(tmp_path):
     log.rotate_file(copies=True)
     log.append_ids(-1, 2)
     assert [value for value in read_all_ids(log) if value >= 0] == [0, 1, 2]
+
+
+@pytest.mark.xfail(reason="A mirror can repeat a generation", strict=True, raises=AssertionError)
+def test_archive_that_is_renumbered_during_an_unfinished_transfer_is_read_once(tmp_path, monkeypatch, request):
+    monkeypatch.setattr("streamscale.engine.connectors.directory_listing._TRANSFER_TIMEOUT_S", 3600)
+    log, received, temporary_path = RotatedLog(tmp_path), [], tmp_path / ".events.jsonl.9.gz.a8Xk2q"
+    for latest in range(4):
+        transfer_generations(log, latest, request)
+        received += read_all_ids(log)
+        temporary_path.touch()
+    temporary_path.unlink()
+    assert received + read_all_ids(log) == list(range(8))

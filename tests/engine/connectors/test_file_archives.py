@@ -253,3 +253,24 @@ def test_second_copy_of_an_archive_is_not_read(tmp_path, counter, suffix, rotati
         log.rotate_file(suffix="gz")
     interrupt(log)
     log.assert_remaining_ids(expected)
+
+
+def transfer_generations(log, latest, request):
+    for counter in range(latest + 1):
+        path, generation = log.get_path(counter, "gz") if counter else log.path, latest - counter
+        log.append_ids(2 * generation, 2 * generation + 1, name=".transfer")
+        os.utime(log.directory / ".transfer", (0, get_context().submitted_at_s + 10 * generation - 5))
+        if counter:
+            compress_file(log.directory / ".transfer")
+        (log.directory / (".transfer.gz" if counter else ".transfer")).rename(path)
+        request.addfinalizer(path.open().close)  # No later file may reuse its inode.
+
+
+def test_archive_that_a_mirror_transfers_under_its_next_name_is_read_once(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log, received = RotatedLog(tmp_path), []
+    for latest in range(4):
+        transfer_generations(log, latest, request)
+        received += read_all_ids(log)
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    assert received + read_all_ids(log) == list(range(8))
