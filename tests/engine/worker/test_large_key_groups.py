@@ -31,7 +31,8 @@ def test_only_key_groups_with_several_records_count_as_large(start_workers, monk
 
     def list_metrics():
         reports = [report.operators for report in harness.get_events(MetricsReport)]
-        return [operators["work"] for operators in reports if operators["output"].records_in == 92]
+        # A report from within a task has its records, but not yet its busy time.
+        return [each["work"] for each in reports if each["output"].records_in == 92 and each["work"].busy_s]
 
     harness.run_until(list_metrics)
     metrics = list_metrics()[0]
