@@ -188,3 +188,15 @@ def test_archive_that_is_renumbered_during_an_unfinished_transfer_is_read_once(t
         temporary_path.touch()
     temporary_path.unlink()
     assert received + read_all_ids(log) == list(range(8))
+
+
+@pytest.mark.xfail(reason="A copy that is written after its backup is read again", strict=True, raises=AssertionError)
+def test_longer_copy_is_continued_after_a_chmod_of_its_backup(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.append_ids(0, 1, 2, name=".transfer")
+    time.sleep(0.05)  # Change times must differ by more than the resolution of the kernel's clock.
+    backup = log.path.rename(log.get_path(20240131))
+    (tmp_path / ".transfer").rename(log.path)
+    time.sleep(0.05)
+    backup.chmod(0o644)
+    assert read_all_ids(log) == [2]

@@ -274,3 +274,13 @@ def test_archive_that_a_mirror_transfers_under_its_next_name_is_read_once(tmp_pa
         received += read_all_ids(log)
     monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
     assert received + read_all_ids(log) == list(range(8))
+
+
+def test_missed_generation_with_the_end_of_an_expired_one_is_read(tmp_path):
+    log = start_log(tmp_path, [-2, *range(500)])
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    log.append_ids(-3, *range(500))
+    log.rotate_file(suffix="gz")
+    log.get_path(2, "gz").unlink()
+    assert read_all_ids(log) == [-3, *range(500)]
