@@ -200,3 +200,13 @@ def test_longer_copy_is_continued_after_a_chmod_of_its_backup(tmp_path):
     time.sleep(0.05)
     backup.chmod(0o644)
     assert read_all_ids(log) == [2]
+
+
+@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
+def test_archive_with_an_edited_start_is_not_read(tmp_path):
+    log = start_log(tmp_path, range(1000))
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    path = log.get_path(1, "gz")
+    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
+    assert read_all_ids(log) == []

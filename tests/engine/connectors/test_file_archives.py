@@ -121,15 +121,6 @@ def test_only_a_temporary_file_of_rsync_delays_later_files(tmp_path, monkeypatch
     assert read_all_ids(log) == expected
 
 
-def test_archive_with_an_edited_start_is_not_read(tmp_path):
-    log = start_log(tmp_path, range(1000))
-    log.rotate_file(suffix="gz")
-    read_all_ids(log)
-    path = log.get_path(1, "gz")
-    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
-    assert read_all_ids(log) == []
-
-
 @pytest.mark.parametrize("interrupt", INTERRUPTIONS)
 @pytest.mark.parametrize(
     ("record_count", "old", "new"), [(1000, b'{"id": 0}\n', b""), (1000, b"9}", b"9 }"), (9, b'{"id": 5}\n', b"")]

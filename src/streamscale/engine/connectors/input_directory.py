@@ -443,11 +443,8 @@ class InputDirectory:
     def _list_similar_files(self, decompressed: Entry, entries: list[Entry]) -> list[FollowedFile]:
         """Return the files of the series of decompressed that its end or its first line identifies."""
         files = [file for file in self.files.values() if is_generation(decompressed.name, file.partition.file_name)]
-        fingerprint, prefix = _identify_content(decompressed)
-        if (original := find_file_with_end(decompressed, files)) and original.proof.prefix != prefix:
-            return [original]
-        if not files or files[-1].partition.fingerprint == fingerprint:
-            return []  # The line may be a header.
+        if not files:
+            return []
         # A generation that the job missed would follow the latest file, or else have been modified before it.
         latest, input_name = files[-1], files[-1].partition.file_name
         is_rewritten = (
@@ -455,8 +452,15 @@ class InputDirectory:
             and get_read_order(decompressed.name, input_name, 0) < get_read_order(input_name, input_name, 0)
             and any(each.name == input_name and matches_proof(latest, each) for each in entries)
         )
+        if not is_rewritten:
+            return []
+        fingerprint, prefix = _identify_content(decompressed)
+        if (original := find_file_with_end(decompressed, files)) and original.proof.prefix != prefix:
+            return [original]
+        if latest.partition.fingerprint == fingerprint:
+            return []  # The line may be a header.
         matches = [file for file in files if file.partition.fingerprint == fingerprint]
-        return matches if is_rewritten and len(matches) == 1 and matches[0].proof.archive else []
+        return matches if len(matches) == 1 and matches[0].proof.archive else []
 
     def _has_unique_start(self, file: FollowedFile, entry: Entry) -> bool:
         """Return whether the prefix that entry shares with file identifies file, unlike a header of its series."""
