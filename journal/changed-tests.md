@@ -16,7 +16,6 @@ A reviewer who wrote none of the changes read every hunk that removes a line fro
 | `test_kafka_logs.py` | No, the field changed | Stricter: it also asserts that the watermark holds under an idle rule |
 | `test_source.py`: unavailable partition | Yes: it required the merge to overtake that partition at once | Stricter: both sides of each timeout |
 | `test_unfinished_file_that_a_new_reader_cannot_find_is_an_error` | Yes, for a rescale whose former owner still has the file open | Yes. The error is still required without that owner, and every record with it |
-| `test_clock.py` | Yes: following a large step at once expired savepoints | Yes. The old readings stay, for a suspension |
 | `test_bundler.py` | Yes: state in an output bundle made that bundle's loss fatal | Yes |
 | Flink's request count | No: the checkpoint configuration is one more request | Yes, it is exact |
 | `conftest.py` | It allowed no expected failure | Skips still fail, as does an expected failure without a known issue |
