@@ -43,7 +43,10 @@ class TrackedRun:
         firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
         fields["merge_limits_ms"] = self._tracker.watermarks.apply_timer_waits(self._timer_waits, self.time_s)
         fields["released_until_ms"] = self._timer_waits.released_until_ms
-        watermarks = self._tracker.watermarks.plan_epoch(lambda _: self.random.choice(firing_limits), 0.0)
+        running_count = self._tracker.started_epoch - self._tracker.processed_epoch
+        watermarks = self._tracker.watermarks.plan_epoch(
+            lambda _: self.random.choice(firing_limits), 0.0, running_count
+        )
         start = self.harness.start_epoch(
             watermarks=watermarks, record_limit=self.random.choice(self._record_limits), **fields
         )

@@ -263,7 +263,10 @@ class Attempt:
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
         merge_limits_ms = self.epochs.watermarks.apply_timer_waits(context.timer_waits, now_s)
-        watermarks = self.epochs.watermarks.plan_epoch(lambda name: self._get_firing_limit(name, epoch), now_s)
+        running_count = self.epochs.started_epoch - self.epochs.processed_epoch
+        watermarks = self.epochs.watermarks.plan_epoch(
+            lambda name: self._get_firing_limit(name, epoch), now_s, running_count
+        )
         suspended_limits = dict.fromkeys(self.epochs.watermarks.get_suspended_sources(), 1)
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
         undurable_count = self.epochs.processed_epoch - self.durable_epoch

@@ -92,7 +92,9 @@ class WatermarkTracker:
                 self._limits_ms[each] = min(limit_ms, self._limits_ms.get(each, limit_ms))
         return {name: limit_ms for name, limit_ms in self._limits_ms.items() if name not in self._schedules}
 
-    def plan_epoch(self, get_firing_limit: Callable[[str], int], now_s: float) -> dict[str, EpochWatermark]:
+    def plan_epoch(
+        self, get_firing_limit: Callable[[str], int], now_s: float, running_epoch_count: int = 0
+    ) -> dict[str, EpochWatermark]:
         """Return StartEpoch.watermarks for the next epoch."""
         # What the restored watermarks make due has been due since their commit.
         input_time_s, self._committed_at_s = self._committed_at_s or now_s, None
@@ -116,7 +118,7 @@ class WatermarkTracker:
             if schedule.has_timers and flush_ms > schedule.input_ms:  # Workers report only the timers near input_ms.
                 planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
             if ceiling := self._ceilings.get(name):
-                watermark = ceiling.plan_epoch(get_firing_limit(name), name == firing_name)
+                watermark = ceiling.plan_epoch(get_firing_limit(name), name == firing_name, running_epoch_count)
                 planned[name] = msgspec.structs.replace(
                     planned[name], ceiling=watermark, lookahead_ms=ceiling.lookahead_ms
                 )
@@ -183,7 +185,10 @@ class WatermarkTracker:
                 if name not in self._ceilings:
                     self._ceilings[name] = FiringCeiling(self._graph.operators_by_name[name].window_size_ms, watermark)
                     schedule.input_ms = schedule.watermark.time_ms  # The restored inputs include unread records.
-                self._ceilings[name].add_report(start.watermarks[name], watermark, ranges, origin.total_count)
+                has_unread_input = not self._backlogged_origins.isdisjoint(self._upstream_sources[name])
+                self._ceilings[name].add_report(
+                    start.watermarks[name], watermark, ranges, origin.total_count, has_unread_input
+                )
 
     def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
         """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
