@@ -41,6 +41,7 @@ class ReaderSteps(msgspec.Struct, array_like=True, gc=False):
     max_watermark_ms: int | None  # above it, a timely record could become late; None if all series are idle
     merge_times_ms: bytes  # ascending from 0
     lowest_times_ms: bytes  # from each of merge_times_ms on: the lowest time that a series has reached
+    read_ahead_ms: int = NO_WATERMARK_MS  # about the watermark after all records that it has read ahead
 
 
 decode_reader_steps = msgspec.msgpack.Decoder(ReaderSteps).decode
@@ -129,6 +130,18 @@ def find_source_ceilings_ms(
                 bounds_ms[origin] = max(bound_ms, bounds_ms.get(origin, bound_ms))
         ceilings_ms[name] = bounds_ms[source]
     return ceilings_ms
+
+
+def estimate_read_ahead_ms(operators: Mapping[str, InBandOperator], readers: Sequence[ReaderSteps], name: str) -> int:
+    """Return about the watermark that operator name would have if no ceiling stopped the sources."""
+    times_ms: dict[str, int] = {}
+    for each in readers:
+        if each.max_watermark_ms is not None:
+            times_ms[each.source] = min(each.read_ahead_ms, times_ms.get(each.source, each.read_ahead_ms))
+    for each_name, operator in operators.items():
+        lags_ms = operator.origin_lags_ms
+        times_ms[each_name] = min(times_ms.get(origin, NO_WATERMARK_MS) - lags_ms[origin] for origin in lags_ms)
+    return times_ms[name]
 
 
 def _combine_readers(readers: Sequence[ReaderSteps]) -> tuple[Array, dict[str, Array]]:

@@ -17,6 +17,7 @@ from streamscale.engine.in_band import InBandOperator, ReaderSteps, compute_in_b
 from streamscale.engine.operators import series_times, source
 from streamscale.engine.operators.source_cut import combine_proposals
 from streamscale.engine.protocol import EpochWatermark, IdleRule
+from streamscale.engine.worker import executor, origins
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import copy_value, expire_state, fold_value
 from tests.engine.worker.test_replay import (
@@ -108,6 +109,29 @@ def test_large_window_fires_over_several_epochs_before_the_next_record_is_read(s
         counts.append(sum(records.count(1) for records in run.harness.output["output"].values()))
     assert counts[-1] == 900
     assert max(after - before for before, after in pairwise(counts)) < 400
+
+
+def test_timers_that_a_ceiling_delays_count_as_due(start_workers, monkeypatch):
+    def set_timer(value, context):
+        context.timer_ms = context.time_ms + 3000
+        return ()
+
+    def record_due_count(operator, epoch, step, max_part_bytes):
+        output = origins.fire_due(operator, epoch, step, max_part_bytes)
+        due_counts.append(epoch.meter.counters[step.operator_index].due_count)
+        return output
+
+    def add_timers(stream):
+        return stream.union(stream.process("timers", set_timer, state=int, on_timer=lambda context: [1]))
+
+    due_counts = []
+    monkeypatch.setattr(executor, "fire_due", record_due_count)
+    partitions = {"p": [(key, 1000 + key * 10, 0) for key in range(300)]}
+    (run := start_run(start_workers, partitions, add_timers)).run_until_unchanged()
+    partitions["p"] += [(key, 1000 + key * 10, 0) for key in range(300, 600)]
+    run.run_until_unchanged()
+    assert max(due_counts) >= 90
+    assert due_counts[-1] == 0
 
 
 @pytest.fixture

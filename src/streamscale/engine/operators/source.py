@@ -257,7 +257,9 @@ class SourceReader:
         assert self._steps is not None
         max_ms = self._find_max_watermark_ms()
         (merge_times_ms, lowest_times_ms), delay_ms = self._steps, round(self._source.max_delay_s * 1000)
-        return ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes())
+        read_ms = self._times.find_lowest_time_ms(self._times.select_active_partitions(self.partitions)) or 0
+        read_ms = min(read_ms, round(time.time() * 1000)) - delay_ms
+        return ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes(), read_ms)
 
     def take_states(self) -> dict[int, bytes]:
         """Return the states that changed since the previous call. Call it after the cut of a checkpoint epoch."""

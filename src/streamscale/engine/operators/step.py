@@ -62,6 +62,7 @@ class OperatorStep:
     # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
     timer_delay_ms: int | None = None
     watermark_steps: WatermarkSteps | None = None  # if the operator has an in-band watermark
+    read_ahead_ms: int = 0  # the autoscaler counts the timers up to it as due: see estimate_read_ahead_ms
     marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
     timer_run: TimerRun | None = None  # set from its second timer
     window_record_count: int = 0

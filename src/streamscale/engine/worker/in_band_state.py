@@ -3,7 +3,7 @@
 import msgspec
 
 from streamscale.engine.exchange.messages import Chunk
-from streamscale.engine.in_band import compute_in_band_watermarks, decode_reader_steps
+from streamscale.engine.in_band import compute_in_band_watermarks, decode_reader_steps, estimate_read_ahead_ms
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.worker.tasks import Epoch
 from streamscale.graph.watermark import Watermark
@@ -22,8 +22,10 @@ class InBandState:
     def advance_watermark(self, epoch: Epoch, step: OperatorStep, broadcasts: list[Chunk]) -> None:
         """Set step.watermark and step.watermark_steps from the ReaderSteps in broadcasts, and report the former."""
         name, planned = epoch.plan.operators[step.operator_index].name, step.watermark
+        readers, operators = [decode_reader_steps(each.layout) for each in broadcasts], epoch.plan.in_band_operators
+        if not operators[name].window_size_ms:
+            step.read_ahead_ms = estimate_read_ahead_ms(operators, readers, name)
         if name not in epoch.in_band_watermarks:
-            readers, operators = [decode_reader_steps(each.layout) for each in broadcasts], epoch.plan.in_band_operators
             epoch.in_band_watermarks |= compute_in_band_watermarks(operators, readers, epoch.command.watermarks)
         steps, reached = epoch.in_band_watermarks[name]
         previous = self.get_watermark(step.operator_index)

@@ -45,7 +45,8 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
     next_index = int(due_times_ms.searchsorted(input_ms, "right"))
     origin = epoch.get_origin_report(name)
     origin.record_count = origin.total_count = step.fired_count
-    origin.backlog_count = counters.due_count = int(counts[:next_index].sum())
+    origin.backlog_count = int(counts[:next_index].sum())
+    counters.due_count = int(counts[due_times_ms <= max(input_ms, step.read_ahead_ms or input_ms)].sum())
     if isinstance(operator, WindowOperator):
         epoch.done.window_inputs[name] = step.window_record_count, step.late_count
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
