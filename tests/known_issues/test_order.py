@@ -4,7 +4,7 @@ import pytest
 
 from streamscale.engine.connectors.event_clock import EventClock
 from tests.engine.conftest import immediate_confirmation, start_workers  # noqa: F401
-from tests.engine.worker.test_in_band_order import add_window_results, run_live_and_replay
+from tests.engine.worker.test_in_band_order import add_window_results, clock, run_live_and_replay, start_run  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
 
@@ -30,3 +30,16 @@ def test_results_have_one_order_beside_a_record_ahead_of_the_clock(start_workers
     arrivals = [("p", time_ms) for time_ms in (1000, 10_000, 20_000)]
     live, replay = run_live_and_replay(start_workers_with_clock, arrivals, add_window_results)
     assert replay[: len(live)] == live
+
+
+@pytest.mark.xfail(reason="A silent partition or a fast clock can reorder results", strict=True, raises=AssertionError)
+def test_result_precedes_the_record_after_a_gap_in_a_recent_backlog(start_workers, clock):  # noqa: F811
+    clock.time, partitions = lambda: 60.0, {"p": [("a", 1000, "first")]}
+    (run := start_run(start_workers, partitions, add_window_results)).run_until_unchanged()
+    clock.monotonic = lambda: 20.0
+    run.run_until_unchanged()
+    partitions["p"] += [("b", 1001, "backlog")] * 1100 + [("a", 50_000, "jump")]
+    run.run_until_unchanged()
+    clock.monotonic = lambda: 40.0
+    run.run_until_unchanged()
+    assert run.harness.output["output"]["a"] == ["first", 1, "jump"]

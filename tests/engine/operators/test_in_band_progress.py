@@ -1,5 +1,8 @@
 """Sources with in-band watermarks deliver timely records, unless results that precede them can fire."""
 
+import time
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -47,3 +50,30 @@ def test_lagging_partition_within_the_ceiling_delays_no_timely_record(lag_ms):
         connector.partitions["timely"].append((0, epoch * 100 + lag_ms, None))
         expected_ms = [epoch * 100, epoch * 100 + lag_ms] if epoch <= 10 else []
         assert run_epoch(reader, epoch, ceiling_ms=1000)[0] == expected_ms
+
+
+def test_blocked_partition_delays_no_record_of_another(monkeypatch):
+    connector = SeriesSource(["timely", "blocked"])
+    monkeypatch.setattr(connector, "get_blocked_partitions", lambda: {"blocked": "a transaction is open"})
+    monkeypatch.setattr(connector, "get_stable_time_s", lambda _: 0.5)
+    reader = source.SourceReader(connector, 0, ["timely", "blocked"], {}, OWNED)
+    for epoch in range(1, 6):
+        connector.partitions["blocked"].append((0, epoch * 400, None))
+        connector.partitions["timely"].append((0, epoch * 400 + 50_000, None))
+        assert run_epoch(reader, epoch, ceiling_ms=1000)[0] == [epoch * 400, epoch * 400 + 50_000]
+
+
+@pytest.mark.parametrize("event", ["start", "rollback", "handover", "backlog"])
+def test_recent_records_wait_at_a_jump_only_in_the_first_backlog(monkeypatch, event):
+    connector, now_ms = SeriesSource(["east"]), round(time.time() * 1000)
+    reader = source.SourceReader(connector, 0, ["east"], {0: 0} if event == "rollback" else {}, OWNED)
+    if event == "handover":
+        reader.accept_handover(reader.export_handover(OWNED))
+    elif event == "backlog":
+        run_epoch(reader, 1)
+        clock = SimpleNamespace(time=time.time, thread_time=time.thread_time, monotonic=lambda: time.monotonic() + 20)
+        monkeypatch.setattr(source, "time", clock)
+        run_epoch(reader, 2)
+    connector.partitions["east"] += [(0, now_ms - 60_000, None)] * 1100 + [(0, now_ms - 1000, None)]
+    times_ms = [time_ms for epoch in range(3, 7) for time_ms in run_epoch(reader, epoch, ceiling_ms=2 * now_ms)[0]]
+    assert len(times_ms) == (1100 if event == "start" else 1101)

@@ -88,7 +88,7 @@ class SourceReader:
         self._source, self._source_index = source, source_index
         self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
         self._has_in_band_watermarks = False
-        self._jump_wait = JumpWait()
+        self._jump_wait = JumpWait(is_first_backlog=not offsets)
         self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(
             source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
@@ -172,6 +172,7 @@ class SourceReader:
         self._discovery, self._discovery_due_s = _Discovery(), 0.0
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
         self._jump_wait.record_backlog()
+        self._jump_wait.is_first_backlog = False
 
     def set_coordinator_time_ms(self, time_ms: int) -> None:
         self._source.set_coordinator_time_ms(time_ms)
@@ -191,9 +192,9 @@ class SourceReader:
         latest = self._merger.get_latest_position()
         if horizon:
             self._jump_wait.record_backlog()
-        elif self.partitions and not self._list_discoveries():
+        elif self.partitions and self.get_discovery_horizon() != START_POSITION:
             self._jump_wait.record_catch_up(time.monotonic())
-        for limit_ms in merge_limit_ms, self._find_backlog_jump_ms() if has_in_band_watermarks else None:
+        for limit_ms in merge_limit_ms, self._find_backlog_jump_ms(latest) if has_in_band_watermarks else None:
             if limit_ms is not None and latest.merge_key[0] >= limit_ms:
                 horizon = min(horizon or latest, MergePosition((limit_ms, -1), 0, 0))
         ends_outage, self._times.ends_outage = self._times.ends_outage, False
@@ -316,9 +317,10 @@ class SourceReader:
     def _list_series_times_ms(self) -> list[Array]:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
 
-    def _find_backlog_jump_ms(self) -> int | None:
+    def _find_backlog_jump_ms(self, latest: MergePosition) -> int | None:
         """Return the first unconfirmed jump in or just after a backlog, unless it is ahead of the clock."""
-        if not self._jump_wait.is_allowed(time.monotonic()):
+        input_age_s = time.time() - max(latest, self._latest).merge_key[0] / 1000
+        if not self._jump_wait.is_allowed(time.monotonic(), input_age_s):
             return None
         jumps_ms = [each.find_pending_jump_ms() for each in self._times.list_active_series(self.partitions)]
         return min([each for each in jumps_ms if each and each <= time.time() * 1000], default=None)
