@@ -8,6 +8,7 @@
   over `idle_timeout_s` after the lag can have started, the series holds the watermark like one with a steady lag.
 - **Test:** `tests/cluster/coordinator/test_unobserved_arrivals.py` runs each input undisturbed, with a stop and with a slow epoch.
 - **Cost:** Two stored fields per series. A file has only its last append time, so one late flush during a stop counts as a steady lag too.
+  Of 500 random inputs with changing lags and stops up to their end, 69 instead of 65 ended with another watermark than the undisturbed run.
 
 ## Without append times, no fix is possible
 
