@@ -14,7 +14,8 @@ from streamscale.cluster.controller import service, successor
 from streamscale.cluster.controller.election import LEADER_KEY, STANDBY_PREFIX, LeaderRecord
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
-from streamscale.cluster.records import decode_record
+from streamscale.cluster.metadata.lease import Lease
+from streamscale.cluster.records import decode_record, encode_record
 from streamscale.errors import ClusterUnavailableError
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import send_request
@@ -97,3 +98,18 @@ async def test_replaced_leader_is_not_ready_if_it_reaches_no_other_controller(tm
         await wait_for_readiness(standby, 200)
         await asyncio.sleep(4 * successor.POLL_INTERVAL_S)
         assert (await asyncio.to_thread(send_request, f"{leader.url}/readyz", None))[0] == 503
+
+
+async def test_standby_that_left_before_an_outage_does_not_make_the_leader_unready(tmp_path):
+    async with run_controllers(tmp_path) as (leader, standby, _):
+        lease = await Lease.grant(leader.metadata, 60)
+        record = LeaderRecord("c", leader.url, lease.id)  # unreachable, because another controller answers at its URL
+        await leader.metadata.put(STANDBY_PREFIX + "c", encode_record(record), lease_id=lease.id)
+        await asyncio.sleep(4 * successor.POLL_INTERVAL_S)
+        await lease.revoke()
+        await asyncio.sleep(4 * successor.POLL_INTERVAL_S)
+        disconnect_metadata(standby)
+        disconnect_metadata(leader)
+        await asyncio.to_thread(wait_until, lambda: b'lease":false' in send_request(f"{leader.url}/healthz", None)[1])
+        await asyncio.sleep(4 * successor.POLL_INTERVAL_S)
+        await wait_for_readiness(leader, 200)
