@@ -140,6 +140,16 @@ def submit_version(cluster, version, restore=None):
     cluster.scheduler.run_for(10)
 
 
+def test_pending_job_reports_its_large_key_groups_after_the_last_node_has_left():
+    cluster = next(run_checked_job(SPREAD_PLACEMENT))
+    set_state_sizes(cluster, LARGE_KEY_GROUPS)
+    restart_job(cluster, has_takeover=False)
+    for agent in cluster.agents.values():
+        agent.crash()
+    cluster.scheduler.run_for(30)
+    assert cluster.summary.large_key_group_bytes == {"count": pytest.approx([0.55 * CAPACITY.disk_bytes] * 4)}
+
+
 @pytest.mark.parametrize("has_takeover", [False, True])
 def test_resumed_job_is_placed_by_the_sizes_of_its_key_groups(cluster, has_takeover):
     set_state_sizes(cluster, LARGE_KEY_GROUPS)

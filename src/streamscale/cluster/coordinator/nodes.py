@@ -22,6 +22,7 @@ class NodeTable:
     def __init__(self, now_s: float) -> None:
         self._nodes: dict[str, _Node] = {}
         self._hosts: defaultdict[str, set[str]] = defaultdict(set)
+        self._min_seen_disk_bytes = 0
         self.liveness = SilenceDetector(now_s)
         self.store_faults = StoreFaultDetector(self.liveness, self._nodes.__len__)
 
@@ -47,6 +48,8 @@ class NodeTable:
         for job in status.jobs:
             self._hosts[job].add(node_id)
         node.status, node.resources = status, None
+        disk_bytes = status.capacity.disk_bytes
+        self._min_seen_disk_bytes = min(self._min_seen_disk_bytes or disk_bytes, disk_bytes)
 
     def assume_hosted(self, node_id: str, job: str, hosted: HostedJob) -> None:
         """Count a reservation before the agent reports it, so that jobs which recover together spread out."""
@@ -72,7 +75,9 @@ class NodeTable:
         return max((self._nodes[key].status.capacity.disk_bytes for key in node_ids if key in self), default=math.inf)
 
     def get_min_disk_bytes(self) -> int:
-        return min((node.status.capacity.disk_bytes for node in self._nodes.values()), default=0)
+        """Without a connected node, return the smallest disk of the earlier ones, or 0 if there were none."""
+        sizes = (node.status.capacity.disk_bytes for node in self._nodes.values())
+        return min(sizes, default=self._min_seen_disk_bytes)
 
     def get_free_resources(self, node_id: str) -> NodeResources:
         node = self._nodes[node_id]
