@@ -92,15 +92,6 @@ class Deployment(msgspec.Struct, frozen=True, omit_defaults=True):
     stateful_operators: tuple[str, ...] = ()
 
 
-class RetryBounds(msgspec.Struct, frozen=True, array_like=True):
-    """The limits of a job's epochs after one was too large, in records per worker."""
-
-    version: int  # of the code that failed
-    record_limit: float
-    slow_growth_limit: float
-    repeat_count: int
-
-
 class JobCommit(msgspec.Struct, frozen=True, omit_defaults=True):
     """One atomic change to one job. An attempt above that of the job's previous commit is a rollback."""
 
@@ -113,7 +104,6 @@ class JobCommit(msgspec.Struct, frozen=True, omit_defaults=True):
     published_epoch: int = 0  # external sinks have published all output up to this epoch
     record_revision: int = 0  # of the job record that the coordinator acted on
     receipts: dict[str, SinkReceipt] = {}  # by sink, where it has changed
-    retry_bounds: RetryBounds | None = None
     expiry_time_s: float | None = None  # if set, a checkpoint expires savepoints by this time instead of time_s
 
 

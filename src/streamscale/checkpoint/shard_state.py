@@ -17,7 +17,6 @@ from streamscale.checkpoint.manifest import (
     LogPosition,
     Manifest,
     RescaleRecord,
-    RetryBounds,
 )
 from streamscale.checkpoint.receipts import SinkReceipt, select_unpublished
 from streamscale.checkpoint.references import ObjectRange, OutputRef, SegmentRef
@@ -61,7 +60,6 @@ class CommittedJob(msgspec.Struct):
 
     attempt: int = 0
     record_revision: int = 0
-    retry_bounds: RetryBounds | None = None
     deployment: Deployment = Deployment(Assignment(0, {}, {}))
     max_generation: int = 0  # includes the generations of aborted rescales
     rescale: RescaleRecord | None = None  # the latest
@@ -175,7 +173,6 @@ class CommittedJob(msgspec.Struct):
     def apply_commit(self, commit: JobCommit) -> None:
         self.attempt = commit.attempt
         self.record_revision = commit.record_revision
-        self.retry_bounds = commit.retry_bounds
         if commit.receipts:
             self.receipts |= commit.receipts
             self.unpublished = select_unpublished(self.unpublished, commit.receipts)

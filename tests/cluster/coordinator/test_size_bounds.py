@@ -1,11 +1,7 @@
 import pytest
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
-from streamscale.engine.protocol import Failed
 from tests.cluster.coordinator.pipeline_model import PipelineModel, build_report
-from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
-from tests.cluster.coordinator.simulation.processes import JOB
-from tests.cluster.coordinator.test_state_fit import replace_coordinator
 
 
 def create_pacer(interval_s=1.0):
@@ -72,17 +68,3 @@ def test_failures_become_rare_if_only_a_kill_reveals_the_largest_epoch(max_count
         else:
             pacer.record_epoch(build_report(limit, work_s=1e-6 * limit, is_limited=True), span_s=1.0)
     assert 1 <= failure_count <= 10
-
-
-@pytest.mark.parametrize("change", [None, "version", "nodes"])
-def test_new_coordinator_keeps_the_bounds_of_a_retry_unless_the_code_or_the_nodes_change(change):
-    cluster = next(run_checked_job(parse_placement("a0", "b0")))
-    for _ in range(3):
-        cluster.agents["b"]._send_event(0, Failed(cluster.summary.attempt, "out of memory", is_exhausted=True))
-        cluster.scheduler.run_for(4)
-    cluster.change_record(version=int(change == "version"))
-    for node_id in "ab" if change == "nodes" else ():
-        cluster.restart_agent(node_id)
-    replace_coordinator(cluster)
-    limit = cluster.list_coordinators()[0].core.jobs[JOB].context.pacer.bounds.get_limit("events", 1)
-    assert (limit > 1000) == bool(change)

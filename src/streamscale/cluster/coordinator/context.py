@@ -84,8 +84,6 @@ class JobContext:
         published_epoch: int = 0,
     ) -> int:
         """Return a number for is_confirmed. A coordinator's first commit always starts an attempt of its own."""
-        if self.attempt == self._inherited_attempt:
-            self._restore_retry_bounds()
         if starts_attempt or self.attempt == self._inherited_attempt:
             self.attempt += 1
         if deployment is not None:
@@ -103,7 +101,6 @@ class JobContext:
                 published_epoch,
                 self.revision,
                 receipts,
-                retry_bounds=self.pacer.bounds.export_failures(self.record.version),
             )
         )
         self._submitted_count += 1
@@ -148,13 +145,6 @@ class JobContext:
 
     def _get_committed_version(self) -> int:
         return self.committed.definition.version if self.committed.definition else 0
-
-    def _restore_retry_bounds(self) -> None:
-        """They end with the job's workers, because restarted nodes can have more memory."""
-        saved = self.committed.retry_bounds
-        if saved and saved.version == self.record.version and self.nodes.get_hosts(self.name):
-            self.pacer.shrink_epochs()
-            self.pacer.bounds.restore_failures(saved)
 
     def _restore_state_bytes(self) -> None:
         self._measured_version = self._get_committed_version()

@@ -2,7 +2,6 @@
 
 import math
 
-from streamscale.checkpoint.manifest import RetryBounds
 from streamscale.engine.protocol import EpochDone
 
 MAX_RECORD_LIMIT = 120_000  # per worker
@@ -67,14 +66,3 @@ class SizeBounds:
 
     def forget_failures(self) -> None:
         self._retry_limit = math.inf
-
-    def export_failures(self, version: int) -> RetryBounds | None:
-        if not self.is_retrying:
-            return None
-        return RetryBounds(
-            version, self._retry_limit, min(self._slow_growth_limit, MAX_RECORD_LIMIT), self._repeat_count
-        )
-
-    def restore_failures(self, saved: RetryBounds) -> None:
-        self._retry_limit, self._slow_growth_limit = saved.record_limit, saved.slow_growth_limit
-        self._repeat_count = saved.repeat_count
