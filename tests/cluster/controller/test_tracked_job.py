@@ -174,3 +174,10 @@ def test_stopping_job_shows_the_current_cause_of_its_stall(desired_state, state)
     status = job.build_status(0, "", 1)
     assert (status.state, status.reason) == (state, "damaged entry")
     assert job.build_status(0, "", 60).reason == ""
+
+
+def test_pending_job_names_the_disk_space_of_its_largest_key_group():
+    job = TrackedJob(RECORD, 1, 0)
+    receive_summary(job, 0, state="pending", placement={}, large_key_group_bytes={"events": [22 << 20, 5 << 20]})
+    reason = job.build_status(0, "Waiting for nodes.", 0).reason
+    assert reason == "Waiting for nodes.\nThe largest key group needs 22 MiB of one node's disk (--node-disk-mb)."

@@ -250,6 +250,9 @@ class TrackedJob:
         warnings = list(describe_input_warnings(self.summary)) if self.summary and is_measured else []
         if state == "pending" and not self.request:
             reason = pending_reason
+            if self.summary and (sizes := self.summary.large_key_group_bytes):
+                size_mib = math.ceil(max(map(max, sizes.values())) / 2**20)
+                reason += f"\nThe largest key group needs {size_mib} MiB of one node's disk (--node-disk-mb)."
         elif state == "stalled" and self.summary and self.summary.lost_nodes:
             reason = f"{reason}. {pending_reason}"
         elif state in ("running", "rescaling") and self.summary:
