@@ -1,7 +1,10 @@
 import pytest
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.engine.protocol import Failed
 from tests.cluster.coordinator.pipeline_model import PipelineModel, build_report
+from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
+from tests.cluster.coordinator.simulation.processes import JOB
 
 
 def create_pacer(interval_s=1.0):
@@ -68,3 +71,25 @@ def test_failures_become_rare_if_only_a_kill_reveals_the_largest_epoch(max_count
         else:
             pacer.record_epoch(build_report(limit, work_s=1e-6 * limit, is_limited=True), span_s=1.0)
     assert 1 <= failure_count <= 10
+
+
+def get_record_limit(cluster):
+    return cluster.list_coordinators()[0].core.jobs[JOB].context.pacer.bounds.get_limit("events", 1)
+
+
+def run_job_with_memory_failures():
+    cluster = next(run_checked_job(parse_placement("a0", "b0")))
+    for _ in range(3):
+        cluster.agents["b"]._send_event(0, Failed(cluster.summary.attempt, "out of memory", is_exhausted=True))
+        cluster.scheduler.run_for(4)
+    return cluster
+
+
+def test_resumed_job_has_no_bounds_of_earlier_retries():
+    cluster = run_job_with_memory_failures()
+    assert get_record_limit(cluster) < 100
+    cluster.change_record(desired_state="cancelled")
+    cluster.run_until(lambda: cluster.summary.state == "cancelled")
+    cluster.change_record(desired_state="running")
+    cluster.run_rescale(parse_placement("a0", "b0"))
+    assert get_record_limit(cluster) > 1000

@@ -83,6 +83,7 @@ class JobMachine:
             self._retries.reset_backoff()
             self._cancel_deadline_s = now_s + CANCEL_TIMEOUT_S
             if record.desired_state == "running":
+                context.pacer.bounds.forget_failures()
                 self._drain_attempt("the job was submitted again", now_s)
         if _get_attempt_settings(record) != _get_attempt_settings(previous) or self._get_graph() != previous_graph:
             self._retries.reset_backoff()
