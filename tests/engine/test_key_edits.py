@@ -188,6 +188,7 @@ CHANGES = [
     ("def f(r):\n r['id'] = r[EDIT]\n return True" + MAP.replace(".map", ".filter"), "'a'", "'b'"),
 ]
 HARMLESS_EDITS = [
+    ("stream = source.filter('large', lambda r: r.exceeds_amount(EDIT)).key_by(lambda r: r.id)", "1", "2"),
     ("def f(r):\n r['n'] = EDIT\n return r['id'].lower() > 'EDIT'" + MAP.replace(".map", ".filter"), "1", "2"),
     ("class Cache:\n def get(self, x): return x\nf = lambda r: {'id': r.get('a'), 'n': EDIT}" + MAP, "1", "2"),
     ("T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T).index(r['a']) % len(T)" + KEY, "'ab'", "'ba'"),

@@ -82,6 +82,7 @@ class CodeAnalysis:
     def __init__(self, setup_functions: Sequence[object] = (), includes_exceptions: bool = False) -> None:
         self.includes_exceptions = includes_exceptions  # if true, every statement matters, because it can raise
         self.setup_functions = setup_functions
+        self.is_predicate = False  # if true, a method whose result is used is taken not to modify its receiver
         self._writes: dict[tuple[FunctionType, str, FieldPaths], Description] = {}
         self.values = ValueDescriber(self._describe_function)
         self._slices: dict[object, FunctionSlice] = {}
@@ -122,10 +123,12 @@ class CodeAnalysis:
         return bool(self.slice_call(function, arguments, NOTHING).description)
 
     def slice_modification(self, function: object, paths: FieldPaths) -> FunctionSlice:
-        """Describe how function modifies paths of its only argument."""
-        if not self.modifies_arguments(function):
+        """Describe how function, a predicate, modifies paths of its only argument."""
+        analysis = CodeAnalysis(self.setup_functions)
+        analysis.is_predicate = True
+        if not analysis.modifies_arguments(function):
             return FunctionSlice(None, (NOTHING,))
-        return self.slice_call(function, [Argument(observed_paths=paths)], NOTHING)
+        return analysis.slice_call(function, [Argument(observed_paths=paths)], NOTHING)
 
     def slice_call(self, function: object, arguments: Sequence[Argument], paths: FieldPaths) -> FunctionSlice:
         """Describe paths of the result of a call."""
@@ -474,7 +477,7 @@ class _FunctionSlicer(ExpressionSlicer):
                 return [method, self.describe_expression(receiver, paths), added] if added else []
             if method in _FIELD_METHODS and node.args and isinstance(field := self._get_constant(node.args[0]), str):
                 return [self._describe_syntax(node)] if select_paths((field,), paths) else []
-            is_unknown = function is UNKNOWN and method not in _KNOWN_METHODS
+            is_unknown = function is UNKNOWN and method not in _KNOWN_METHODS and not self._analysis.is_predicate
             is_module = isinstance(self.resolve_value(receiver), ModuleType)
             if is_discarded or is_unknown or (method in (*_FIELD_METHODS, *_MUTATING_METHODS) and not is_module):
                 return [self._describe_syntax(node)]
