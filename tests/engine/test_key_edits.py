@@ -186,6 +186,7 @@ CHANGES = [
     (EVENT + " def build_row(self): return {'id': self.EDIT}" + WINDOW_STATE, "id", "size"),
     (EVENT + " def fold(self, r): return Event(r[EDIT])" + WINDOW_STATE, "'a'", "'b'"),
     ("def f(r):\n r['id'] = r[EDIT]\n return True" + MAP.replace(".map", ".filter"), "'a'", "'b'"),
+    ("f = lambda r: [{'id': r['a']}, {'id': r['b']}, {'id': r[EDIT]}]" + FLAT_MAP, "'a'", "'b'"),
 ]
 HARMLESS_EDITS = [
     ("stream = source.filter('large', lambda r: r.exceeds_amount(EDIT)).key_by(lambda r: r.id)", "1", "2"),

@@ -249,7 +249,8 @@ def has_unpacking(nodes: Sequence[ast.expr]) -> bool:
 
 def describe_each(elements: Sequence[Description]) -> Description:
     """Their order matters: two records that swap their keys each get the other's state."""
-    return compute_digest("each", list(dict.fromkeys(filter(None, elements)))) if any(elements) else None
+    present = list(filter(None, elements))
+    return compute_digest("each", present if len(set(present)) > 1 else present[:1]) if present else None
 
 
 def select_field(value: Description, field: object) -> Description:
