@@ -187,6 +187,7 @@ CHANGES = [
     (EVENT + " def fold(self, r): return Event(r[EDIT])" + WINDOW_STATE, "'a'", "'b'"),
     ("def f(r):\n r['id'] = r[EDIT]\n return True" + MAP.replace(".map", ".filter"), "'a'", "'b'"),
     ("f = lambda r: [{'id': r['a']}, {'id': r['b']}, {'id': r[EDIT]}]" + FLAT_MAP, "'a'", "'b'"),
+    ("class F:\n def __call__(self, r): r['id'] = EDIT\nf = F()" + MAP.replace(".map", ".filter"), "1", "2"),
 ]
 HARMLESS_EDITS = [
     ("stream = source.filter('large', lambda r: r.exceeds_amount(EDIT)).key_by(lambda r: r.id)", "1", "2"),

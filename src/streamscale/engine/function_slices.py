@@ -117,6 +117,8 @@ class CodeAnalysis:
         """Return whether function is the job's, and can modify a positional argument."""
         if isinstance(function, partial | MethodType):
             return self.modifies_arguments(function.func if isinstance(function, partial) else function.__func__)
+        if is_job_code(type(function)) and isinstance(method := get_member(function, "__call__"), MethodType):
+            return self.modifies_arguments(method)
         if not (isinstance(function, FunctionType) and is_job_code(function)):
             return False
         arguments = [Argument(observed_paths=WHOLE)] * function.__code__.co_argcount
