@@ -188,6 +188,9 @@ CHANGES = [
     ("def f(r):\n r['id'] = r[EDIT]\n return True" + MAP.replace(".map", ".filter"), "'a'", "'b'"),
     ("f = lambda r: [{'id': r['a']}, {'id': r['b']}, {'id': r[EDIT]}]" + FLAT_MAP, "'a'", "'b'"),
     ("class F:\n def __call__(self, r): r['id'] = EDIT\nf = F()" + MAP.replace(".map", ".filter"), "1", "2"),
+    ("T = {0: dict.fromkeys(EDIT)}\nf = lambda r: dict(zip(T[r['a']], r['row']))" + MAP, "['id', 'n']", "['n', 'id']"),
+    ("T = dict.fromkeys(EDIT)\ndef f(r):\n v = T.keys()\n return ''.join(r[x] for x in v)" + KEY, "'ab'", "'ba'"),
+    ("T = dict.fromkeys(EDIT)\ndef f(r):\n v = T\n return ''.join(r[x] for x in v)" + KEY, "'ab'", "'ba'"),
 ]
 HARMLESS_EDITS = [
     ("stream = source.filter('large', lambda r: r.exceeds_amount(EDIT)).key_by(lambda r: r.id)", "1", "2"),

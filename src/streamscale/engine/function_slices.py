@@ -232,6 +232,11 @@ class _FunctionSlicer(ExpressionSlicer):
         self._analysis = analysis
         self._bindings = bindings
         self._assignments = [assignment for each in self._nodes for assignment in _iterate_assignments(each)]
+        for target, _, value in reversed(self._assignments):
+            if isinstance(target, ast.Name) and any(
+                getattr(each, "id", "") == target.id for each in self._iterated_nodes
+            ):
+                self._iterated_nodes.add(_get_iterated_node(value))
         self._aliases = [alias for each in self._nodes for alias in _iterate_aliases(each)]
         self._aliased_paths: dict[str, FieldPaths] = {}  # by name: the parts that are read through other variables
         self._definitions: dict[str, tuple[FieldPath, ast.expr]] = {}  # of the variables that are substituted
@@ -271,9 +276,21 @@ class _FunctionSlicer(ExpressionSlicer):
     def describe_expression(self, node: ast.AST, paths: FieldPaths = WHOLE) -> Description:
         """The order of a mapping matters only where it is iterated. Elsewhere it may be that of a set, which varies."""
         description = super().describe_expression(node, paths)
-        if description and node in self._iterated_nodes and isinstance(value := self.resolve_value(node), Mapping):
-            return compute_digest(description, self._values.describe_value(list(value)))
+        if description and node in self._iterated_nodes:
+            mappings = [each for each in self._list_possible_values(node) if isinstance(each, Mapping)]
+            if orders := sorted(self._values.describe_value(list(each)) for each in mappings):
+                return compute_digest(description, orders)
         return description
+
+    def _list_possible_values(self, node: ast.AST) -> list[object]:
+        """Return the value of node if it is known, or else all values of the table in which it is looked up."""
+        match node:
+            case _ if (value := self.resolve_value(node)) is not UNKNOWN:
+                return [value]
+            case ast.Subscript(table) | ast.Call(ast.Attribute(table, "get")):
+                tables = (each for each in self._list_possible_values(table) if isinstance(each, dict | list | tuple))
+                return [item for each in tables for item in (each.values() if isinstance(each, dict) else each)]
+        return []
 
     def _list_iterables(self, node: ast.AST) -> list[ast.expr]:
         """Return the operands whose order node can depend on. A function of the job is analyzed by itself."""
