@@ -1,6 +1,6 @@
 import pytest
 
-from tests.engine.test_key_edits import WINDOW, list_changed_operators
+from tests.engine.test_key_edits import EVENT, KEY, MAP, WINDOW, list_changed_operators
 
 
 @pytest.mark.xfail(
@@ -9,3 +9,15 @@ from tests.engine.test_key_edits import WINDOW, list_changed_operators
 def test_unchanged_file_keeps_a_key_from_window_state():
     code = "LOAD_ID = os.urandom(16).hex()\n" + WINDOW.format("lambda w, s: {'id': s, 'load_id': LOAD_ID}")
     assert list_changed_operators(code, "1", "1") == []
+
+
+@pytest.mark.xfail(reason="A class's `get` or `update` widens the key comparison", strict=True, raises=AssertionError)
+def test_unrelated_class_leaves_a_dictionary_update_transparent():
+    code = EVENT + " def update(self, size): self.size = size\ndef f(r):\n r.update(fee=EDIT)\n return r" + MAP
+    assert list_changed_operators(code, "1", "2") == []
+
+
+@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
+def test_order_of_ties_in_a_sorted_dictionary_is_compared():
+    code = "T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T, key=len).index(r['a'])" + KEY
+    assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
