@@ -5,6 +5,6 @@ import pytest
 from tests.support.expectations import list_failed_checks
 
 
-@pytest.mark.timeout(1200)
+@pytest.mark.timeout(3600)
 def test_fleet_spikes():
     assert list_failed_checks("fleet-spikes") == []

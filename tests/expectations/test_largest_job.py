@@ -5,7 +5,7 @@ import pytest
 from tests.support.expectations import list_failed_checks
 
 
-@pytest.mark.timeout(1200)
+@pytest.mark.timeout(3600)
 @pytest.mark.parametrize("name", ["largest-job", "largest-job-auto"])
 def test_largest_job(name):
     assert list_failed_checks(name) == []

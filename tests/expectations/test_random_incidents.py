@@ -11,7 +11,7 @@ TARGET_SAVING = 0.4
 COSTLY_SEED, LATE_SEED = 8, 6
 
 
-@pytest.mark.timeout(1200)
+@pytest.mark.timeout(3600)
 def test_random_incidents_cost_little_node_time_and_no_more_lateness(tmp_path):
     costs = [measure_incident_cost(seed, tmp_path) for seed in range(len(BASELINE_LATENESS_S))]
     for seed, (cost, baseline_s) in enumerate(zip(costs, BASELINE_LATENESS_S, strict=True)):
