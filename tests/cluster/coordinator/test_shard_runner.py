@@ -8,6 +8,9 @@ from collections import defaultdict
 from contextlib import asynccontextmanager
 from unittest import mock
 
+import pytest
+from msgspec.structs import replace
+
 from streamscale.checkpoint.layout import EntryKey, ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import JobCommit
@@ -126,5 +129,28 @@ async def test_takeover_does_not_wait_for_the_record_of_an_absent_job(object_sto
         await records.mirror._apply_changes(mock.Mock(entries={outdated.key: outdated}))
         metadata.get = mock.AsyncMock(return_value=current)
         assert await asyncio.to_thread(wait_until, lambda: revisions) == [7]
+    finally:
+        task.cancel()
+
+
+@pytest.mark.parametrize("current_revision", [7, 6], ids=["changed_record", "restored_metadata"])
+async def test_stale_record_delays_only_its_own_job(object_store, current_revision):
+    log = ManifestLog.claim_term(ShardObjects(object_store, RECORD.shard))
+    log.commit_entry(log.create_entry([JobCommit("stale", 1, 0.0, record_revision=7)]))
+    stale, other = (
+        Entry(JOB_PREFIX + name, encode_record(replace(RECORD, name=name)), 6) for name in ("stale", "other")
+    )
+    metadata = mock.Mock(get=mock.AsyncMock(side_effect=MetadataUnavailableError("injected")))
+    core, has_started = CoordinatorCore(0), asyncio.Event()
+    records = JobRecords(metadata, lambda record, revision: core.update_record(record, revision, 0), core.remove_job)
+    await records.mirror._apply_changes(mock.Mock(entries={stale.key: stale, other.key: other}))
+    environment = ShardEnvironment("coordinator", core, object_store, records, time.time, has_started.set)
+    task = asyncio.create_task(ShardRunner(environment, RECORD.shard).run())
+    try:
+        await asyncio.wait_for(has_started.wait(), 15)
+        assert list(core.jobs) == ["other"]
+        metadata.get = mock.AsyncMock(return_value=Entry(stale.key, stale.value, current_revision))
+        await asyncio.to_thread(wait_until, lambda: "stale" in core.jobs)
+        assert core.jobs["stale"].context.revision == current_revision
     finally:
         task.cancel()

@@ -37,6 +37,11 @@ class JobRecords:
     def list_records(self, shard: str) -> list[JobRecord]:
         return [record for record, _ in self._records.values() if record.shard == shard]
 
+    def discard_record(self, name: str) -> None:
+        """Forget the cached record of a job that has not started. Call start_refresh before the next await."""
+        self._records.pop(name, None)
+        self._on_removal(name)
+
     async def refresh_record(self, name: str) -> None:
         if entry := await self._read_entry(name):
             self._handle_entry(entry.key, entry)

@@ -125,11 +125,8 @@ class ShardRunner:
         log.apply_entry(first_entry)
         self._term_number = first_entry.term.number
         # A job without a record does not start, so the shard's other jobs need not wait for the metadata store.
-        refreshed_names: set[str] = set()
-        while names := (self._find_stale_records(log) & self._core.records.keys()) - refreshed_names:
-            for name in names:
-                await self._environment.records.refresh_record(name)
-            refreshed_names |= names
+        for name in self._find_stale_records(log).intersection(self._core.job_names.get(self._shard, ())):
+            self._environment.records.discard_record(name)
         logger.info(
             "took over a shard",
             shard=self._shard,
