@@ -1,6 +1,10 @@
 from types import SimpleNamespace
 
-from streamscale.cluster.coordinator import clock
+from streamscale.cluster.coordinator import attempt, clock
+from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.engine.protocol import StartEpoch
+from tests.cluster.coordinator.simulation import processes
+from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 
 
 def test_clock_follows_forward_steps_and_slews_after_backward_ones(monkeypatch):
@@ -12,3 +16,16 @@ def test_clock_follows_forward_steps_and_slews_after_backward_ones(monkeypatch):
         times_s.update(unix=unix_s, monotonic=monotonic_s)
         readings_s.append(steady_clock.get_time_s())
     assert readings_s == [1010, 5000, 5009, 5490]
+
+
+def test_epochs_carry_the_system_time_after_a_corrected_forward_step(monkeypatch):
+    times_ms, corrected_s = set(), -1.0  # before every time of the simulated coordinator
+
+    def build_start(*arguments, **fields):
+        times_ms.add(fields["coordinator_time_ms"])
+        return StartEpoch(*arguments, **fields)
+
+    monkeypatch.setattr(processes, "CoordinatorCore", lambda now_s: CoordinatorCore(now_s, lambda: corrected_s))
+    monkeypatch.setattr(attempt, "StartEpoch", build_start)
+    list(run_checked_job(parse_placement("a0", "b0")))
+    assert times_ms == {round(corrected_s * 1000)}

@@ -294,7 +294,8 @@ class Attempt:
             reports_loads=now_s >= self._loads_due_s,
             max_unread_count=context.pacer.max_unread_count,
             max_work_s=context.pacer.max_work_s,
-            coordinator_time_ms=round(now_s * 1000),
+            # now_s is from SteadyClock, which stays ahead of the system clock after a corrected forward step.
+            coordinator_time_ms=round(min(now_s, context.get_system_time_s()) * 1000),
         )
         if start.reports_loads:
             self._loads_due_s = now_s + LOAD_REPORT_INTERVAL_S

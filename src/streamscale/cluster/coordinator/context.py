@@ -1,5 +1,8 @@
 """What the parts of one job's state machine share, and the only way in which they write to the manifest log."""
 
+import math
+from collections.abc import Callable
+
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import SegmentRef
@@ -32,7 +35,9 @@ class JobContext:
         nodes: NodeTable,
         instructions: Instructions,
         now_s: float,
+        get_system_time_s: Callable[[], float] = lambda: math.inf,
     ) -> None:
+        self.get_system_time_s = get_system_time_s
         self.name = record.name
         self.record = record
         self.revision = revision

@@ -6,7 +6,7 @@ The driver calls the event methods, then advance_jobs, and then carries out `ins
 import heapq
 import math
 import traceback
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from streamscale.checkpoint.manifest import Manifest
 from streamscale.checkpoint.shard_state import ShardState
@@ -25,7 +25,8 @@ INTERNAL_ERROR = "internal error in the coordinator"
 
 
 class CoordinatorCore:
-    def __init__(self, now_s: float) -> None:
+    def __init__(self, now_s: float, get_system_time_s: Callable[[], float] = lambda: math.inf) -> None:
+        self._get_system_time_s = get_system_time_s
         self.instructions = Instructions()
         self.nodes = NodeTable(now_s)
         self.records: dict[str, tuple[JobRecord, int]] = {}  # of all shards, with their revisions
@@ -161,7 +162,9 @@ class CoordinatorCore:
 
     def _add_job(self, name: str, now_s: float) -> None:
         record, revision = self.records[name]
-        context = JobContext(record, revision, self._shards[record.shard], self.nodes, self.instructions, now_s)
+        context = JobContext(
+            record, revision, self._shards[record.shard], self.nodes, self.instructions, now_s, self._get_system_time_s
+        )
         self.jobs[name] = JobMachine(context, now_s)
         self._due_jobs[name] = None
         self.instructions.changed_jobs.add(name)

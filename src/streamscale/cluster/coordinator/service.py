@@ -69,7 +69,7 @@ class _Service:
         self._credentials = credentials
         self._config = config
         self._get_time_s = SteadyClock().get_time_s
-        self._core = CoordinatorCore(self._get_time_s())
+        self._core = CoordinatorCore(self._get_time_s(), time.time)
         self._has_events = asyncio.Event()
         self._connections = InboundConnections(self._core, self._get_time_s, self._has_events.set)
         self._records = JobRecords(metadata, self._handle_record, self._core.remove_job)
