@@ -74,3 +74,14 @@ def test_stated_slots_that_a_lagging_job_lacks_are_no_saving(lagging_s, load_slo
     fleet = Timeline(1, [TimelinePoint(t_s=time_s, mean_node_count=1) for time_s in range(60)])
     basis = measure_saving(fleet, [allocation], 2, 60)
     assert (basis.mean_static_slots, basis.stated_slots) == (expected_slots, 20)
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_static_nodes_are_rounded_up_at_each_time(is_running):
+    points = [
+        TimelinePoint(t_s=time_s, freshness_s=40 * (time_s >= 2), load_slots=15, reserved_slots=2)
+        for time_s in range(80)
+    ]
+    allocation = estimate_allocation(Timeline(1, points), 16, None, is_running, 80, freshness_target_s=5)
+    fleet = Timeline(1, [TimelinePoint(t_s=time_s, mean_node_count=1) for time_s in range(80)])
+    assert measure_saving(fleet, [allocation], 2, 80).mean_static_node_count == (2 * 8 + 78) / 80

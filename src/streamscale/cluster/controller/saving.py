@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import accumulate, groupby
 
 import msgspec
@@ -25,6 +25,7 @@ class StaticAllocation(msgspec.Struct, frozen=True):
     is_stated: bool
     spans_s: list[tuple[float, float]]  # (start, end) of each time for which the job ran
     lacked_slots: float = 0.0  # the stated slots that are left out of slots
+    span_slots: list[float] = []  # the slots in each of spans_s; if empty, each span has the mean, slots
 
 
 def estimate_allocation(
@@ -35,12 +36,6 @@ def estimate_allocation(
     now_s: float,
     freshness_target_s: float = math.inf,
 ) -> StaticAllocation:
-    spans_s = []
-    for holds_slots, group in groupby(timeline.get_points_with_gaps(), key=lambda point: bool(point.reserved_slots)):
-        if holds_slots:
-            points = list(group)
-            is_open = is_running and points[-1] is timeline.points[-1]
-            spans_s.append((points[0].t_s - timeline.interval_s, math.inf if is_open else points[-1].t_s))
     utilization = stated_utilization or DEFAULT_TARGET_UTILIZATION
 
     def limit_load(point: TimelinePoint) -> TimelinePoint:
@@ -50,17 +45,39 @@ def estimate_allocation(
             return msgspec.structs.replace(point, load_slots=min(point.load_slots, served_slots))
         return point
 
-    served = Timeline(timeline.interval_s, list(map(limit_load, timeline.points)))
     if not stated_slots:
+        served = Timeline(timeline.interval_s, list(map(limit_load, timeline.points)))
+        spans_s, _ = _split_spans(timeline, is_running, lambda _: 0.0)
         return StaticAllocation(estimate_peak_load(served, now_s) / utilization, False, spans_s)
     stated_slots = min(stated_slots, MAX_STATIC_SLOTS)
+
+    def count_slots(point: TimelinePoint) -> float:
+        return stated_slots if limit_load(point) == point else min(stated_slots, point.reserved_slots or 0.0)
+
     lacked = [
-        max(0.0, stated_slots - point.reserved_slots) * (limited != point)
-        for point, limited in zip(timeline.points, served.points, strict=True)
+        stated_slots - count_slots(point)
+        for point in timeline.points
         if point.reserved_slots and point.t_s > now_s - DAY_S
     ]
     lacked_slots = sum(lacked) / max(len(lacked), 1)
-    return StaticAllocation(stated_slots - lacked_slots, True, spans_s, lacked_slots)
+    spans_s, span_slots = _split_spans(timeline, is_running, count_slots)
+    return StaticAllocation(stated_slots - lacked_slots, True, spans_s, lacked_slots, span_slots)
+
+
+def _split_spans(
+    timeline: Timeline, is_running: bool, count_slots: Callable[[TimelinePoint], float]
+) -> tuple[list[tuple[float, float]], list[float]]:
+    """Return the spans in which the job ran with a constant result of count_slots, and those results."""
+    spans_s, span_slots = [], []
+    for holds_slots, group in groupby(timeline.get_points_with_gaps(), key=lambda point: bool(point.reserved_slots)):
+        if holds_slots:
+            points = list(group)
+            start_s = points[0].t_s - timeline.interval_s
+            for slots, (*_, last) in groupby(points, key=count_slots):
+                spans_s.append((start_s, math.inf if is_running and last is timeline.points[-1] else last.t_s))
+                span_slots.append(slots)
+                start_s = math.nextafter(last.t_s, math.inf)  # A span includes both of its ends.
+    return spans_s, span_slots
 
 
 def estimate_peak_load(timeline: Timeline, now_s: float) -> float:
@@ -92,9 +109,10 @@ def measure_saving(
     running_slots = {True: 0.0, False: 0.0}  # by StaticAllocation.is_stated
     for allocation in allocations:
         slots = min(max(allocation.slots, 0.0), MAX_STATIC_SLOTS)  # Releases before 0.5 stored any value.
-        for start_s, end_s in allocation.spans_s:
-            slot_changes[bisect.bisect_left(times_s, start_s)] += slots
-            slot_changes[bisect.bisect_right(times_s, end_s)] -= slots
+        for index, (start_s, end_s) in enumerate(allocation.spans_s):
+            span_slots = max(allocation.span_slots[index], 0.0) if allocation.span_slots else slots
+            slot_changes[bisect.bisect_left(times_s, start_s)] += span_slots
+            slot_changes[bisect.bisect_right(times_s, end_s)] -= span_slots
             running_slots[allocation.is_stated] += min(slots + allocation.lacked_slots, MAX_STATIC_SLOTS) * (
                 end_s == math.inf
             )
