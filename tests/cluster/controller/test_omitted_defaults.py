@@ -2,6 +2,7 @@
 
 from contextlib import asynccontextmanager
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.engine.program import load_job
 from streamscale.engine.protocol import JobProgram
+from streamscale.engine.state.omitted_defaults import encode_defaults, inherit_omitted_defaults
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import OperatorSpec
 from tests.cluster.controller.test_job_lifecycle import CONFIG, skip_waiting_for_summaries  # noqa: F401
@@ -98,3 +100,20 @@ async def test_job_of_this_release_can_change_its_defaults(tmp_path, object_stor
         for fields in (OLD, NEW, OLD):
             await submit_fields(leader, fields)
         assert len(leader.table.jobs["job"].record.versions) == 2
+
+
+def build_nested_graph(omits, limit, is_tuple):
+    item_type = msgspec.defstruct("Item", [("limit", int, 1)], frozen=True, omit_defaults=omits)
+    field = ("item", tuple[item_type], (item_type(limit),)) if is_tuple else ("item", item_type, item_type(limit))
+    defaults = encode_defaults(msgspec.defstruct("State", [field], omit_defaults=omits))
+    source, operator = (graph := build_request(OLD).graph).operators
+    return replace(graph, operators=(source, replace(operator, state_defaults=defaults)))
+
+
+@pytest.mark.parametrize("is_tuple", [False, True])
+def test_removal_of_omit_defaults_changes_no_nested_default(is_tuple):
+    old = build_nested_graph(True, 1, is_tuple)
+    new = inherit_omitted_defaults(old, build_nested_graph(False, 1, is_tuple), (), ())
+    for previous in (old, new):
+        with pytest.raises(InvalidInputError, match=r"default of sum\.item changed"):
+            inherit_omitted_defaults(previous, build_nested_graph(False, 2, is_tuple), (), ())

@@ -3,6 +3,7 @@
 Before release 0.5, a value of a Struct with omit_defaults lacked each field that had its default.
 """
 
+import dataclasses
 import shlex
 from collections.abc import Collection
 from contextlib import suppress
@@ -12,7 +13,7 @@ from typing import Any
 
 import msgspec
 from msgspec import inspect
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from streamscale.engine.state.field_paths import DICTIONARY_POSITIONS, FieldPath
 from streamscale.engine.state.schema import CLASS_TYPES, format_tag, list_union_members
@@ -31,6 +32,10 @@ class _Field(msgspec.Struct, array_like=True):
     default_digest: str  # empty without a constant default
     is_omitted: bool  # whether stored values can lack the field
     references: list[_ClassReference]
+    expanded_digest: str = ""  # of the default with the fields that its own omit_defaults hides from default_digest
+
+    def has_same_default(self, other: "_Field") -> bool:
+        return self.default_digest == other.default_digest or "" != self.expanded_digest == other.expanded_digest
 
 
 # The fields of each class by name. The first element has one field, "", for the whole value.
@@ -53,9 +58,11 @@ def encode_defaults(state_type: Any) -> str:
                     classes.append(fields := {})
                     config = getattr(getattr(member.cls, "__origin__", member.cls), "__struct_config__", None)
                     for field in member.fields:
-                        digest = _describe_default(field)
+                        digest, expanded_digest = _describe_default(field)
                         is_omitted = bool(digest and config and config.omit_defaults)
-                        fields[field.encode_name] = _Field(digest, is_omitted, add_type(field.type, []))
+                        fields[field.encode_name] = _Field(
+                            digest, is_omitted, add_type(field.type, []), expanded_digest
+                        )
                 references.append(_ClassReference(positions, format_tag(member), indexes[member.cls]))
         return references
 
@@ -106,7 +113,7 @@ def _inherit_fields(
             if path.short in dropped_paths or path.qualified in dropped_paths:
                 continue
             after.is_omitted |= before.is_omitted
-            if before.is_omitted and before.default_digest != after.default_digest:
+            if before.is_omitted and not before.has_same_default(after):
                 changed_paths.add(path.short)
             for first, second in product(before.references, after.references):
                 pair = first.class_index, second.class_index
@@ -129,11 +136,28 @@ def _list_elements(member: inspect.Type) -> list[tuple[str, inspect.Type]]:
     return []
 
 
-def _describe_default(field: inspect.Field) -> str:
+def _describe_default(field: inspect.Field) -> tuple[str, str]:
     """msgspec omits a constant default, and the empty result of three factories."""
     value = field.default_factory() if field.default_factory in (list, set, dict) else field.default
     if value is msgspec.NODEFAULT or value is msgspec.UNSET:
-        return ""
+        return "", ""
+    return _compute_encoded_digest(value), _compute_expanded_digest(value)
+
+
+def _compute_expanded_digest(value: Any) -> str:
+    if isinstance(value, msgspec.Struct):
+        fields = zip(value.__struct_encode_fields__, map(_compute_expanded_digest, astuple(value)), strict=True)
+        return compute_digest(value.__struct_config__.tag, sorted(fields))
+    if dataclasses.is_dataclass(type(value)):
+        members = sorted((each.name, getattr(value, each.name, None)) for each in dataclasses.fields(value))
+        return _compute_expanded_digest(tuple(members))
+    if isinstance(value, tuple | frozenset):
+        digests = list(map(_compute_expanded_digest, value))
+        return compute_digest(digests if isinstance(value, tuple) else sorted(digests))
+    return _compute_encoded_digest(value)
+
+
+def _compute_encoded_digest(value: Any) -> str:
     with suppress(TypeError, ValueError):
         value = msgspec.to_builtins(value, order="sorted")
         return compute_digest(int(value) if isinstance(value, float) and value.is_integer() else value)
