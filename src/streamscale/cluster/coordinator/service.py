@@ -56,6 +56,8 @@ async def _verify_store(metadata: MetadataStore, store: ObjectStore) -> None:
     while True:
         try:
             await verify_store_binding(metadata, store)
+            if await asyncio.to_thread(store.is_full):
+                return None  # Only a directory store reports this, and its hard links are always conditional.
             return await asyncio.to_thread(store.verify_preconditions)
         except (StoreUnavailableError, MetadataUnavailableError) as error:
             logger.warning("waiting for a store", error=str(error))
