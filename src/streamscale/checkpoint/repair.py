@@ -2,11 +2,13 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from streamscale.checkpoint.chain import ChainReader, LogDamagedError
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.log_head import find_lost_entries, read_head
-from streamscale.checkpoint.manifest import JobCommit
+from streamscale.checkpoint.manifest import DefinitionChange, JobCommit, LogPosition, Manifest
 from streamscale.errors import InvalidInputError
 
 REPAIR_HINT = "restore the object, or run `streamscale repair JOB` to resume from the entry before it"
@@ -20,7 +22,7 @@ class Repair(NamedTuple):
 
 
 def repair_log(objects: ShardObjects) -> Repair | None:
-    """Discard the first damaged entry and all later ones. Return None if the log is intact."""
+    """Discard the first damaged entry and all later ones, except their deletions. Return None if the log is intact."""
     head, reader = read_head(objects), ChainReader(objects)
     state, damage = reader.read_latest_state()
     if (damage := damage or find_lost_entries(objects, head, state.position)) is None:
@@ -44,5 +46,19 @@ def repair_log(objects: ShardObjects) -> Repair | None:
         )
         for name, job in jobs.items()
     ]
-    log.commit_entry(log.create_entry(commits, is_repair=True))
-    return Repair(damage, {name: job.epoch for name, job in jobs.items() if not job.is_deleted})
+    deletions = _find_deletions(reader.list_intact_entries(), log.state.position)
+    changes = [replace(change, commit_count=len(commits)) for change in deletions]
+    log.commit_entry(log.create_entry(commits, changes, is_repair=True))
+    return Repair(damage, {name: job.epoch for name, job in jobs.items() if not log.state.jobs[name].is_deleted})
+
+
+def _find_deletions(entries: list[Manifest], position: LogPosition) -> list[DefinitionChange]:
+    """Return each job's last deletion after position. The collector may already have freed that job's data."""
+    deletions = {
+        change.definition.job: change
+        for entry in sorted(entries, key=lambda entry: (entry.term.number, entry.sequence))
+        if entry.sequence > position.sequence and entry.term.number >= position.term_number
+        for change in entry.definitions
+        if change.definition.is_deleted
+    }
+    return list(deletions.values())
