@@ -193,6 +193,11 @@ CHANGES = [
     ("T = dict.fromkeys(EDIT)\ndef f(r):\n v = T\n return ''.join(r[x] for x in v)" + KEY, "'ab'", "'ba'"),
 ]
 HARMLESS_EDITS = [
+    (
+        EVENT + " def g(self, n): return self.size > n\nf = lambda r: r.g(EDIT)" + MAP.replace(".map", ".filter"),
+        "1",
+        "2",
+    ),
     ("stream = source.filter('large', lambda r: r.exceeds_amount(EDIT)).key_by(lambda r: r.id)", "1", "2"),
     ("def f(r):\n r['n'] = EDIT\n return r['id'].lower() > 'EDIT'" + MAP.replace(".map", ".filter"), "1", "2"),
     ("class Cache:\n def get(self, x): return x\nf = lambda r: {'id': r.get('a'), 'n': EDIT}" + MAP, "1", "2"),

@@ -486,7 +486,7 @@ class _FunctionSlicer(ExpressionSlicer):
             return [self._describe_syntax(node)]
         if isinstance(node.func, ast.Attribute) and (paths := self._find_read_paths(node.func.value)):
             receiver, method = node.func.value, node.func.attr
-            if self._is_record_method(node):
+            if self._is_record_method(node) and (is_discarded or not self._analysis.is_predicate):
                 return [self._describe_syntax(node)]
             if method == "update" or (method == "append" and list_fields(paths) == [EACH]):
                 addition = (
