@@ -21,7 +21,7 @@ def test_key_group_with_most_of_the_busy_time_is_reported(start_workers, monkeyp
     def build_job():
         job = Job("job", key_groups=1024)
         records = [(key, 0, {"value": key}) for key in list(range(20)) * 5]
-        events = job.source("events", ListSource({"p": records}, read_count=len(records)))
+        events = job.source("events", ListSource({"p": records}, read_count=20))
         events.process("work", process_record, state=int).sink("output")
         return job
 
@@ -33,7 +33,7 @@ def test_key_group_with_most_of_the_busy_time_is_reported(start_workers, monkeyp
 
     def list_metrics():
         reports = [report.operators for report in harness.get_events(MetricsReport)]
-        return [each["work"] for each in reports if each["output"].records_in == 100 and each["work"].busy_s]
+        return [each["work"] for each in reports if each["output"].records_in == 100 and each["work"].busy_s > 0.2]
 
     harness.run_until(list_metrics)
     metrics = list_metrics()[0]
