@@ -49,6 +49,38 @@ def test_cost_that_rises_for_good_during_a_warm_up_gets_its_scale_up():
     assert max(job.run_for(240).lags_s[-30:]) < 5
 
 
+@pytest.mark.parametrize("miss_s", [0, 0.05])
+def test_cost_that_rises_through_a_rescale_is_followed(miss_s):
+    cost_s = 0.001
+    job = RecordJob(400, lambda _: cost_s, key_count=200, has_random_keys=False, miss_s=miss_s).run_for(300)
+    for _ in range(30):
+        cost_s += 0.0003
+        job.run_for(1)
+    assert max(job.run_for(90).lags_s[-30:]) < 5
+
+
+@pytest.mark.parametrize("rise_s", [8, 30, 90])
+def test_rising_cost_is_followed_although_caches_fill_slowly(rise_s):
+    cost_s = 0.002
+    job = RecordJob(200, lambda _: cost_s, key_count=2000, miss_s=0.05).run_for(300)
+    for _ in range(rise_s):
+        cost_s += 0.018 / rise_s
+        job.run_for(1)
+    assert max(job.run_for(150).lags_s[300:]) < 10
+    job.sizes = job.sizes[-1:]
+    assert_settled(job.run_for(900), max_reversal_count=0)
+    assert job.sizes[-1] <= 6
+
+
+def test_cost_that_rises_at_a_move_is_ignored_only_for_the_work_of_a_warm_up():
+    job = RecordJob(200, lambda _: 0.002, key_count=200, has_random_keys=False, miss_s=0.05).run_for(300)
+    job.rate = 600
+    while job.sizes[-1] == 1:
+        job.run_for(1)
+    job.draw_cost_s = lambda _: 0.008
+    assert max(job.run_for(80).lags_s[-20:]) < 5
+
+
 @SEEDS
 def test_models_that_the_first_calls_load_cause_no_scale_up(seed):
     assert RecordJob(10, lambda _: 0.0105, miss_s=3, cache_key_count=4, seed=seed).run_for(60).sizes == [1]

@@ -56,16 +56,3 @@ def test_slow_sink_on_a_full_cluster_is_named():
     job = FluidJob(environment=Environment(can_share_slots=False)).run_for(200)
     job.slot_limit, job.max_rates = 13, {"store": 2000}
     assert job.run_for(200).decision.groups["store"].constraint == "external_limit"
-
-
-@pytest.mark.parametrize(
-    "miss_s",
-    [0, pytest.param(0.05, marks=pytest.mark.xfail(reason="A rising cost can pass for a warm-up", strict=True))],
-)
-def test_cost_that_rises_through_a_rescale_is_followed(miss_s):
-    cost_s = 0.001
-    job = RecordJob(400, lambda _: cost_s, key_count=200, has_random_keys=False, miss_s=miss_s).run_for(300)
-    for _ in range(30):
-        cost_s += 0.0003
-        job.run_for(1)
-    assert max(job.run_for(90).lags_s[-30:]) < 5

@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.config import JobConfig
+from streamscale.autoscaler.cost_rise import CostRise
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.steps import CONFIRMING_INTERVAL_COUNT, StepDetector
 from streamscale.autoscaler.timing import MIN_MEASURED_S
@@ -47,6 +48,7 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     known_warm_up: WarmUp = WarmUp()
     record_count: float = 0.0  # of all measured intervals
     ratio_steps: StepDetector = StepDetector()  # of the output records
+    rise: CostRise = CostRise()
 
     def is_overestimated(self, smoothing_s: float) -> bool:
         """Return whether cost_s is probably too high for a scale-up to rely on it."""
@@ -65,7 +67,8 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     def begin_execution(self, config: JobConfig, parallelism: int) -> "OperatorCost":
         """Expect cold caches. A rollback and a restart empty them, as a move of key groups does."""
         warm_up = (0.0, 0.0) if self.cost_s else None
-        known = self.known_warm_up.begin_execution(config, parallelism != self.parallelism)
+        is_rising = parallelism > self.parallelism and self.rise.is_in_progress(self.cost_s)
+        known = self.known_warm_up.begin_execution(config, parallelism != self.parallelism, is_rising)
         steps = self.cost_steps.discard_outliers() if self.known_warm_up.is_expected else self.cost_steps
         return replace(self, warm_up=warm_up, known_warm_up=known, cost_steps=steps)
 
@@ -73,13 +76,14 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         busy_s = interval.busy_s - interval.firing_busy_s - self.fixed_load * interval.duration_s * parallelism
         excess_s = busy_s - self.cost_s * interval.records_in
         has_misses = excess_s > max(COST_STEP_FRACTION * busy_s, MIN_VARIABLE_LOAD * interval.duration_s)
-        known = self.known_warm_up.add_interval(config, interval, busy_s, has_misses)
+        known = self.known_warm_up.add_interval(config, interval, parallelism, busy_s, excess_s * has_misses)
         if known.is_active:
             return replace(self, known_warm_up=known)
         cost = self._filter_interval(config, interval, parallelism, excess_s)
         if excess_s <= COST_PRECISION * busy_s:  # otherwise cost_s can be low only because it is outdated
             known = known.compare_cost(config, cost.cost_s, cost.cost_steps)
-        return replace(cost, known_warm_up=known)
+        rise = self.rise.add_interval(config, interval, cost.cost_s, busy_s, excess_s)
+        return replace(cost, known_warm_up=known, rise=rise)
 
     def _filter_interval(
         self, config: JobConfig, interval: Interval, parallelism: int, excess_s: float
