@@ -64,3 +64,13 @@ def test_buffers_that_a_slow_sink_fills_shrink_no_other_group():
         job.gauges = {"events": counts, "parse": counts}
         job.run_for(1)
     assert job.get_history("sessions")[0] >= STEADY_PARALLELISM["sessions"]
+
+
+@pytest.mark.parametrize("initial_count", [2, 20], ids=["after_start_backlog", "after_scale_down"])
+def test_single_stall_does_not_undo_a_scale_down(initial_count):
+    job = FluidJob(environment=Environment(), parallelism=STEADY_PARALLELISM | {"sessions": initial_count})
+    job.run_for(300).rates = {"events": 0}
+    job.run_for(20).rates = {"events": 210_000}
+    job.run_for(1).rates = {"events": 10_000}
+    assert job.run_for(15).parallelism["sessions"] > STEADY_PARALLELISM["sessions"]
+    assert job.run_for(150).parallelism == STEADY_PARALLELISM

@@ -5,6 +5,7 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from streamscale.autoscaler.backlog_history import BacklogHistory
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import Constraint, Parallelism
 from streamscale.autoscaler.demand import get_pause_cost_s
@@ -13,7 +14,7 @@ from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, compute_budget_s
 from streamscale.autoscaler.proposal import Proposal
 from streamscale.autoscaler.size import GroupSize, JobSize
-from streamscale.autoscaler.timing import MIN_MEASURED_S, Timing
+from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a scale-down
 # Each recent scale-down that was undone within Timing.undo_window_s raises the cost of the next.
@@ -41,7 +42,7 @@ class GroupChange(msgspec.Struct, frozen=True, gc=False):
     load: float = 0.0
     drain_load: float = 0.0  # the part of load that was for a backlog
     rate: float = 0.0  # the sum of the sources' arrival rates
-    undone_count: int = 0  # consecutive scale-downs that were undone by a backlog or at an unchanged rate
+    undone_count: int = 0  # consecutive scale-downs that were undone by a recurring backlog or at an unchanged rate
     needed_time_s: float = 0.0  # at which the job last had that rate or a backlog, if undone_count is not 0
 
 
@@ -51,18 +52,22 @@ class Damping(msgspec.Struct, frozen=True):
     time_s: float = 0.0
     saving_s: float = 0.0  # what a scale-down would have saved so far, in seconds of the whole job's slots
     undone_count: float = 0.0  # decays with Timing.memory_s
+    backlogs: BacklogHistory = BacklogHistory()
 
 
 def damp_sizes(
     config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, current: Parallelism, now_s: float
 ) -> tuple[Proposal, Damping]:
-    rate = sum([source.trend.rate for source in estimate.sources.values()])
-    damping, groups = _track_changes(damping, size, current, now_s, rate, config.timing), size.groups
+    is_measured = all(estimate.groups[name].is_measured_at(count) for name, count in current.items())
+    has_steady_size = is_measured and all(
+        current[name] >= each.steady_parallelism for name, each in size.groups.items()
+    )
+    damping = replace(damping, backlogs=damping.backlogs.add_lag(config, now_s, estimate.get_lag_s(), has_steady_size))
+    damping, groups = _track_changes(config, estimate, damping, size, current, now_s), size.groups
     budget_s = compute_budget_s(estimate.get_lead_s(config))
     blocked = {
         name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s, budget_s) for name in current
     }
-    is_measured = all(estimate.groups[name].is_measured_at(count) for name, count in current.items())
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
     small_costs = [estimate.operators[key] for name in small for key in config.graph.groups[name].operators]
     if any(cost.is_overestimated(config.timing.smoothing_s) for cost in small_costs):
@@ -110,13 +115,17 @@ def damp_sizes(
             target, reason = reduced, "The saving outweighs the cost of a rescale."
     proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
     decay = math.exp(-max(now_s - damping.time_s, 0.0) / config.timing.memory_s)
-    return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count)
+    return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count, damping.backlogs)
 
 
 def _track_changes(
-    damping: Damping, size: JobSize, current: Parallelism, now_s: float, rate: float, timing: Timing
+    config: JobConfig, estimate: Estimate, damping: Damping, size: JobSize, current: Parallelism, now_s: float
 ) -> Damping:
-    changes, is_undone = {}, False
+    changes, is_undone, timing = {}, False, config.timing
+    rate = sum([source.trend.rate for source in estimate.sources.values()])
+    # A backlog can drain before its scale-up has completed.
+    was_late = damping.backlogs.has_backlog_since(now_s - estimate.get_lead_s(config))
+    has_backlog, has_recurred = size.is_catching_up or was_late, was_late and damping.backlogs.is_recurring
     for name, count in current.items():
         if (change := damping.changes.get(name)) is None:
             changes[name] = GroupChange(count)
@@ -130,7 +139,10 @@ def _track_changes(
             undone_count = change.undone_count
             if direction > 0 > change.direction and group.constraint not in PLANNED_CONSTRAINTS:
                 is_proposed = max(damping.pending.get(name, 0), group.parallelism) > change.parallelism
-                has_failed = is_proposed and (size.is_catching_up or _is_similar(change.rate, rate))
+                # A single backlog, as after a stall or a fault, does not show that the smaller size was wrong.
+                is_for_backlog = has_backlog and group.steady_parallelism <= change.parallelism
+                is_repeated = has_recurred or (has_backlog and undone_count > 0)
+                has_failed = is_proposed and (is_repeated or (_is_similar(change.rate, rate) and not is_for_backlog))
                 is_recent = now_s - change.time_s < timing.reversal_window_s
                 undone_count = min(undone_count + 1, MAX_RECURRENCE_COUNT) if has_failed and is_recent else 0
             load = group.known_load + drain_load
@@ -146,7 +158,7 @@ def _track_changes(
     # The part of a scale-up that fitted the ready nodes leaves the rest in force.
     is_partial = size.is_catching_up and any(current.get(name, 0) < count for name, count in damping.pending.items())
     pending = damping.pending if is_partial else {}
-    return Damping(damping.changes | changes, pending, now_s, undone_count=damping.undone_count + is_undone)
+    return Damping(damping.changes | changes, pending, now_s, 0.0, damping.undone_count + is_undone, damping.backlogs)
 
 
 def _is_urgent(group: GroupSize, parallelism: int) -> bool:
