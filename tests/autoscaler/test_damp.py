@@ -74,3 +74,11 @@ def test_single_stall_does_not_undo_a_scale_down(initial_count):
     job.run_for(1).rates = {"events": 10_000}
     assert job.run_for(15).parallelism["sessions"] > STEADY_PARALLELISM["sessions"]
     assert job.run_for(150).parallelism == STEADY_PARALLELISM
+
+
+def test_subtasks_of_a_backlog_are_released_at_once_if_their_budget_cannot_avoid_a_reversal():
+    job = FluidJob(environment=Environment(node_startup_s=90), step_s=5).run_for(1000)
+    job.backlogs = {"events": 10_000 * 80}
+    (up_s, _), (down_s, parallelism) = job.run_for(1000).rescales
+    assert down_s - up_s <= 120
+    assert parallelism == STEADY_PARALLELISM

@@ -195,7 +195,7 @@ def _is_similar(first: float, second: float) -> bool:
 def _is_early_release(
     config: JobConfig, estimate: Estimate, size: JobSize, damping: Damping, reduced: Parallelism, now_s: float
 ) -> bool:
-    """Return whether reduced only removes subtasks that a backlog has left over, before they have spent their budget.
+    """Return whether reduced only removes subtasks that a backlog has left over, and their budget avoids a reversal.
 
     The end of a backlog is no change of the load. Its subtasks can join a scale-down that has another cause.
     """
@@ -206,7 +206,7 @@ def _is_early_release(
             is_similar = _is_similar(change.load - change.drain_load, size.groups[name].known_load)
             if not (change.drain_load and is_similar and now_s - change.time_s < config.timing.reversal_window_s):
                 return False
-            surplus_slot_s += (change.parallelism - count) * (now_s - change.time_s)
+            surplus_slot_s += (change.parallelism - count) * config.timing.reversal_window_s
     return 0 < surplus_slot_s < compute_budget_s(estimate.get_lead_s(config) - config.slack_s) * sum(reduced.values())
 
 
