@@ -1,7 +1,9 @@
 import pytest
 
+from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.external_limit import LimitDetector, Throughput
 from streamscale.autoscaler.timing import Timing
+from tests.autoscaler.fluid_job import STEADY_PARALLELISM, FluidJob
 
 
 def list_limits(*periods):
@@ -63,3 +65,19 @@ def test_limit_is_found_behind_a_lock_although_the_busiest_subtask_waits_less():
 
 def test_only_a_higher_rate_refutes_a_suspected_limit():
     assert list_limits((10, 2, 76, 0.69, 0.6), (8, 3, 91, 0.75, 0.57), (8, 5, 81, 0.54, 0.38))[-1] == 2
+
+
+def test_scale_up_without_a_higher_rate_is_compared_until_it_is_conclusive():
+    periods = (10, 2, 91, 0.82, 0.62), (10, 4, 94, 0.62, 0.43), (40, 4, 90, 0.8, 0.54)
+    assert list_limits(*periods)[-1] == 2
+
+
+def test_wait_for_a_lock_that_resembles_a_hot_key_is_an_external_limit():
+    job = FluidJob(environment=Environment()).run_for(200)
+    job.slot_limit, job.max_rates = 30, {"store": 1000}
+    while not job.rescales:
+        job.run_for(1)
+    # With few records per subtask, the wait of each is attributed to one key group.
+    job.waiting_share, job.gauges = 0.5, {"store": {"max_busy_fraction": 0.75, "max_key_group_busy_fraction": 0.45}}
+    assert job.run_for(120).parallelism == STEADY_PARALLELISM
+    assert job.decision.groups["store"].constraint == "external_limit"

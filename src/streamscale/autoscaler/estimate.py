@@ -198,8 +198,11 @@ def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation
     # A limit just above the arrival rate saturates the group without a backlog. A hot key saturates only one subtask.
     is_saturated = mean > SATURATED_BUSY_FRACTION and count > 1
     # The more subtasks take turns at a lock, the less busy they are.
-    min_fraction = 0.0 if estimate.groups[group].detector.limit else MIN_BOTTLENECK_BUSY_FRACTION
-    is_bottleneck = is_saturated or (is_backlogged and busiest > max(min_fraction, 2 * hottest))
+    detector, interval = estimate.groups[group].detector, observation.intervals.get(group)
+    min_fraction = 0.0 if detector.limit else MIN_BOTTLENECK_BUSY_FRACTION
+    # They also get so few records each that one record's wait resembles a hot key.
+    has_waits = interval and detector.has_growing_waits(count, interval.records_in / interval.duration_s, mean)
+    is_bottleneck = is_saturated or (is_backlogged and (has_waits or busiest > max(min_fraction, 2 * hottest)))
     bottleneck = group if is_bottleneck else None
     # Arrivals can be estimated from bytes. Without backpressure, only a lag shows that a shortfall is real.
     lagging_sources = [

@@ -52,6 +52,10 @@ class Throughput(msgspec.Struct, frozen=True, gc=False):
             self.mean_fraction + weight * (sample.mean_fraction - self.mean_fraction),
         )
 
+    def gains_from(self, other: "Throughput") -> bool:
+        """Return whether the rate itself follows the parallelism."""
+        return self.rate >= other.rate * math.pow(self.parallelism / other.parallelism, MIN_GAIN)
+
     def scales_from(self, other: "Throughput") -> bool:
         """Return whether the rates that would saturate the busiest and the mean subtask both follow the parallelism.
 
@@ -81,8 +85,15 @@ class LimitDetector(msgspec.Struct, frozen=True):
         if reference is None or self.bottleneck_s <= 0 or current.parallelism < PROBE_RATIO * reference.parallelism:
             return False
         # Only a higher rate refutes a limit: with more subtasks, each can also spend less of its time waiting.
-        min_rate = reference.rate * (current.parallelism / reference.parallelism) ** MIN_GAIN if self.limit else 0.0
-        return current.rate < min_rate or not current.scales_from(reference)
+        return bool(self.limit and not current.gains_from(reference)) or not current.scales_from(reference)
+
+    def has_growing_waits(self, parallelism: int, rate: float, mean_fraction: float) -> bool:
+        """Return whether the busy time per record has grown with the parallelism, which no hot key explains."""
+        base = Throughput(self.limit.parallelism, self.limit.rate, 1.0, 1.0) if self.limit else self.reference
+        if base is None or parallelism < PROBE_RATIO * base.parallelism:
+            return False
+        min_gain = math.pow(parallelism / base.parallelism, MIN_GAIN)
+        return rate * base.mean_fraction < min_gain * base.rate * mean_fraction
 
     def add_throughput(self, duration_s: float, sample: Throughput, is_bottleneck: bool) -> "LimitDetector":
         if not (is_bottleneck or self.reference or self.limit):
@@ -122,6 +133,8 @@ class LimitDetector(msgspec.Struct, frozen=True):
             if current.scales_from(reference) and current.busiest_fraction >= SATURATED_BUSY_FRACTION:
                 limit = None
         elif current.parallelism >= PROBE_RATIO * reference.parallelism and not self.is_comparing:
+            if not current.gains_from(reference):
+                return self  # subtasks can be less busy for a while, and a full cluster allows no other comparison
             limit = None
         elif limit and not limit.probe_interval_s and self.is_comparing and has_fallen:
             limit = replace(limit, probe_parallelism=next_parallelism, probe_time_s=deadline_s)
