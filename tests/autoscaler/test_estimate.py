@@ -75,6 +75,12 @@ def test_producer_that_begins_to_write_in_batches_keeps_its_rate(period_s):
     assert list_loads(job, 200) == pytest.approx([7] * 200, rel=0.01)
 
 
+def test_batches_of_one_producer_beside_steady_ones_are_not_the_rate():
+    job = create_job(noise=0.03).run_for(240)
+    job.rates = {"events": lambda time_s: 5000 if time_s % 10 else 55_000}
+    assert max(list_loads(job, 600)) < 2 * 7
+
+
 @pytest.mark.parametrize("rate", [0.3, 3, 15, 60])
 def test_random_arrivals_of_nearly_idle_sources_cause_no_scale_up(rate):
     sources = [OperatorSpec(name, "source") for name in "abcd"]

@@ -56,3 +56,10 @@ def test_slow_sink_on_a_full_cluster_is_named():
     job = FluidJob(environment=Environment(can_share_slots=False)).run_for(200)
     job.slot_limit, job.max_rates = 13, {"store": 2000}
     assert job.run_for(200).decision.groups["store"].constraint == "external_limit"
+
+
+@pytest.mark.xfail(reason="Batches beside steady input are missing from the rate", strict=True)
+def test_batches_of_one_producer_count_in_the_rate():
+    job = FluidJob(environment=Environment()).run_for(200)
+    job.rates = {"events": lambda time_s: 5000 if time_s % 10 else 55_000}
+    assert job.run_for(125).decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.2)

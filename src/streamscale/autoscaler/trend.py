@@ -52,7 +52,7 @@ class Trend(msgspec.Struct, frozen=True):
         min_variance = 1 / max(self.rate, sample[2], 1 / sample[1])
         assumed = max(variance, min_variance)
         line = _fit_line(samples, assumed)
-        if line is None or _has_step_ended(samples, slope=line[1]):
+        if line is None or _has_step_ended(samples, slope=line[1]) or _is_brief_peak(samples, rate=line[0]):
             line = self._follow_step(samples, assumed)
         return Trend(*line, variance, self.sample_count + 1, samples)
 
@@ -93,6 +93,11 @@ def _has_step_ended(samples: tuple[Sample, ...], slope: float) -> bool:
     """Subtasks report at different times, so a step spans several samples. Unlike a ramp, it then levels off."""
     (_, duration_s, rate), (_, _, previous_rate), *_ = samples
     return slope * duration_s > max(STEP_FRACTION * rate, OUTLIER_DEVIATIONS * (rate - previous_rate))
+
+
+def _is_brief_peak(samples: tuple[Sample, ...], rate: float) -> bool:
+    """Recurring peaks raise the noise until one is no outlier. A line's rate can then rest on that sample alone."""
+    return samples[0][1] < MIN_MEASURED_S and rate > 2 * max(samples[1][2], samples[2][2])
 
 
 def _merge_samples(samples: tuple[Sample, ...], max_age_s: float) -> tuple[Sample, ...]:
