@@ -221,6 +221,19 @@ def test_recovered_sink_is_not_sized_with_its_earlier_cost():
     assert job.backlogs == {"events": 0}
 
 
+@pytest.mark.parametrize("delay_s", [1, 2])
+def test_migration_does_not_hide_that_a_cost_is_falling(delay_s):
+    job = create_job(parallelism={"events": 3, "sessions": 10, "store": 1}, settings=JobSettings(paused=True))
+    for cost_s, duration_s in ((1e-3, 10), (20e-6, 200), (1e-3, 30), (20e-6, delay_s)):  # the first is a warm-up
+        job.costs_s["store"] = cost_s
+        job.run_for(duration_s)
+    job.generation += 1
+    job.reset_counters()
+    job.update_settings(paused=False)
+    assert set(job.run_for(100).get_history("store")) == {1}
+    assert job.backlogs == {"events": 0}
+
+
 @pytest.mark.parametrize("core_share", [1.0, 0.75])
 def test_backlog_after_a_node_shortage_gets_at_most_three_times_the_steady_size(core_share):
     job = create_job(settings=JobSettings(target_utilization=0.75)).run_for(200)

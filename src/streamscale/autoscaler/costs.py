@@ -69,7 +69,9 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         warm_up = (0.0, 0.0) if self.cost_s else None
         is_rising = parallelism > self.parallelism and self.rise.is_in_progress(self.cost_s)
         known = self.known_warm_up.begin_execution(config, parallelism != self.parallelism, is_rising)
-        steps = self.cost_steps.discard_outliers() if self.known_warm_up.is_expected else self.cost_steps
+        steps = self.cost_steps
+        if self.known_warm_up.is_expected and steps.observed_sum > steps.predicted_sum:
+            steps = steps.discard_outliers()  # misses could confirm a rise, but not a fall
         return replace(self, warm_up=warm_up, known_warm_up=known, cost_steps=steps)
 
     def add_interval(self, config: JobConfig, interval: Interval, parallelism: int) -> "OperatorCost":
