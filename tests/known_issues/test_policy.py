@@ -63,3 +63,13 @@ def test_batches_of_one_producer_count_in_the_rate():
     job = FluidJob(environment=Environment()).run_for(200)
     job.rates = {"events": lambda time_s: 5000 if time_s % 10 else 55_000}
     assert job.run_for(125).decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.2)
+
+
+@pytest.mark.xfail(reason="A rising cost and cold caches cannot be separated", strict=True)
+def test_rising_cost_with_models_gets_at_most_three_times_the_steady_size():
+    cost_s = 0.002
+    job = RecordJob(200, lambda _: cost_s, miss_s=3, cache_key_count=4).run_for(300)
+    for _ in range(8):
+        cost_s += 0.018 / 8
+        job.run_for(1)
+    assert max(job.run_for(100).sizes) <= 3 * 6
