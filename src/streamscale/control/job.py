@@ -276,7 +276,9 @@ class ManagedJob:
         self.saturation_limit = 1 + max(headroom.saturation - self._utilization, MIN_HEADROOM) / self._utilization
         self.overload_limit = 1 + (self.saturation_limit - 1) / 4
         # That of the busiest group's subtasks on workers of their own. Only the policy can lower it.
-        self.min_peak_load = max([each.utilization for each in groups], default=0.0) / self._utilization
+        # A group at an external limit is saturated at any size, so it is no reason to withdraw a move.
+        utilizations = [each.utilization for each in groups if each.constraint != "external_limit"]
+        self.min_peak_load = max(utilizations, default=0.0) / self._utilization
 
     def _is_divisible(self, group: str, metrics: JobMetrics | None) -> bool:
         if metrics is None:
