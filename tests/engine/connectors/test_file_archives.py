@@ -40,6 +40,13 @@ def test_concatenation_of_read_files_is_not_read(tmp_path, record_count):
     log.assert_remaining_ids([])
 
 
+def test_concatenation_with_unknown_records_is_reported(tmp_path):
+    log = RotatedLog(tmp_path)
+    combine_hourly_files(log, 2, b'{"id": 6}\n')
+    assert read_all_ids(log) == []
+    assert "its first 60 bytes repeat" in get_warnings(log)
+
+
 def test_concatenation_with_unknown_records_before_known_ones_is_reported(tmp_path):
     log = RotatedLog(tmp_path)
     log.append_ids(7, name="other.jsonl")
