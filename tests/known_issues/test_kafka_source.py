@@ -1,8 +1,11 @@
+from contextlib import closing
 from unittest import mock
 
 import pytest
 
+from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
 from tests.engine.operators.test_source import build_merging_reader, propose_cut
+from tests.support.scripted_broker import PartitionLog, ScriptedBroker
 
 
 @pytest.mark.xfail(reason="A long Kafka broker outage breaks the merge", strict=True)
@@ -16,3 +19,15 @@ def test_merge_keeps_its_order_through_a_long_outage(monkeypatch):
         if part := reader.cut_epoch(propose_cut(reader, epoch)).records:
             records += part.sort_records().batch.to_records()
     assert records == [1, 2]
+
+
+@pytest.mark.xfail(reason="Without topic IDs, a job can miss a re-created topic", strict=True, raises=AssertionError)
+def test_recreated_topic_with_a_transaction_marker_at_the_last_read_offset_is_read_from_its_start():
+    with closing(ScriptedBroker(1)) as broker:
+        append_indexes(broker.logs[0], range(3))
+        read_indexes(job := start_job(broker, skip_deleted=True))
+        append_indexes(log := PartitionLog(), [10, 11], producer_id=1)
+        log.end_transaction(1, is_commit=True)
+        append_indexes(log, range(12, 20))
+        broker.logs[0] = log
+        assert read_indexes(job) == [*range(10, 20)]
