@@ -26,3 +26,26 @@ fixes were undone: six-digit months in `test_file_order.py`, and a leaderless st
 
 Undoing the time merges removed a helper of `tests/known_issues/test_order.py`, whose expected failures then hid an `AttributeError`.
 The helper is restored, and only an `AssertionError` is expected.
+
+## After 85c4b5f
+
+Another reviewer who wrote none of the changes compared the test names, and read every hunk that removes a line. No scenario changed.
+
+| Test | Was the change justified? | Is the new one as strict? |
+| --- | --- | --- |
+| `test_concatenation_with_unknown_records_is_reported` | No longer: it was replaced for a fix that was undone | No, nothing checked the warning for an unread end. **Restored**; it passes |
+| `test_operators_whose_input_order_depends_on_timing_are_found` | Yes: in-band watermarks replace that warning | Yes. `test_only_operators_above_an_unordered_input_have_in_band_watermarks` has the same three jobs, and its file asserts the order itself |
+| `test_savepoint_survives_a_coordinator_that_starts_with_a_wrong_clock` | Yes: it bypassed the entry builder, which sets the expiry time | Stricter: `test_savepoint_survives_a_clock_that_is_ahead_for_minutes` also restores it |
+| `test_indirect_key_change_is_detected` | Yes. `schema_property` was no bug: `schema` only validates, so `event.key` raises in both versions | Yes, the other two cases are unchanged in `test_key_edits.py` |
+| 17 expected failures that moved beside their modules, and six-digit months | Yes, they pass | Yes, with equal or more assertions |
+| Of those, the re-created topic and the damaged version byte | Partly: their known issues were removed, but a transaction marker at the last read offset, or a term of 0.4, still shows each | **Added** two expected failures and their known issues |
+| Expected failures with a narrower input: rewind, moved file, lost rows, disk, quota, shared state, split line, numbered log, leader, watermarks, throttling, flush | Yes | Yes, each former input has a passing test |
+| `test_generation_that_a_mirror_receives_late_is_not_overtaken` | Yes: a timeout of 0 allowed no wait | Yes, it fails equally with either timeout |
+| `test_only_key_groups_with_several_records_count_as_large` | Yes: it took a report without busy time | Yes, and it times out if none has any |
+| Timeouts of three simulations, from 20 to 60 minutes | Yes: they guard against hangs | Yes, all asserted limits are in virtual time |
+| The promise check's `follower.py` | Yes: printed records counted as lost | Yes. It skips only printed lines in a gap that `read` reported, and checks their age |
+| An independent check, `test_playback_upgrade[rollback]` | Yes: an unchanged file was a second version only with the undone time merges, so it fails on 85c4b5f too | Yes. The copy appends a comment, keeps the assertions, and passes |
+| An independent check, `test_lost_log_tail[lost_entries]` | Yes: it accepts a reported loss, but raised when `read` reported it first | Stricter. The copy accepts only that error, still requires the status, and compares every read. It passes, and fails on 0.4.0 |
+| An independent check, at most 18 nodes in `node-shortage.toml` | Yes: 18 nodes need over 60 s for its backlog of 7.2 million records, and the manual promises a size for 25 s, at up to three times the steady 14 nodes | The limit that follows is 42 nodes; the peak is 41 |
+
+The other changes follow a signature, extend a harness or add cases. Run without its mark, each expected failure shows its known issue.
