@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from streamscale import Batch, Sink
+from streamscale import Batch, OutputPart, Sink
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import PostgresSink
 from tests.engine.connectors.test_postgres_table_cursors import select_key
@@ -53,3 +53,20 @@ def test_calls_that_differ_only_in_values_stall_until_their_keys_differ(postgres
     assert "the same keys but other values" in publisher.stall_reason
     keys[1] = 2
     assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (1, [(0,), (1,)])
+
+
+def test_constructed_part_does_not_complete_the_part_for_other_tables(postgres_dsn):
+    class AuditedSink(PostgresSink):
+        def publish(self, part):
+            identity = part.job_name, part.sink, part.epoch, part.part_index
+            constructed_part = OutputPart(*identity, part.batch, part.key_groups, part.cluster_id, part.term_id)
+            PostgresSink(postgres_dsn, "audit").publish(constructed_part)
+            if is_interrupted:
+                raise ConnectionError("the attempt is interrupted")
+            super().publish(part)
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int); CREATE TABLE audit (id int)")
+    for epoch, is_interrupted in [(1, False), (2, True), (2, False), (2, False)]:
+        publisher = create_publisher(AuditedSink(postgres_dsn, "events"), LINEAGE)
+        assert publish_ids(publisher, epoch, epoch) == (None if is_interrupted else epoch)
+    assert run_sql(postgres_dsn, "TABLE events") == run_sql(postgres_dsn, "TABLE audit") == [(1,), (2,)]

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from streamscale.engine.batch import Batch
+from streamscale.engine.connectors.active_parts import get_part_identity, restore_call_state
 from streamscale.engine.connectors.base import OutputPart, RestorePendingError, Sink, SinkBehindError
 from streamscale.engine.connectors.extras import require_extra
 
@@ -41,11 +42,15 @@ class PostgresSink(Sink):
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
+        part = restore_call_state(part)
         if part.call_history:
             destination_id = PostgresSink.get_receipt_destination_id(self)
             with part.call_history.record_call(destination_id, part.batch, part.key_groups) as index:
-                PostgresSink.publish(self, dataclasses.replace(part, call_history=None, call_index=index))
-            return
+                self._publish_indexed_call(dataclasses.replace(part, call_index=index))
+        else:
+            self._publish_indexed_call(part)
+
+    def _publish_indexed_call(self, part: OutputPart) -> None:
         if len(part.batch) or part.deferred_calls is None:
             with self._use_session(part) as session:
                 if part.deferred_calls is not None and session.has_complete_part(part):
@@ -54,14 +59,14 @@ class PostgresSink(Sink):
         if part.deferred_calls is not None:
             # The part's cursor shows that every table has its rows, so a repetition of this call writes it last.
             repeated_part = dataclasses.replace(part, deferred_calls=None)
-            part.deferred_calls.append(lambda: PostgresSink.publish(self, repeated_part))
+            part.deferred_calls.append(lambda: self._publish_indexed_call(repeated_part))
             return
         self._max_row_count = min(2 * self._max_row_count, _MAX_ROW_COUNT)
         self._cursors_lost_at_s = None
-        self._published_identity = _get_part_identity(part)
+        self._published_identity = get_part_identity(part)
 
     def record_publication(self, part: OutputPart) -> None:
-        if self._published_identity != _get_part_identity(part):
+        if self._published_identity != get_part_identity(part):
             # The next epoch verifies the cursor of every part, also of one that a subclass did not pass to publish.
             empty_part = dataclasses.replace(part, batch=Batch.from_records([], 0, []), key_groups=part.key_groups[:0])
             PostgresSink.publish(self, empty_part)
@@ -128,7 +133,3 @@ class PostgresSink(Sink):
         session, self._session = self._session, None
         if session:
             session.close()
-
-
-def _get_part_identity(part: OutputPart) -> tuple[object, ...]:
-    return part.cluster_id, part.job_name, part.sink, part.term_id, part.epoch, part.part_index

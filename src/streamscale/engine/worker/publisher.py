@@ -21,6 +21,7 @@ from streamscale.checkpoint.receipts import DestinationPeriod, SinkReceipt
 from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.engine.batch import Array, Batch
+from streamscale.engine.connectors.active_parts import register_active_part
 from streamscale.engine.connectors.base import (
     CursorsLostError,
     DeadLetter,
@@ -480,7 +481,8 @@ class Publisher:
 def _publish_part(sink: Sink, part: OutputPart) -> None:
     calls: list[Callable[[], None]] | None = [] if part.previous and not part.is_for_builtin_sink else None
     history = None if part.is_for_builtin_sink else CallHistory()
-    _require_synchronous_call(sink.publish, dataclasses.replace(part, deferred_calls=calls, call_history=history))
+    with register_active_part(dataclasses.replace(part, deferred_calls=calls, call_history=history)) as active_part:
+        _require_synchronous_call(sink.publish, active_part)
     for call in calls or ():
         call()
     sink.record_publication(part)
