@@ -1,6 +1,7 @@
 """Custom sinks that call a built-in sink several times for one part."""
 
 import dataclasses
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -8,6 +9,7 @@ from streamscale import Batch, OutputPart, Sink
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import PostgresSink
 from tests.engine.connectors.test_postgres_table_cursors import select_key
+from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
@@ -70,3 +72,14 @@ def test_constructed_part_does_not_complete_the_part_for_other_tables(postgres_d
         publisher = create_publisher(AuditedSink(postgres_dsn, "events"), LINEAGE)
         assert publish_ids(publisher, epoch, epoch) == (None if is_interrupted else epoch)
     assert run_sql(postgres_dsn, "TABLE events") == run_sql(postgres_dsn, "TABLE audit") == [(1,), (2,)]
+
+
+def test_concurrent_calls_for_one_table_write_every_record(postgres_dsn):
+    def publish_in_threads(part):
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda key: PostgresSink(postgres_dsn, "events").publish(select_key(part, key)), (1, 2, 3)))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    create_trigger(postgres_dsn, "PERFORM pg_sleep(0.1)")
+    assert publish_ids(create_publisher(FunctionSink(publish_in_threads), LINEAGE), 1, 1, 2, 3) == 1
+    assert sorted(run_sql(postgres_dsn, "TABLE events")) == [(1,), (2,), (3,)]
