@@ -1,13 +1,15 @@
 """Custom sinks that call a built-in sink several times for one part."""
 
 import dataclasses
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from streamscale import Batch, OutputPart, Sink
+from streamscale import Batch, OutputPart, Sink, get_context
 from streamscale.checkpoint.lineage import Lineage
-from streamscale.connectors import PostgresSink
+from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.engine.sink_repair import get_rewind_variable
 from tests.engine.connectors.test_postgres_table_cursors import select_key
 from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
@@ -83,3 +85,21 @@ def test_concurrent_calls_for_one_table_write_every_record(postgres_dsn):
     create_trigger(postgres_dsn, "PERFORM pg_sleep(0.1)")
     assert publish_ids(create_publisher(FunctionSink(publish_in_threads), LINEAGE), 1, 1, 2, 3) == 1
     assert sorted(run_sql(postgres_dsn, "TABLE events")) == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("lineage", [Lineage("id"), LINEAGE], ids=["initial", "a1"])
+def test_each_call_for_one_directory_writes_one_file(tmp_path, monkeypatch, lineage):
+    class DividingSink(JsonLinesSink):
+        def publish(self, part):
+            for key in keys:
+                super().publish(select_key(part, key))
+
+    def read_ids():
+        return [json.loads(path.read_text())["id"] for path in sorted(tmp_path.glob("*.jsonl"))]
+
+    for epoch, keys in [(1, [1, 1, 2]), (1, [1, 2, 3]), (2, [4, 5])]:
+        assert publish_ids(create_publisher(DividingSink(tmp_path), lineage), epoch, *sorted(set(keys))) == epoch
+    assert read_ids() == [1, 2, 3, 4, 5]
+    monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "initial,a1"})
+    assert publish_ids(create_publisher(JsonLinesSink(tmp_path), lineage.enter_term("b2", 1)), 2, 6) == 2
+    assert read_ids() == [1, 2, 3, 6]

@@ -9,7 +9,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from streamscale.buffers import Buffer
+from streamscale.engine.connectors.active_parts import restore_call_state
 from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, Sink
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.file_cursors import FileCursors
@@ -28,7 +31,16 @@ class FileSink(Sink):
         self._suffix = suffix
 
     def publish(self, part: OutputPart) -> None:
-        stem = f"{_format_prefix(part)}{part.epoch:012d}+{part.part_index:06d}+{part.term_id}".removesuffix("+")
+        if history := restore_call_state(part).call_history:
+            # File names have no key group, so all calls count as having the same one.
+            with history.record_call(f"{self._directory}/{self._suffix}", part.batch, np.zeros(1, int)) as index:
+                self._publish_indexed_call(part, index)
+        else:
+            self._publish_indexed_call(part, 0)
+
+    def _publish_indexed_call(self, part: OutputPart, call_index: int) -> None:
+        indexes = f"{part.part_index:06d}" + (f"{call_index:06d}" if call_index else "")
+        stem = f"{_format_prefix(part)}{part.epoch:012d}+{indexes}+{part.term_id}".removesuffix("+")
         path = self._directory / f"{stem}{self._suffix}"
         if not self._directory.is_dir():
             create_directory(self._directory)
