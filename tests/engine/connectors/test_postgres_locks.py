@@ -78,3 +78,22 @@ def test_workers_that_wait_for_a_locked_row_do_not_deadlock(postgres_dsn):
         wait_until(lambda: len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
     list(results)
     assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]
+
+
+def test_job_continues_after_its_lock_while_another_job_still_waits(postgres_dsn):
+    def publish_row(row_id):
+        part = build_part(1, [{"id": row_id}])
+        part.job_name = f"job{row_id}"
+        PostgresSink(postgres_dsn, "events", upsert_on="id").publish(part)
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1), (2)")
+    with ThreadPoolExecutor() as pool, psycopg.connect(postgres_dsn) as first_client:
+        first_client.execute("SELECT FROM events WHERE id = 1 FOR UPDATE")
+        first_publication = pool.submit(publish_row, 1)
+        wait_until(lambda: run_sql(postgres_dsn, LONG_WAITS))
+        with psycopg.connect(postgres_dsn) as second_client:
+            second_client.execute("SELECT FROM events WHERE id = 2 FOR UPDATE")
+            second_publication = pool.submit(publish_row, 2)
+            wait_until(lambda: len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
+        second_publication.result(timeout=20)
+    first_publication.result()

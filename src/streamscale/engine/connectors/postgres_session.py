@@ -150,8 +150,10 @@ _LOCK_EXCLUSIVE = """
 SELECT pg_advisory_xact_lock(hashtext('streamscale'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
 """
 # Of the transactions that wait for another client's lock, which would otherwise deadlock when it is released.
+# Each job has its own, because another job may wait much longer, for another row.
 _LOCK_FOR_WAIT = """
-SELECT pg_advisory_xact_lock(hashtext('streamscale.wait'), {}::regclass::integer); SET LOCAL lock_timeout TO DEFAULT;
+SELECT pg_advisory_xact_lock(hashtext('streamscale.wait.' || {job}), {}::regclass::integer);
+SET LOCAL lock_timeout TO DEFAULT;
 """
 # Other workers' transactions can outlast the statement timeout, so the wait for them is repeated at this interval.
 _ADVISORY_LOCK_TIMEOUT = "10s"
@@ -361,7 +363,9 @@ class PostgresSession:
         self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)
 
     def _insert_with_lock(self, part: OutputPart, builder: InsertBuilder, lock_query: str) -> None:
-        query = SQL("SET LOCAL lock_timeout = {};" + lock_query).format(_ADVISORY_LOCK_TIMEOUT, self._table.as_string())
+        query = SQL("SET LOCAL lock_timeout = {};" + lock_query).format(
+            _ADVISORY_LOCK_TIMEOUT, self._table.as_string(), job=f"{part.cluster_id}/{part.job_name}"
+        )
         while True:
             try:
                 return self._insert_part(part, builder, query.as_bytes(self._connection) + SEND_NOTICE)
