@@ -5,15 +5,20 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import xxhash
 
-from streamscale import Batch, OutputPart, Sink, get_context
+from streamscale import Batch, OutputPart, RejectedRecordsError, Sink, get_context
 from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors import JsonLinesSink, PostgresSink
-from streamscale.engine.sink_repair import get_rewind_variable
+from streamscale.engine.encoding import encode_batch
+from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_table_cursors import select_key
 from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
+from tests.support.waiting import wait_until
 
 LINEAGE = Lineage("id").enter_term("a1", 0)
 
@@ -103,3 +108,36 @@ def test_each_call_for_one_directory_writes_one_file(tmp_path, monkeypatch, line
     monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "initial,a1"})
     assert publish_ids(create_publisher(JsonLinesSink(tmp_path), lineage.enter_term("b2", 1)), 2, 6) == 2
     assert read_ids() == [1, 2, 3, 6]
+
+
+def test_restart_after_a_dead_letter_keeps_the_chunk_boundaries(object_store, postgres_dsn, monkeypatch):
+    class ChunkedSink(PostgresSink):
+        def publish(self, part):
+            for start in range(0, len(part.batch), 2):
+                if start and is_interrupted:
+                    raise ConnectionError("the attempt is interrupted")
+                indexes = list(range(len(part.batch)))[start : start + 2]
+                chunk = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
+                try:
+                    super().publish(chunk)
+                except RejectedRecordsError as error:
+                    raise RejectedRecordsError({start + index: text for index, text in error.reasons.items()}) from None
+
+    def start_publisher():
+        job.start_attempt()
+        job.publishers[0].add_inherited_part(reference)
+        job.publishers[0].committed_epoch = 1
+        return job.publishers[0]
+
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
+    job, is_interrupted = PublishingJob(object_store, postgres_dsn), True
+    job.epoch, job.workers[0][0]["output"] = 1, ChunkedSink(postgres_dsn, "chunks")
+    run_sql(postgres_dsn, "CREATE TABLE chunks (id int CHECK (id > 0))")
+    content = encode_batch(Batch.from_records([1] * 4, 0, [{"id": index} for index in range(4)]))
+    reference = OutputRef(OutputInfo("output", 1, 0, 4, xxhash.xxh3_64_intdigest(content)), content)
+    publisher = start_publisher()
+    job.commit_dead_letters(wait_until(lambda: publisher.publish_next() or publisher.take_dead_letters(1)))
+    wait_until(lambda: publisher.publish_next() or "interrupted" in publisher.stall_reason)
+    is_interrupted = False
+    wait_until(start_publisher().publish_next)
+    assert run_sql(postgres_dsn, "TABLE chunks") == [(1,), (2,), (3,)]

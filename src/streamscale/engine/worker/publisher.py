@@ -243,6 +243,9 @@ class Publisher:
             return self._publish_oldest_part()
         if part.part_index == _PLACEHOLDER_INDEX:
             return True
+        if not part.is_for_builtin_sink and _allows_dead_letters(part.sink, part.epoch):
+            # A sink that divides the part by index must get the same records as in the previous attempt.
+            self._omit_earlier_rejections(part)
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes if len(part.batch) else [])
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
