@@ -141,3 +141,15 @@ def test_restart_after_a_dead_letter_keeps_the_chunk_boundaries(object_store, po
     is_interrupted = False
     wait_until(start_publisher().publish_next)
     assert run_sql(postgres_dsn, "TABLE chunks") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("is_file_sink", [True, False])
+def test_calls_with_other_sink_names_are_independent(postgres_dsn, tmp_path, is_file_sink):
+    def publish_versions(part):
+        for version in (0, 1):
+            sink.publish(dataclasses.replace(replace_records(part, version), sink=f"output{version}"))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int, version int)")
+    sink = JsonLinesSink(tmp_path) if is_file_sink else PostgresSink(postgres_dsn, "events")
+    assert publish_ids(create_publisher(FunctionSink(publish_versions), LINEAGE), 1, 1) == 1
+    assert len([*tmp_path.glob("*+000000+a1.jsonl"), *run_sql(postgres_dsn, "TABLE events")]) == 2

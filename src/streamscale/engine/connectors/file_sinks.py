@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from streamscale.buffers import Buffer
-from streamscale.engine.connectors.active_parts import restore_call_state
+from streamscale.engine.connectors.active_parts import get_part_identity, restore_call_state
 from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, Sink
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.file_cursors import FileCursors
@@ -32,8 +32,9 @@ class FileSink(Sink):
 
     def publish(self, part: OutputPart) -> None:
         if history := restore_call_state(part).call_history:
+            destination_id = repr((self._directory, self._suffix, get_part_identity(part)))
             # File names have no key group, so all calls count as having the same one.
-            with history.record_call(f"{self._directory}/{self._suffix}", part.batch, np.zeros(1, int)) as index:
+            with history.record_call(destination_id, part.batch, np.zeros(1, int)) as index:
                 self._publish_indexed_call(part, index)
         else:
             self._publish_indexed_call(part, 0)

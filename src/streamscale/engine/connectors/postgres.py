@@ -44,7 +44,7 @@ class PostgresSink(Sink):
     def publish(self, part: OutputPart) -> None:
         part = restore_call_state(part)
         if part.call_history:
-            destination_id = PostgresSink.get_receipt_destination_id(self)
+            destination_id = repr((PostgresSink.get_receipt_destination_id(self), get_part_identity(part)))
             with part.call_history.record_call(destination_id, part.batch, part.key_groups) as index:
                 self._publish_indexed_call(dataclasses.replace(part, call_index=index))
         else:
