@@ -13,9 +13,10 @@ from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from streamscale.engine.sink_repair import get_rewind_variable
 from tests.cluster.test_logged_records import NEW_RECORD
+from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_moves import move_sink
-from tests.engine.connectors.test_postgres_table_cursors import RoutingSink
+from tests.engine.connectors.test_postgres_table_cursors import RoutingSink, select_key
 from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.engine.connectors.test_sinks import build_part
@@ -132,3 +133,39 @@ def test_shared_rows_of_a_table_with_triggers_do_not_deadlock(postgres_dsn):
     with ThreadPoolExecutor() as pool:
         list(pool.map(publish_names, (0, 1), ("aab", "bba")))
     assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]
+
+
+@pytest.mark.xfail(reason="A second restart can repeat a consumed file", strict=True, raises=AssertionError)
+def test_two_restarts_without_a_checkpoint_repeat_no_consumed_file(tmp_path):
+    lineage, ids = LINEAGE, []
+    for term_id in ("b2", "c3"):
+        lineage = lineage.enter_term(term_id, 1)
+        publish_epoch(tmp_path, 1, lineage)
+        ids += consume_ids(tmp_path)
+    assert ids == [1]
+
+
+@pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
+def test_worker_that_resumes_after_a_takeover_repeats_no_consumed_file(tmp_path):
+    class PausedSink(JsonLinesSink):
+        def _encode_records(self, records):
+            publish_epoch(tmp_path, 1, LINEAGE.enter_term("b2", 1))
+            ids.extend(consume_ids(tmp_path))
+            return super()._encode_records(records)
+
+    ids = []
+    publish_ids(create_publisher(PausedSink(tmp_path), LINEAGE), 1, 1)
+    assert ids + consume_ids(tmp_path) == [1]
+
+
+@pytest.mark.xfail(reason="A failover between a sink's calls can reorder them", strict=True, raises=AssertionError)
+def test_failover_between_two_calls_keeps_their_order(postgres_dsn):
+    class DividingSink(PostgresSink):
+        def publish(self, part):
+            super().publish(select_key(part, 1))
+            run_sql(postgres_dsn, "TRUNCATE events, streamscale_cursors")  # The replica lacks the first call.
+            super().publish(select_key(part, 2))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (sequence serial, id int)")
+    publish_ids(create_publisher(DividingSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
+    assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY sequence") == [(1,), (2,)]
