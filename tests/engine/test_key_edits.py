@@ -194,6 +194,12 @@ CHANGES = [
 ]
 HARMLESS_EDITS = [
     (
+        "class G:\n def h(self, r): return EDIT\n def __call__(self, r): return self.h(r)\ng = G()\n"
+        "f = lambda r: {**r, 'n': g(r)}" + MAP,
+        "1",
+        "2",
+    ),
+    (
         EVENT + " def g(self, n): return self.size > n\nf = lambda r: r.g(EDIT)" + MAP.replace(".map", ".filter"),
         "1",
         "2",

@@ -118,7 +118,8 @@ class CodeAnalysis:
         if isinstance(function, partial | MethodType):
             return self.modifies_arguments(function.func if isinstance(function, partial) else function.__func__)
         if is_job_code(type(function)) and isinstance(method := get_member(function, "__call__"), MethodType):
-            return self.modifies_arguments(method)
+            observed = [Argument(observed_paths=WHOLE)] * len(inspect.signature(method).parameters)
+            return bool(self.slice_call(method, observed, NOTHING).description)
         if not (isinstance(function, FunctionType) and is_job_code(function)):
             return False
         arguments = [Argument(observed_paths=WHOLE)] * function.__code__.co_argcount
