@@ -193,6 +193,7 @@ CHANGES = [
     ("T = dict.fromkeys(EDIT)\ndef f(r):\n v = T\n return ''.join(r[x] for x in v)" + KEY, "'ab'", "'ba'"),
 ]
 HARMLESS_EDITS = [
+    ("T = {0: dict.fromkeys(EDIT)}\ndef f(r):\n r.update(T[r['a']])\n return r" + MAP, "['id', 'n']", "['n', 'id']"),
     (
         "class G:\n def h(self, r): return EDIT\n def __call__(self, r): return self.h(r)\ng = G()\n"
         "f = lambda r: {**r, 'n': g(r)}" + MAP,

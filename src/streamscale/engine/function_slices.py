@@ -278,8 +278,8 @@ class _FunctionSlicer(ExpressionSlicer):
         """The order of a mapping matters only where it is iterated. Elsewhere it may be that of a set, which varies."""
         description = super().describe_expression(node, paths)
         if description and node in self._iterated_nodes:
-            mappings = [each for each in self._list_possible_values(node) if isinstance(each, Mapping)]
-            if orders := sorted(self._values.describe_value(list(each)) for each in mappings):
+            counts = Counter(tuple(each) for each in self._list_possible_values(node) if isinstance(each, Mapping))
+            if orders := sorted((self._values.describe_value(names), count) for names, count in counts.items()):
                 return compute_digest(description, orders)
         return description
 
@@ -300,7 +300,7 @@ class _FunctionSlicer(ExpressionSlicer):
                 return [value]
             case ast.Assign([ast.Tuple() | ast.List()], value):
                 return [value]
-            case ast.Call():
+            case ast.Call() if getattr(node.func, "attr", None) != "update":
                 function = self.resolve_value(node.func)
                 is_analyzed = isinstance(function, FunctionType) and is_job_code(function)
                 return [] if is_analyzed or any(function is each for each in _UNORDERED_FUNCTIONS) else node.args
