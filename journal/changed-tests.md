@@ -37,7 +37,7 @@ Another reviewer who wrote none of the changes compared the test names, and read
 | `test_operators_whose_input_order_depends_on_timing_are_found` | Yes: in-band watermarks replace that warning | Yes. `test_only_operators_above_an_unordered_input_have_in_band_watermarks` has the same three jobs, and its file asserts the order itself |
 | `test_savepoint_survives_a_coordinator_that_starts_with_a_wrong_clock` | Yes: it bypassed the entry builder, which sets the expiry time | Stricter: `test_savepoint_survives_a_clock_that_is_ahead_for_minutes` also restores it |
 | `test_indirect_key_change_is_detected` | Yes. `schema_property` was no bug: `schema` only validates, so `event.key` raises in both versions | Yes, the other two cases are unchanged in `test_key_edits.py` |
-| 17 expected failures that moved beside their modules, and six-digit months | Yes, they pass | Yes, with equal or more assertions |
+| 19 expected failures that moved beside their modules, and six-digit months | Yes, they pass | Yes, with equal or more assertions |
 | Of those, the re-created topic and the damaged version byte | Partly: their known issues were removed, but a transaction marker at the last read offset, or a term of 0.4, still shows each | **Added** two expected failures and their known issues |
 | Expected failures with a narrower input: rewind, moved file, lost rows, disk, quota, shared state, split line, numbered log, leader, watermarks, throttling, flush | Yes | Yes, each former input has a passing test |
 | `test_generation_that_a_mirror_receives_late_is_not_overtaken` | Yes: a timeout of 0 allowed no wait | Yes, it fails equally with either timeout |
