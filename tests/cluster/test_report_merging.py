@@ -29,8 +29,6 @@ def build_report(*values):
                 min(values),
                 min(values),
                 max(values),
-                arrived_after_ms=max(values),
-                arrived_by_ms=max(values),
             )
         },
         window_inputs={"count": (sum(values), len(values))},

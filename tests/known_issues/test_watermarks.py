@@ -44,14 +44,13 @@ def test_flush_fires_no_timer_ahead_of_a_stalled_partition(monkeypatch):
 
 
 @pytest.mark.xfail(reason="A stop near the end of the input can leave its last windows open", strict=True)
-def test_lagging_partition_without_append_times_that_ended_during_a_stop_becomes_idle(monkeypatch):
+def test_lagging_partition_that_ended_during_a_stop_becomes_idle(monkeypatch):
     job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})
     job.advance_time(20)
     job.run_epochs(40, east=0, west=10)
-    job.advance_time(5, east=0, west=10)
     job.advance_time(40, east=0)
     job.roll_back()
-    assert job.run_epochs(100) == 105
+    assert job.run_epochs(100) == 100
 
 
 @pytest.mark.xfail(reason="A long run of large records from a fast clock moves the watermark", strict=True)

@@ -78,8 +78,6 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
         outage_ms=outage_ms,
         oldest_active_epoch=min(filter(None, [first.oldest_active_epoch, second.oldest_active_epoch]), default=0),
         last_active_epoch=max(first.last_active_epoch, second.last_active_epoch),
-        arrived_after_ms=max(first.arrived_after_ms, second.arrived_after_ms),
-        arrived_by_ms=max(first.arrived_by_ms, second.arrived_by_ms),
     )
 
 

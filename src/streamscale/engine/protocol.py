@@ -102,7 +102,6 @@ class IdleRule(msgspec.Struct, frozen=True, array_like=True, gc=False):
     trailing_ms: int = NO_WATERMARK_MS  # during an outage, also those with a lower watermark and no steady lag
     merged_until_ms: int | None = None  # the last SourceTime.merged_until_ms, for a reader that missed that epoch
     min_time_ms: int = NO_WATERMARK_MS  # the highest watermark of the source and the operators below it
-    arrived_after_ms: int = 0  # the last SourceTime.arrived_after_ms
 
 
 class StartEpoch(Message):
@@ -232,9 +231,6 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     max_delay_ms: int = 0
     has_append_times: bool = False  # the watermark then follows the clock, so no partition is idle
     merged_until_ms: int | None = None  # the merge time at which the related sources were last cut
-    # The highest values of these SeriesActivity fields, of the series that are not idle. They differ between workers.
-    arrived_after_ms: int = 0
-    arrived_by_ms: int = 0
 
 
 class EpochDone(Message):

@@ -24,11 +24,13 @@ class FileTimeSource(SeriesSource):
 class InterruptedJob(WatermarkJob):
     def __init__(self, monkeypatch, layout, interruption):
         self._interruption, self._modified_at_ms = interruption, {}
+        self.append_delays_s = {}  # by partition: its append times are its event times plus this, not arrival times
         super().__init__(monkeypatch, {name: FileTimeSource(layout[name], self._modified_at_ms) for name in layout})
 
     def append_record(self, partition, time_s):
         super().append_record(partition, time_s)
-        self._modified_at_ms[partition] = self.time_s * 1000
+        delay_s = self.append_delays_s.get(partition)
+        self._modified_at_ms[partition] = (self.time_s if delay_s is None else time_s + delay_s) * 1000
 
     def run_interruption(self, *phases):
         """Each phase is a duration and the lags of the partitions that get a record per second."""
@@ -80,31 +82,8 @@ def test_short_lag_does_not_hold_the_watermark(job):
     assert job.run_epochs(70) == 50
 
 
-def test_lagging_partition_that_ended_during_a_stop_becomes_idle(monkeypatch):
-    job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})
-    job.advance_time(20)
+def test_series_with_origin_append_times_whose_lag_grew_holds_the_watermark(job):
+    job.append_delays_s["west"] = 8
     job.run_epochs(40, east=0, west=10)
-    job.advance_time(40, east=0)
-    job.roll_back()
-    assert job.run_epochs(100) == 100
-
-
-@pytest.mark.parametrize("observed_lag_s", [0, 10])
-@pytest.mark.parametrize(("duration_s", "expected_s"), [(25, 100), (40, 150)])
-def test_lagging_series_is_idle_if_another_continued_for_the_timeout(job, observed_lag_s, duration_s, expected_s):
-    job.run_epochs(40, east=0, west=observed_lag_s)
-    job.run_interruption((10, {"east": 0}), (40, {"east": 0, "west": 10}), (duration_s, {"east": 0}), (50, {}))
-    assert job.run_epochs(70) == expected_s
-
-
-@pytest.mark.parametrize("record_count", [1, 20])
-def test_fast_clock_before_an_outage_makes_no_lagging_series_idle(job, record_count):
-    job.run_epochs(40, east=0, west=10)
-    job.run_interruption((record_count, {"east": -60}), (100, {}))
-    assert job.run_epochs(70) == 50
-
-
-def test_series_whose_lag_grew_by_more_than_the_timeout_holds_the_watermark(job):
-    job.run_epochs(40, east=0, west=10)
-    job.run_interruption((50, {"east": 0}), (40, {"east": 0, "west": 60}))
-    assert job.run_epochs(70) <= 110
+    job.run_interruption(*[(2, {"east": 0, "west": lag_s}) for lag_s in range(10, 60)])
+    assert job.run_epochs(70) == 101

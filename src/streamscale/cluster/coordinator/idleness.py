@@ -100,9 +100,7 @@ class SourceActivity:
             inputs.popleft()
             if resumptions[0] is inputs[0]:
                 resumptions.popleft()
-        self.rule = IdleRule(
-            inputs[0].first_epoch, trailing_ms, report.merged_until_ms, arrived_after_ms=report.arrived_after_ms
-        )
+        self.rule = IdleRule(inputs[0].first_epoch, trailing_ms, report.merged_until_ms)
 
     def encode_state(self, epoch: int, start_s: float, report: SourceTime) -> bytes:
         """The arguments are those of the checkpoint. Later epochs may have been added, and a rollback reuses them."""
@@ -129,7 +127,6 @@ class SourceActivity:
         min_silence_s = min(0.0 if each._has_discoveries else each._min_silence_s for each in peers)
         max_silence_s = min(each._max_silence_s for each in peers)
         trailing_ms = max(each._get_end_time_ms() for each in peers) - _MAX_STOP_SKEW_MS
-        arrived_after_ms = max(each.report.arrived_after_ms for each in peers)
         names = set()
         for name, each in activities.items():
             report, outage_s = each.report, math.inf
@@ -140,8 +137,7 @@ class SourceActivity:
             is_idle = report.active_ms is None and (report.has_append_times or report.latest_ms != NO_WATERMARK_MS)
             if not report.has_append_times:
                 is_idle |= each._min_silence_s - outage_s > report.idle_timeout_s
-                has_timed_out = report.arrived_by_ms + report.idle_timeout_s * 1000 < arrived_after_ms
-                if min_silence_s > report.idle_timeout_s and (has_timed_out or not report.has_steady_lag):
+                if min_silence_s > report.idle_timeout_s and not report.has_steady_lag:
                     is_idle |= each._get_end_time_ms() < trailing_ms
             if is_idle and not each._has_discoveries and each._blocked_at_s is None:
                 names.add(name)

@@ -16,9 +16,6 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     # Since which Unix time it may have lagged while it was not polled; 0 after a read without such a gap.
     unobserved_since_ms: int = 0
     has_unobserved_lag: bool = False  # its last append time shows a lag, over an idle timeout after that
-    # Unix times between which its last input arrived, or 0 if unknown. They date input that no timely poll has seen.
-    arrived_after_ms: int = 0
-    arrived_by_ms: int = 0
 
     @property
     def may_have_steady_lag(self) -> bool:

@@ -119,12 +119,6 @@ class SeriesTimes:
         merge_times_ms = self._merge_times_ms[1:][-LOOKAHEAD_COUNT:]
         return _find_low_median(np.diff(merge_times_ms)) if len(merge_times_ms) > 1 else None
 
-    def find_continuous_time_ms(self) -> int:
-        """Return the latest merge time before any recent jump. A fast clock can explain the later ones."""
-        count = len(self._times_ms)
-        indexes = self._list_jump_indexes(max(1, self._history_count, count - LOOKAHEAD_COUNT), count)
-        return int(self._merge_times_ms[next(iter(indexes), count)])
-
     def has_provisional_jump(self, end_key: MergeKey) -> bool:
         """Return whether a pending record up to end_key, or the next, jumps ahead and may still be an outlier."""
         start = max(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)
@@ -242,13 +236,9 @@ class SeriesTimes:
         start = max(self._history_count, count - LOOKAHEAD_COUNT)
         if not self.awaits_successors or start >= self._deferred_count:
             return count
-        return next(iter(self._list_jump_indexes(start, self._deferred_count)), count)
-
-    def _list_jump_indexes(self, start: int, end: int) -> list[int]:
-        """Return the records from start to end whose step exceeds max_delay_s and twice the usual one."""
-        steps_ms = np.diff(self._merge_times_ms[start : end + 1])
+        steps_ms = np.diff(self._merge_times_ms[start : self._deferred_count + 1])
         is_jump = steps_ms > max(self._max_step_s * 1000, 2 * (self.find_usual_step_ms() or 0))
-        return [start + int(index) for index in np.flatnonzero(is_jump)]
+        return next(iter((start + np.flatnonzero(is_jump)).tolist()), count)
 
     def _count_records_before_clock_jump(self) -> int:
         """Return the number of records before a recent one that took the series ahead of the clock.

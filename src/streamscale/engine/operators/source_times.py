@@ -61,7 +61,7 @@ class EventTimeTracker:
         if (is_blocked or not activity.active_epoch) and partition.offset is not None and not self.has_append_times:
             activity.active_epoch, self._unsaved[partition.index] = activity.active_epoch or self._epoch, partition
             if is_blocked:
-                activity.blocked_epoch, activity.arrived_by_ms = self._epoch, self._clock.get_time_ms()
+                activity.blocked_epoch = self._epoch
 
     def acquire_partitions(self, added: list[Partition]) -> None:
         members: dict[int, list[Partition]] = {}
@@ -114,13 +114,10 @@ class EventTimeTracker:
             if latest_ms != NO_WATERMARK_MS:
                 partition.max_time_ms, series.activity.active_epoch = max(partition.max_time_ms, latest_ms), self._epoch
                 self._raise_watermark(partition, latest_ms)
-                appended_at_ms = now_ms
                 if result.append_times_ms is not None:
-                    appended_at_ms = min(now_ms, int(result.append_times_ms[end - 1]))
-                    self._measure_unobserved_lag(series, appended_at_ms)
+                    self._measure_unobserved_lag(series, min(now_ms, int(result.append_times_ms[end - 1])))
                 polled_at_ms = round(partition.covered_at_s * 1000)
                 series.activity.record_arrival(previous_time_ms, series.latest_time_ms, polled_at_ms, now_ms)
-                self._bound_arrival_time(series, appended_at_ms, now_ms)
 
     def order_records(
         self, partitions: list[Partition], result: SourceBatch, lagging_time_ms: int | None
@@ -237,12 +234,7 @@ class EventTimeTracker:
                 )
             is_blocked = 0 < activity.blocked_epoch == self._epoch
             report.has_blocked_partition |= is_blocked
-            arrived_by_ms = activity.arrived_by_ms or now_ms
-            report.arrived_by_ms = max(report.arrived_by_ms, arrived_by_ms)
-            report.arrived_after_ms = max(report.arrived_after_ms, activity.arrived_after_ms)
-            has_timed_out = arrived_by_ms + self._source.idle_timeout_s * 1000 < self._idle_rule.arrived_after_ms
-            is_lagging = activity.may_have_steady_lag and not has_timed_out
-            if watermark_ms >= self._idle_rule.trailing_ms or is_lagging or is_blocked:
+            if watermark_ms >= self._idle_rule.trailing_ms or activity.may_have_steady_lag or is_blocked:
                 report.outage_ms = watermark_ms if report.outage_ms is None else min(report.outage_ms, watermark_ms)
             if report.active_ms is None or watermark_ms < report.active_ms:
                 report.active_ms, report.partition = watermark_ms, each.name
@@ -321,16 +313,6 @@ class EventTimeTracker:
         if appended_at_ms - usual_delay_ms <= series.latest_time_ms + max(self._delay_ms, _MIN_OUTAGE_MS):
             activity.unobserved_since_ms = activity.unobserved_since_ms and appended_at_ms
         activity.has_unobserved_lag = 0 < activity.unobserved_since_ms < appended_at_ms - timeout_ms
-
-    def _bound_arrival_time(self, series: SeriesTimes, appended_at_ms: int, now_ms: int) -> None:
-        """An append time that shows no lag may be a copy of the event time, and so is no upper bound."""
-        activity, arrived_by_ms = series.activity, now_ms
-        if activity.unobserved_since_ms:
-            time_ms = series.find_continuous_time_ms() - activity.clock_lead_ms - self._delay_ms
-            activity.arrived_after_ms = min(appended_at_ms, time_ms)
-            if appended_at_ms > series.latest_time_ms + max(self._delay_ms, _MIN_OUTAGE_MS):
-                arrived_by_ms = max(appended_at_ms, series.latest_time_ms + (activity.arrival_delay_ms or 0))
-        activity.arrived_by_ms = arrived_by_ms
 
     def _probe_successor(self, partition: Partition, head: Partition) -> None:
         """Give a partition that waits for head, an earlier one of its series, the watermark of its next record."""
