@@ -42,6 +42,7 @@ class ReaderSteps(msgspec.Struct, array_like=True, gc=False):
     merge_times_ms: bytes  # ascending from 0
     lowest_times_ms: bytes  # from each of merge_times_ms on: the lowest time that a series has reached
     read_ahead_ms: int = NO_WATERMARK_MS  # about the watermark after all records that it has read ahead
+    discovery_limit_ms: int | None = None  # where the new partitions that it found hold the whole source's watermark
 
 
 decode_reader_steps = msgspec.msgpack.Decoder(ReaderSteps).decode
@@ -155,5 +156,8 @@ def _combine_readers(readers: Sequence[ReaderSteps]) -> tuple[Array, dict[str, A
             watermarks_ms = np.minimum(times_ms - each.max_delay_ms, each.max_watermark_ms)
             watermarks_ms[0] = NO_WATERMARK_MS
             by_source[each.source] = np.minimum(watermarks_ms, by_source.get(each.source, watermarks_ms))
+    for each in readers:
+        if each.discovery_limit_ms is not None and each.source in by_source:
+            by_source[each.source] = np.minimum(by_source[each.source], each.discovery_limit_ms)
     unknown_ms = np.full(len(merge_times_ms), NO_WATERMARK_MS)
     return merge_times_ms, {each.source: by_source.get(each.source, unknown_ms) for each in readers}

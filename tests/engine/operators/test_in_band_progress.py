@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from streamscale.engine import in_band
 from streamscale.engine.operators import source
 from streamscale.engine.operators.source_cut import combine_proposals, find_ceiling_horizon
 from streamscale.engine.protocol import IdleRule
@@ -77,3 +78,48 @@ def test_recent_records_wait_at_a_jump_only_in_the_first_backlog(monkeypatch, ev
     connector.partitions["east"] += [(0, now_ms - 60_000, None)] * 1100 + [(0, now_ms - 1000, None)]
     times_ms = [time_ms for epoch in range(3, 7) for time_ms in run_epoch(reader, epoch, ceiling_ms=2 * now_ms)[0]]
     assert len(times_ms) == (1100 if event == "start" else 1101)
+
+
+def run_shared_epoch(readers, epoch):
+    """Return the epoch's event times and its in-band watermark. Only the first of readers discovers partitions."""
+    for reader in readers:
+        reader.start_epoch(epoch, 1000, IdleRule())
+        reader.discover_partitions(is_primary=reader is readers[0])
+    combined = combine_proposals([reader.propose_cut(has_in_band_watermarks=True) for reader in readers])
+    for reader in readers:
+        reader.record_proposals(combined)
+    horizon = find_ceiling_horizon([each.find_crossings(combined, {"window": 10**9}) for each in readers], combined.end)
+    batches = [reader.cut_epoch(combined.apply_confirmations([horizon])).records for reader in readers]
+    _, watermarks_ms = in_band._combine_readers([reader.build_steps("events") for reader in readers])
+    times_ms = [time_ms for records in batches if records for time_ms in records.batch.times_ms.tolist()]
+    return sorted(times_ms), watermarks_ms["events"][-1]
+
+
+@pytest.mark.parametrize("masks", [[OWNED], [~OWNED, OWNED]], ids=["one reader", "primary without partitions"])
+def test_new_partition_holds_the_watermark_beside_a_partition_that_is_ahead(monkeypatch, masks):
+    monkeypatch.setattr(source, "DISCOVERY_INTERVAL_S", 0)
+    connector = SeriesSource(["east", "ahead"])
+    readers = [source.SourceReader(connector, 0, ["east", "ahead"], {}, mask) for mask in masks]
+    for epoch in range(1, 11):
+        connector.partitions["east"].append((0, epoch * 100, None))
+        connector.partitions["ahead"].append((0, 5000 + epoch * 100, None))
+        if epoch >= 5:
+            connector.partitions.setdefault("west", []).append((0, epoch * 100, None))
+        for reader, mask in zip(readers, masks, strict=True) if epoch == 7 else ():
+            reader.add_partitions(["west"], mask, first_epoch=9)
+        _, watermark_ms = run_shared_epoch(readers, epoch)
+        assert watermark_ms < 500 if 5 <= epoch < 9 else watermark_ms == epoch * 100
+
+
+def test_no_record_of_a_backlog_overtakes_the_watermark_that_a_new_partition_holds(monkeypatch):
+    monkeypatch.setattr(source, "DISCOVERY_INTERVAL_S", 0)
+    connector = SeriesSource(["dense", "sparse"])
+    for name, step_ms in ("dense", 1), ("sparse", 10):
+        connector.partitions[name] = [(0, time_ms, None) for time_ms in range(10, 20_000, step_ms)]
+    readers = [source.SourceReader(connector, 0, ["dense", "sparse"], {}, OWNED)]
+    run_shared_epoch(readers, 1)
+    run_shared_epoch(readers, 2)
+    connector.partitions["west"] = [(0, 20_000, None)]
+    for epoch in range(3, 20):
+        times_ms, watermark_ms = run_shared_epoch(readers, epoch)
+        assert not times_ms or watermark_ms > times_ms[-1] - 10

@@ -24,6 +24,7 @@ from streamscale.engine.operators.source_cut import (
     CombinedCut,
     CutProposal,
     MergePosition,
+    ReadAhead,
 )
 from streamscale.engine.operators.source_dead_letters import assign_dead_letters
 from streamscale.engine.operators.source_jumps import JumpWait
@@ -65,6 +66,7 @@ class _Discovery(NamedTuple):
 
     time_s: float = 0.0  # Unix time
     latest: MergePosition = START_POSITION
+    watermark_ms: int | None = None  # the lowest ReadAhead.watermark_ms of the source's readers
 
 
 class SourceReader:
@@ -102,6 +104,7 @@ class SourceReader:
         self._discovery = _Discovery()
         self._admitted: dict[str, tuple[int, _Discovery]] = {}  # former entries of it, until their first epochs
         self._latest = START_POSITION  # of the related sources, as of the last epoch in which they had records
+        self._read_aheads: list[ReadAhead] = []  # of the last proposals
         self._discovery_due_s = self._discovery_allowed_s = self._may_lag_until_s = 0.0
         self._is_discovery_delayed = self._detects_changes = False
         # Of the current epoch.
@@ -126,7 +129,7 @@ class SourceReader:
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""
-        current, start_s = _Discovery(time.time(), self._latest), time.monotonic()
+        current, start_s = self._build_discovery(), time.monotonic()
         has_changed = self._source.may_have_new_partitions()
         is_due = start_s >= min(self._discovery_due_s, self._discovery_allowed_s if has_changed else math.inf)
         self._is_discovery_delayed, self._detects_changes = bool(has_changed) and not is_due, has_changed is not None
@@ -189,7 +192,10 @@ class SourceReader:
         self._has_in_band_watermarks = has_in_band_watermarks
         unavailable = {each.series for each in self.partitions if each.name in self._unavailable}
         horizon = self._merger.read_ahead(self._unread, unavailable, self._record_limit, not has_in_band_watermarks)
-        latest = self._merger.get_latest_position()
+        latest, read_ahead = self._merger.get_latest_position(), None
+        if has_in_band_watermarks:
+            readable = [each for each in self.partitions if each.offset is not None]
+            read_ahead = ReadAhead(self._source_index, self._estimate_read_ahead_ms(readable), horizon)
         if horizon:
             self._jump_wait.record_backlog()
         elif self.partitions and self.get_discovery_horizon() != START_POSITION:
@@ -207,12 +213,14 @@ class SourceReader:
             self._times.find_lowest_overdue_time_ms(active),
             ends_outage,
             max(latest, self._latest) if self._detects_changes else None,
+            read_ahead,
         )
 
     def record_proposals(self, combined: CombinedCut) -> None:
         """If combined.needs_confirmation, then discover again, and exchange the results of get_discovery_horizon."""
         if combined.latest != START_POSITION:
             self._latest = combined.latest
+        self._read_aheads = combined.read_aheads
         self._jump_wait.record_cut(combined.end.merge_key[1] < 0, time.monotonic())  # A merge limit counts too.
 
     def get_discovery_horizon(self) -> MergePosition | None:
@@ -258,9 +266,12 @@ class SourceReader:
         assert self._steps is not None
         max_ms = self._find_max_watermark_ms()
         (merge_times_ms, lowest_times_ms), delay_ms = self._steps, round(self._source.max_delay_s * 1000)
-        read_ms = self._times.find_lowest_time_ms(self._times.select_active_partitions(self.partitions)) or 0
-        read_ms = min(read_ms, round(time.time() * 1000)) - delay_ms
-        return ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes(), read_ms)
+        steps = ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes())
+        if (read_ahead_ms := self._estimate_read_ahead_ms(self.partitions)) is not None:
+            steps.read_ahead_ms = read_ahead_ms
+        limits_ms = [each.watermark_ms for each in self._list_discoveries() if each.watermark_ms is not None]
+        steps.discovery_limit_ms = min(limits_ms, default=None)
+        return steps
 
     def take_states(self) -> dict[int, bytes]:
         """Return the states that changed since the previous call. Call it after the cut of a checkpoint epoch."""
@@ -311,8 +322,20 @@ class SourceReader:
         return self._estimate_records(arrived_offsets)
 
     def _find_max_watermark_ms(self) -> int | None:
-        """The records of a partition that this epoch cannot read follow its cut: see get_discovery_horizon."""
+        """A partition that this epoch cannot read holds the watermark through ReaderSteps.discovery_limit_ms."""
         return self._times.find_max_watermark_ms([each for each in self.partitions if each.offset is not None])
+
+    def _estimate_read_ahead_ms(self, partitions: list[Partition]) -> int | None:
+        """Return about the watermark of partitions after the records that were read ahead; None if all are idle."""
+        if (time_ms := self._times.find_lowest_time_ms(self._times.select_active_partitions(partitions))) is None:
+            return None
+        return min(time_ms, round(time.time() * 1000)) - round(self._source.max_delay_s * 1000)
+
+    def _build_discovery(self) -> _Discovery:
+        horizons = [each.horizon for each in self._read_aheads if each.horizon]
+        watermarks_ms = [each.watermark_ms for each in self._read_aheads if each.source_index == self._source_index]
+        watermark_ms = min([each for each in watermarks_ms if each is not None], default=None)
+        return _Discovery(time.time(), min([self._latest, *horizons]), watermark_ms)
 
     def _list_series_times_ms(self) -> list[Array]:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]

@@ -19,6 +19,14 @@ class MergePosition(NamedTuple):
 START_POSITION = MergePosition((0, 0), 0, 0)  # it precedes every record
 
 
+class ReadAhead(NamedTuple):
+    """How far a reader with in-band watermarks had read at its proposal."""
+
+    source_index: int
+    watermark_ms: int | None  # about the watermark after those records; None if all of its series are idle
+    horizon: MergePosition | None  # up to which it had read all of its records; None without a backlog
+
+
 class CutProposal(msgspec.Struct, array_like=True, gc=False):
     """What one reader tells all readers of the related sources in each epoch."""
 
@@ -32,6 +40,7 @@ class CutProposal(msgspec.Struct, array_like=True, gc=False):
     ends_outage: bool  # a partition delivers records that it had buffered, so the silent ones may have some too
     # The records up to it had arrived when it last looked for new partitions. None if looking again finds no more.
     listed_until: MergePosition | None
+    read_ahead: ReadAhead | None
 
 
 class CeilingCrossings(NamedTuple):
@@ -59,6 +68,7 @@ class CombinedCut(NamedTuple):
     lagging_time_ms: int | None
     ends_outage: bool
     listed_until: MergePosition | None
+    read_aheads: list[ReadAhead]
 
     @property
     def end(self) -> MergePosition:
@@ -88,6 +98,7 @@ def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
         min([time_ms for time_ms in lagging_times_ms if time_ms is not None], default=None),
         ends_outage,
         min([each.listed_until for each in proposals if each.listed_until], default=None),
+        [each.read_ahead for each in proposals if each.read_ahead],
     )
 
 
