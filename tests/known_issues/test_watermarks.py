@@ -6,6 +6,7 @@ import pytest
 
 from streamscale.engine.operators import series_times, source_merge
 from streamscale.engine.operators.source import SourceReader
+from tests.cluster.coordinator.test_unobserved_arrivals import InterruptedJob
 from tests.support.source_job import SourceJob
 from tests.support.watermark_job import SeriesSource, WatermarkJob
 
@@ -75,3 +76,14 @@ def test_partition_that_began_to_lag_during_a_stop_holds_the_watermark_in_an_out
     job.advance_time(40, east=0, west=15)
     job.roll_back()
     assert job.run_epochs(100) == 50
+
+
+@pytest.mark.xfail(reason="Input files copied during a stop can leave windows open", strict=True)
+def test_files_that_were_copied_during_a_stop_do_not_hold_the_watermark(monkeypatch):
+    job = InterruptedJob(monkeypatch, {"events": ["east", "west"]}, "stop")
+    job.run_epochs(10, east=0, west=0)
+    job.advance_time(5, east=0, west=0)
+    job.advance_time(40, east=0)
+    job._modified_at_ms["west"] = job.time_s * 1000
+    job.roll_back()
+    assert job.run_epochs(100) == 55
