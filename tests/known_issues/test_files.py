@@ -2,6 +2,7 @@
 
 import fcntl
 import gzip
+import os
 import shutil
 import time
 from unittest import mock
@@ -210,3 +211,42 @@ def test_archive_with_an_edited_start_is_not_read(tmp_path):
     path = log.get_path(1, "gz")
     path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
     assert read_all_ids(log) == []
+
+
+@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("trigger", ["preserved_modification_time", "rotation_during_stop"])
+def test_edited_archive_that_predates_the_current_file_is_not_read(tmp_path, trigger):
+    log = start_log(tmp_path, range(900))
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.append_ids(*range(900, 1000))
+    read_all_ids(log)
+    log.rotate_file(suffix="gz")
+    log.append_ids(1000)
+    read_all_ids(log)
+    path = log.get_path(1, "gz")
+    modified_ns = path.stat().st_mtime_ns if trigger == "preserved_modification_time" else time.time_ns()
+    edited_path = tmp_path / ".edited"
+    edited_path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
+    os.utime(edited_path, ns=(0, modified_ns))
+    edited_path.rename(path)
+    if trigger == "rotation_during_stop":
+        log.rotate_file(suffix="gz")
+        log.restart()
+    log.append_ids(1001)
+    assert read_all_ids(log) == [1001]
+
+
+@pytest.mark.xfail(reason="A compressed first generation can be skipped", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("trigger", ["copytruncate", "copied_directory"])
+def test_file_that_is_compressed_before_the_first_listing_is_read(tmp_path, trigger):
+    (tmp_path / "origin").mkdir()
+    log = RotatedLog(tmp_path / "origin")
+    log.append_ids(0)
+    get_context().submitted_at_s = time.time()
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.rotate_file(copies=trigger == "copytruncate", suffix="gz")
+    log.append_ids(1)
+    if trigger == "copied_directory":
+        time.sleep(0.02)
+        log = RotatedLog(shutil.copytree(log.directory, tmp_path / "copy"))
+    assert read_all_ids(log) == [0, 1]

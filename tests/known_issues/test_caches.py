@@ -1,0 +1,29 @@
+"""Open bugs of the policy for functions with a per-key cache."""
+
+import pytest
+
+from streamscale.autoscaler.groups import Contention
+from tests.autoscaler.record_job import RecordJob
+
+
+@pytest.mark.xfail(reason="A job with a cache can stay below its demand", strict=True, raises=AssertionError)
+def test_job_with_a_cache_does_not_stay_undersized_after_its_first_scale_down():
+    job = RecordJob(150, lambda _: 0.01, key_count=2500, has_random_keys=False, miss_s=0.06).run_for(100)
+    assert job.sizes[-1] >= 3 or job.lags_s[-1] < 5
+
+
+@pytest.mark.xfail(reason="A job with a cache can stay below its demand", strict=True, raises=AssertionError)
+def test_cache_misses_that_have_ended_leave_no_contention_exponent():
+    contention = Contention()
+    for parallelism, cost_s in [(1, 0.015), (16, 0.06), (16, 0.01)]:
+        contention = contention.add_cost(parallelism, load=150 * cost_s, input_rate=150)
+    assert contention.exponent == 0
+
+
+@pytest.mark.xfail(
+    reason="A cost step with cold caches can count as an external limit", strict=True, raises=AssertionError
+)
+def test_cost_step_with_a_cache_is_not_confirmed_as_an_external_limit():
+    job = RecordJob(150, lambda _: 0.0102, key_count=1500, miss_s=0.05).run_for(130)
+    job.draw_cost_s = lambda _: 0.0202
+    assert job.run_for(110).decision.groups["work"].constraint != "external_limit"
