@@ -87,3 +87,16 @@ def test_series_with_origin_append_times_whose_lag_grew_holds_the_watermark(job)
     job.run_epochs(40, east=0, west=10)
     job.run_interruption(*[(2, {"east": 0, "west": lag_s}) for lag_s in range(10, 60)])
     assert job.run_epochs(70) == 101
+
+
+@pytest.mark.parametrize("record_count", [1, 20])
+def test_fast_clock_before_an_outage_makes_no_lagging_series_idle(job, record_count):
+    job.run_epochs(40, east=0, west=10)
+    job.run_interruption((record_count, {"east": -60}), (100, {}))
+    assert job.run_epochs(70) == 50
+
+
+def test_series_whose_lag_grew_by_more_than_the_timeout_holds_the_watermark(job):
+    job.run_epochs(40, east=0, west=10)
+    job.run_interruption((50, {"east": 0}), (40, {"east": 0, "west": 60}))
+    assert job.run_epochs(70) <= 110
