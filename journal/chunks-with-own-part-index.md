@@ -1,0 +1,8 @@
+# Chunks with their own part index lose rows
+
+- **Found by:** an independent check, r2j 2.
+- **Symptom:** The table had 13 of 100 rows without a fault, and the job was `running`.
+- **Cause:** Since 6947859, `PostgresSink.publish` numbers calls for each part identity, but key group cursors do not include `part_index`. Its parent passes;
+  release 0.4 fails too.
+- **Fix:** None. It is a known issue.
+- **Test:** `test_chunks_with_distinct_part_indexes_are_written`, an expected failure.
