@@ -10,6 +10,7 @@ from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from tests.autoscaler.fluid_job import FluidJob
+from tests.autoscaler.record_job import RecordJob
 
 
 def create_job(**fields):
@@ -33,23 +34,13 @@ def test_flush_after_a_stall_is_not_demand(step_s, stall_s, flush_s):
     assert (max(loads), loads[-1]) == pytest.approx((7, 7), rel=0.1)
 
 
-def test_flush_after_a_partial_stall_is_not_demand():
-    job = FluidJob(environment=Environment()).run_for(200)
-    job.rates = {"events": 5000}
-    job.run_for(40).rates = {"events": 30_000}
-    assert job.run_for(10).decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.2)
-
-
-@pytest.mark.parametrize("step_s", [1, 5])
-@pytest.mark.parametrize(("share", "stall_s", "flush_s"), [(0.25, 20, 5), (0.5, 40, 10), (0.9, 100, 5)])
-def test_flush_of_some_producers_is_not_demand(step_s, share, stall_s, flush_s):
-    job = create_job(step_s=step_s, noise=0.03).run_for(200)
-    job.rates = {"events": 10_000 * (1 - share)}
-    job.run_for(stall_s).rates = {"events": 10_000 * (1 + share * stall_s / flush_s)}
-    loads = list_loads(job, flush_s)
-    job.rates = {"events": 10_000}
-    loads += list_loads(job, 60)
-    assert (max(loads), loads[-1]) == pytest.approx((7, 7), rel=0.1)
+def test_rise_after_a_dip_needs_one_rescale_and_lags_under_five_seconds():
+    job = RecordJob(100, lambda _: 0.02).run_for(100)
+    job.rate = 30
+    job.run_for(60).rate = 450
+    size_count = len(job.sizes)
+    assert max(job.run_for(55).lags_s[160:]) < 5
+    assert len(job.sizes) == size_count + 1
 
 
 @pytest.mark.parametrize(("stall_s", "normal_s", "delay_s"), [(20, 0, 12), (20, 10, 4), (100, 0, 4)])

@@ -43,12 +43,12 @@ def test_two_spikes_stay_within_the_daily_freshness_budget():
     assert sum(10 for _ in range(4100) if job.run_for(10).backlogs["events"] > 5 * 30_000) <= 86
 
 
-@pytest.mark.xfail(reason="A slow flush after a partial stall counts as a spike", strict=True)
-def test_slow_flush_after_a_partial_stall_is_not_demand():
+@pytest.mark.xfail(reason="The flush after a partial stall counts as a spike", strict=True)
+def test_flush_after_a_partial_stall_is_not_demand():
     job = FluidJob(environment=Environment()).run_for(200)
     job.rates = {"events": 5000}
-    job.run_for(40).rates = {"events": 15_000}
-    assert job.run_for(40).decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.2)
+    job.run_for(40).rates = {"events": 30_000}
+    assert job.run_for(10).decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.2)
 
 
 @pytest.mark.xfail(reason="An external limit can be misreported", strict=True)

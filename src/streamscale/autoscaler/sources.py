@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.daily_pattern import DailyPattern
 from streamscale.autoscaler.metrics import OperatorMetrics
-from streamscale.autoscaler.partial_stalls import PartialStallFilter
 from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.stalls import StallFilter
 from streamscale.autoscaler.timing import MIN_MEASURED_S
@@ -26,7 +25,6 @@ class SourceEstimate(msgspec.Struct, frozen=True):
     backlog: int = 0  # without that of lagging_partition
     lag_s: float = 0.0  # backlog in seconds of arrivals
     lagging_partition: str | None = None
-    partial_stall_filter: PartialStallFilter = PartialStallFilter()
 
     def add_arrivals(self, config: JobConfig, time_s: float, interval: Interval) -> "SourceEstimate":
         # The first epoch of a generation counts arrivals from before the generation started.
@@ -46,12 +44,10 @@ class SourceEstimate(msgspec.Struct, frozen=True):
         stall_filter, samples = self.stall_filter.filter_sample(
             (time_s, duration_s, count / duration_s), previous_rate, timing.smoothing_s
         )
-        partial_filter = self.partial_stall_filter
         for sample in samples:
-            partial_filter, demand = partial_filter.filter_sample(sample, trend, timing)
-            trend = trend.add_sample(demand, timing.trend_s)
+            trend = trend.add_sample(sample, timing.trend_s)
         pattern = self.pattern.add_rate(time_s / timing.day_s, duration_s / timing.day_s, trend.rate)
-        return SourceEstimate(trend, pattern, stall_filter, partial_stall_filter=partial_filter)
+        return SourceEstimate(trend, pattern, stall_filter)
 
     def add_backlog(self, sample: OperatorMetrics, interval: Interval, slack_s: float) -> "SourceEstimate":
         # Without arrivals, a backlog is as long as it takes to read.
