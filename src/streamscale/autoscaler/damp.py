@@ -140,7 +140,7 @@ def _track_changes(
             if direction > 0 > change.direction and group.constraint not in PLANNED_CONSTRAINTS:
                 is_proposed = max(damping.pending.get(name, 0), group.parallelism) > change.parallelism
                 # A single backlog, as after a stall or a fault, does not show that the smaller size was wrong.
-                is_for_backlog = has_backlog and group.steady_parallelism <= change.parallelism
+                is_for_backlog = was_late and group.steady_parallelism <= change.parallelism
                 is_repeated = has_recurred or (has_backlog and undone_count > 0)
                 has_failed = is_proposed and (is_repeated or (_is_similar(change.rate, rate) and not is_for_backlog))
                 is_recent = now_s - change.time_s < timing.reversal_window_s
