@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from lightkube.codecs import load_all_yaml
-from lightkube.resources.core_v1 import Pod, PodTemplate, Secret
+from lightkube.resources.core_v1 import Pod, PodTemplate, Secret, ServiceAccount
 from lightkube.utils.quantity import parse_quantity
 
 from streamscale.cluster.client import ClusterClient
@@ -176,11 +176,15 @@ def test_released_agents_free_a_machine(release):
         release.client.cancel_job(job.name)
 
 
-def test_default_agent_fits_a_default_eks_machine_with_a_memory_margin():
+def render_agent_spec():
     values = "image=a,metadata=b,store=c,credentialsSecret=d"
     command = ["helm", "template", CHART_DIRECTORY, "--set", values, "--show-only", "templates/agent.yaml"]
     (template,) = load_all_yaml(subprocess.check_output(command, text=True))
-    (container,) = template.template.spec.containers
+    return template.template.spec
+
+
+def test_default_agent_fits_a_default_eks_machine_with_a_memory_margin():
+    (container,) = render_agent_spec().containers
     for name, allocatable in {"cpu": "1700m", "memory": "3Gi", "ephemeral-storage": "16Gi"}.items():
         assert parse_quantity(str(container.resources.requests[name])) <= parse_quantity(allocatable)
     assert "--node-memory-mb=2048" in container.args
@@ -193,3 +197,18 @@ def test_uninstall_deletes_the_agent_pods(release):
     wait_until(release.list_agent_pods, 120, interval_s=0.5)
     release.control_plane.run_helm("uninstall", "test")
     wait_until(lambda: not list(release.kubernetes.list(Pod)), 120, interval_s=0.5)
+
+
+def test_kubelet_removes_a_pod_that_lost_its_service_account_before_its_start(release):
+    """`helm uninstall` does this to a pod that has just been scheduled."""
+    client, name = release.kubernetes, "never-started"
+    client.create(ServiceAccount.from_dict({"metadata": {"name": name}}))
+    account = {"serviceAccountName": name, "automountServiceAccountToken": True}
+    spec = render_agent_spec().to_dict() | account | {"schedulingGates": [{"name": "test"}]}
+    client.create(Pod.from_dict({"metadata": {"name": name}, "spec": spec}))
+    client.delete(ServiceAccount, name)
+    client.patch(Pod, name, {"spec": {"schedulingGates": None}})
+    wait_until(lambda: client.get(Pod, name).spec.nodeName, 120, interval_s=0.5)
+    client.delete(Pod, name)
+    wait_until(lambda: not list(client.list(Pod, fields={"metadata.name": name})), 120, interval_s=0.5)
+    assert name not in release.kubelet.pods

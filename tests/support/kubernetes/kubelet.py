@@ -31,7 +31,7 @@ def create_machine(client, name, cpu, memory, disk, **labels):
 
 class PodProcess:
     def __init__(self, control_plane, pod, directory):
-        directory.mkdir(parents=True)
+        directory.mkdir(parents=True, exist_ok=True)
         self._client = control_plane.client
         (self._container,) = pod.spec.containers
         self.address = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
@@ -87,7 +87,7 @@ class PodProcess:
     def _mount_volumes(self, pod, directory):
         """Return the host directory of each mount path."""
         for volume in pod.spec.volumes:
-            (directory / volume.name).mkdir()
+            (directory / volume.name).mkdir(exist_ok=True)
             for name, text in self._read_secret(volume.secret.secretName).items() if volume.secret else ():
                 (directory / volume.name / name).write_text(text)
         return {mount.mountPath: str(directory / mount.name) for mount in self._container.volumeMounts}
@@ -120,12 +120,16 @@ class Kubelet:
                 try:
                     self._sync_pod(pod)
                 except ApiError as error:
-                    if error.status.message != f'pods "{pod.metadata.name}" not found':
+                    # The pod is gone, or its start waits for a missing service account or secret.
+                    if error.status.reason != "NotFound":
                         raise
 
     def _sync_pod(self, pod):
         name = pod.metadata.name
         if name not in self.pods:
+            if pod.metadata.deletionTimestamp:
+                self._client.delete(Pod, name, grace_period=0)
+                return
             self.pods[name] = PodProcess(self._control_plane, pod, self._directory / name)
         running = self.pods[name]
         if pod.metadata.deletionTimestamp and running.process.is_running():
