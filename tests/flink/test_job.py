@@ -11,6 +11,7 @@ from streamscale.autoscaler.settings import Bounds, JobSettings
 from streamscale.cluster.api import ExternalJobControls
 from streamscale.errors import InvalidInputError
 from streamscale.flink.access import FlinkAccess
+from streamscale.flink.fitting import Limits, _keep_unmeasured
 from streamscale.flink.job import JobController
 from streamscale.flink.options import FlinkOptions
 from streamscale.flink.responses import JobSummary
@@ -606,3 +607,18 @@ async def test_scale_down_stops_where_heap_state_fits_the_heap(attach_job, state
         cluster.is_only_restored = True
         await job.run_for(100)
     assert cluster.restarts == [[1, expected]]
+
+
+def test_scale_down_of_heap_state_waits_for_a_checkpoint_size():
+    limits = Limits(heap_per_slot_bytes=1e9, state_bytes=None)
+    assert _keep_unmeasured({"count": 4}, {"count": 1}, limits, is_mandatory=False) == {"count": 4}
+
+
+async def test_heap_state_is_not_scaled_down_while_only_a_restore_is_known(attach_job):
+    cluster = build_cluster(parallelism=12, rate=100, state_bytes=6 * GIB)
+    cluster.state_backend, cluster.is_only_restored = "HashMapStateBackend", True
+    async with attach_job(cluster, time_scale=240) as job:
+        assert (await job.run_for(100)).recommended_slot_count == 12
+        cluster.is_only_restored = False
+        await job.run_for(200, until=lambda: cluster.restarts)
+    assert cluster.restarts == [[1, 6]]

@@ -1,7 +1,6 @@
 import pytest
 
 from streamscale.autoscaler.settings import Bounds, JobSettings
-from streamscale.flink.fitting import Limits, _keep_unmeasured
 from tests.flink import test_job
 from tests.flink.mock_cluster import MockCluster, MockVertex
 from tests.flink.partitioned_cluster import PartitionedCluster
@@ -75,9 +74,3 @@ async def test_lag_stays_within_the_freshness_target_during_a_scale_down(attach_
     async with attach_job(cluster, time_scale=240) as job:
         await job.run_for(100, until=lambda: cluster.restarts)
     assert cluster.backlog / cluster.rate <= job.options.settings.freshness_target_s
-
-
-@pytest.mark.xfail(reason="Flink heap state can exceed its checkpoint", strict=True, raises=AssertionError)
-def test_scale_down_of_heap_state_waits_for_a_checkpoint_size():
-    limits = Limits(heap_per_slot_bytes=1e9, state_bytes=None)
-    assert _keep_unmeasured({"count": 4}, {"count": 1}, limits, is_mandatory=False) == {"count": 4}

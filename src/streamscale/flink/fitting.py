@@ -22,6 +22,10 @@ class Limits:
     min_reader_counts: Parallelism = field(default_factory=dict)  # at most the current parallelism
     heap_per_slot_bytes: float = math.inf
 
+    @property
+    def state_per_slot_bytes(self) -> float:
+        return min(self.disk_per_slot_bytes, self.heap_per_slot_bytes)
+
 
 def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mandatory: bool = False) -> Decision:
     """Return decision at the nearest size within limits. Unless is_mandatory, drop a change that gains nothing."""
@@ -72,7 +76,7 @@ def fit_decision(decision: Decision, topology: Topology, limits: Limits, is_mand
 
 
 def _keep_unmeasured(current: Parallelism, target: Parallelism, limits: Limits, is_mandatory: bool) -> Parallelism:
-    is_fit_known = limits.state_bytes is not None or limits.disk_per_slot_bytes == math.inf
+    is_fit_known = limits.state_bytes is not None or limits.state_per_slot_bytes == math.inf
     can_scale_down = is_fit_known and (limits.is_demand_known or is_mandatory)
     fixed = () if is_mandatory else limits.unmeasured_groups
     return {
@@ -91,7 +95,7 @@ def _fit_state(topology: Topology, target: Parallelism, limits: Limits) -> Paral
         return (limits.state_bytes or {}).get(vertex.id, 0) * key_group_count / vertex.max_parallelism
 
     for operators in topology.get_slot_sharing_groups():
-        while sum(map(get_subtask_bytes, operators)) > min(limits.disk_per_slot_bytes, limits.heap_per_slot_bytes):
+        while sum(map(get_subtask_bytes, operators)) > limits.state_per_slot_bytes:
             reduced = [name for name in operators if fitted[group_names[name]] < current[group_names[name]]]
             if not any(map(get_subtask_bytes, reduced)):
                 break

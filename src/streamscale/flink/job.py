@@ -99,7 +99,8 @@ class JobController:
         # The diagnosis is current only while all subtasks run.
         can_write = is_enabled and snapshot.is_running and not is_blocked
         proposal = advisor.make_decision(snapshot, is_rescaling, manual_parallelism, now_s)
-        if self._has_heap_state and proposal[0].action in ("rescale", "recommend"):
+        # A job without periodic checkpoints gets only advice, which cannot wait for a checkpoint's size.
+        if self._has_heap_state and self._has_periodic_checkpoints and proposal[0].action in ("rescale", "recommend"):
             await self._update_heap_size(advisor)
         free_slot_count = self._slots.count_free_slots(overview) if can_write else math.inf
         decision = advisor.fit_to_limits(snapshot, free_slot_count, *proposal)
