@@ -3,6 +3,6 @@
 - **Found by:** an independent check, r2f 3.
 - **Symptom:** While another sink stalled the job, a part was published after one restart, consumed, and published again after the next.
 - **Cause:** A term without a commit leaves the lineage, and since `directory-restored-in-place.md` its file cursor is then ignored.
-- **Fix:** Open. The lineage and the cursor equal those of a store and a directory that were restored together, where the part must be written.
-  Undoing that fix would lose output instead of repeating it. A fix must store the terms without commits.
-- **Test:** `test_two_restarts_without_a_checkpoint_repeat_no_consumed_file`, an expected failure.
+- **Fix:** The lineage keeps such a term. It has no epoch, since the next term starts at the same one. A restored store still lacks the terms after its backup.
+- **Test:** `test_two_restarts_without_a_checkpoint_repeat_no_consumed_file`.
+- **Cost:** About 20 bytes in the job's state for each such term, as for any other.

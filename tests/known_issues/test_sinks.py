@@ -135,16 +135,6 @@ def test_shared_rows_of_a_table_with_triggers_do_not_deadlock(postgres_dsn):
     assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]
 
 
-@pytest.mark.xfail(reason="A second restart can repeat a consumed file", strict=True, raises=AssertionError)
-def test_two_restarts_without_a_checkpoint_repeat_no_consumed_file(tmp_path):
-    lineage, ids = LINEAGE, []
-    for term_id in ("b2", "c3"):
-        lineage = lineage.enter_term(term_id, 1)
-        publish_epoch(tmp_path, 1, lineage)
-        ids += consume_ids(tmp_path)
-    assert ids == [1]
-
-
 @pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
 def test_worker_that_resumes_after_a_takeover_repeats_no_consumed_file(tmp_path):
     class PausedSink(JsonLinesSink):

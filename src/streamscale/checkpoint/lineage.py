@@ -37,5 +37,6 @@ class Lineage(msgspec.Struct, frozen=True):
         """Return the lineage in which term_id commits the epochs after head_epoch."""
         if self.get_term_id(head_epoch + 1) == term_id:
             return self
-        used_terms = (term for term in self.terms if term.first_epoch <= head_epoch)
-        return msgspec.structs.replace(self, terms=(*used_terms, TermStart(head_epoch + 1, term_id)))
+        # A term without a checkpoint stays, because it may have published the output of earlier ones.
+        earlier_terms = (term for term in self.terms if term.first_epoch <= head_epoch + 1)
+        return msgspec.structs.replace(self, terms=(*earlier_terms, TermStart(head_epoch + 1, term_id)))

@@ -127,3 +127,12 @@ def test_directory_that_is_restored_in_place_gets_the_unpublished_output_of_the_
     restored = LINEAGE.enter_term("c3", 1)
     for lineage, expected in [(restored, [1]), (restored, []), (restored.enter_term("d4", 2), [])]:
         assert (publish_epoch(tmp_path, 1, lineage), consume_ids(tmp_path)) == (1, expected)
+
+
+def test_two_restarts_without_a_checkpoint_repeat_no_consumed_file(tmp_path):
+    lineage, ids = LINEAGE, []
+    for term_id in ("b2", "c3"):
+        lineage = lineage.enter_term(term_id, 1)
+        publish_epoch(tmp_path, 1, lineage)
+        ids += consume_ids(tmp_path)
+    assert ids == [1]
