@@ -135,19 +135,6 @@ def test_shared_rows_of_a_table_with_triggers_do_not_deadlock(postgres_dsn):
     assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]
 
 
-@pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
-def test_worker_that_resumes_after_a_takeover_repeats_no_consumed_file(tmp_path):
-    class PausedSink(JsonLinesSink):
-        def _encode_records(self, records):
-            publish_epoch(tmp_path, 1, LINEAGE.enter_term("b2", 1))
-            ids.extend(consume_ids(tmp_path))
-            return super()._encode_records(records)
-
-    ids = []
-    publish_ids(create_publisher(PausedSink(tmp_path), LINEAGE), 1, 1)
-    assert ids + consume_ids(tmp_path) == [1]
-
-
 @pytest.mark.xfail(reason="A failover between a sink's calls can reorder them", strict=True, raises=AssertionError)
 def test_failover_between_two_calls_keeps_their_order(postgres_dsn):
     class DividingSink(PostgresSink):
@@ -159,3 +146,13 @@ def test_failover_between_two_calls_keeps_their_order(postgres_dsn):
     run_sql(postgres_dsn, "CREATE TABLE events (sequence serial, id int)")
     publish_ids(create_publisher(DividingSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
     assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY sequence") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
+def test_worker_that_resumes_after_two_takeovers_repeats_no_consumed_file(tmp_path):
+    publish_ids(publisher := create_publisher(JsonLinesSink(tmp_path), LINEAGE), 1, 1)
+    for epoch in (2, 3, 4):
+        publish_epoch(tmp_path, epoch, LINEAGE.enter_term("b2", 2).enter_term("c3", 3))
+    consume_ids(tmp_path)
+    publish_ids(publisher, 2, 2)
+    assert consume_ids(tmp_path) == []

@@ -136,3 +136,23 @@ def test_two_restarts_without_a_checkpoint_repeat_no_consumed_file(tmp_path):
         publish_epoch(tmp_path, 1, lineage)
         ids += consume_ids(tmp_path)
     assert ids == [1]
+
+
+def test_worker_that_resumes_after_a_takeover_repeats_no_consumed_file(tmp_path):
+    class PausedSink(JsonLinesSink):
+        def _encode_records(self, records):
+            publish_epoch(tmp_path, 1, LINEAGE.enter_term("b2", 1))
+            ids.extend(consume_ids(tmp_path))
+            return super()._encode_records(records)
+
+    ids = []
+    publish_ids(create_publisher(PausedSink(tmp_path), LINEAGE), 1, 1)
+    assert ids + consume_ids(tmp_path) == [1]
+
+
+def test_worker_that_was_paused_between_parts_repeats_no_consumed_file(tmp_path):
+    publish_ids(publisher := create_publisher(JsonLinesSink(tmp_path), LINEAGE), 1, 1)
+    for epoch in (2, 3):
+        publish_epoch(tmp_path, epoch, LINEAGE.enter_term("b2", 2))
+    assert consume_ids(tmp_path) == [1, 2, 3]
+    assert (publish_ids(publisher, 2, 2), os.listdir(tmp_path)) == (2, [])

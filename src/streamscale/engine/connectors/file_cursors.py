@@ -34,11 +34,22 @@ class FileCursors:
         self._known_term_ids = known_term_ids
         self._directory = directory
         self._prefix = f"user.streamscale.{xxhash.xxh3_64_hexdigest(owner.encode())}."
+        self._initial_epochs = {name: self._read_attribute(name) for name in self._list_attributes()}
 
     def read_epoch(self, part_index: int, term_id: str) -> int:
-        """Ignore publications in terms that the store lacks: the directory may have been restored with the store."""
-        epochs = self._read_attribute(f"{self._prefix}{part_index}")
-        return max(epochs.get(key, 0) for key in (term_id, *(f"{term_id}/{each}" for each in self._known_term_ids)))
+        """Ignore earlier publications in unknown terms: the directory may have been restored with the store.
+
+        One that follows the creation of this object is from a term that has replaced the current one.
+        """
+        name = f"{self._prefix}{part_index}"
+        known_keys = {term_id, *(f"{term_id}/{each}" for each in self._known_term_ids)}
+        initial_epochs = self._initial_epochs.get(name, {})
+        epochs = (
+            epoch
+            for key, epoch in self._read_attribute(name).items()
+            if key in known_keys or (key.partition("/")[0] == term_id and epoch != initial_epochs.get(key))
+        )
+        return max(epochs, default=0)
 
     def write_epoch(self, part_index: int, term_id: str, epoch: int) -> None:
         name = f"{self._prefix}{part_index}"

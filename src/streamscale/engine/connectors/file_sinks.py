@@ -29,6 +29,7 @@ class FileSink(Sink):
     def __init__(self, directory: str | Path, suffix: str) -> None:
         self._directory = Path(directory).expanduser().absolute()
         self._suffix = suffix
+        self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
 
     def publish(self, part: OutputPart) -> None:
         if history := restore_call_state(part).call_history:
@@ -75,7 +76,10 @@ class FileSink(Sink):
             sync_directory(self._directory)
 
     def _get_cursors(self, part: OutputPart) -> FileCursors:
-        return FileCursors(self._directory, _format_prefix(part) + self._suffix, part.known_term_ids)
+        owner = _format_prefix(part) + self._suffix
+        if (key := (owner, part.known_term_ids[-1:])) not in self._cursors:
+            self._cursors[key] = FileCursors(self._directory, owner, part.known_term_ids)
+        return self._cursors[key]
 
     def _publish_with_cursor(self, part: OutputPart, path: Path) -> None:
         """The cursor advances after the rename. Until then, a marker without the pending file shows the rename.
