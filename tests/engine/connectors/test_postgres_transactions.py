@@ -142,3 +142,17 @@ def test_locked_partition_blocks_no_write_to_another(postgres_dsn, upsert_on):
         connection.execute("LOCK twos")
         assert publish_ids(publisher, 1, 1) == 1, publisher.stall_reason
     assert run_sql(postgres_dsn, "TABLE output") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [("id TYPE bigint", [1, 2, 2]), ("name TYPE text", [1, 2])],
+    ids=["rewritten_table", "unchanged_table"],
+)
+def test_rewind_after_alter_column_type_deletes_only_identified_rows(postgres_dsn, change, expected):
+    """A rewrite changes the xmin of epochs 1 and 2. Epoch 3 follows it."""
+    run_sql(postgres_dsn, "CREATE TABLE output (id int, name varchar(10))")
+    publish_epochs(postgres_dsn, 1, 2)
+    run_sql(postgres_dsn, f"ALTER TABLE output ALTER COLUMN {change}")
+    publish_epochs(postgres_dsn, 3)
+    assert rewind_and_select(postgres_dsn) == expected
