@@ -1,7 +1,6 @@
 import dataclasses
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from streamscale import OutputPart, RejectedRecordsError, Sink, get_context
@@ -9,13 +8,10 @@ from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.sink_repair import get_dead_letter_variable
 from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids
 from tests.engine.connectors.test_postgres_failover import PublishingJob
-from tests.engine.connectors.test_postgres_locks import LONG_WAITS
 from tests.engine.connectors.test_postgres_table_cursors import select_key
 from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
-from tests.engine.connectors.test_sinks import build_part
 from tests.support.services import run_sql
-from tests.support.waiting import wait_until
 
 
 @pytest.mark.xfail(reason="Chunks with their own part index lose rows", strict=True, raises=AssertionError)
@@ -102,26 +98,6 @@ def test_sink_that_constructs_its_part_publishes_lost_rows(object_store, postgre
     job.promote_replica()
     job.run_epochs(1)
     assert job.list_epochs() == [[1, 2, 3]] * 2
-
-
-@pytest.mark.xfail(reason="After a deadlock, one locked row blocks other jobs", strict=True, raises=AssertionError)
-def test_deadlock_of_two_jobs_does_not_block_a_third_job(postgres_dsn):
-    def publish_rows(job_name, *ids):
-        part = dataclasses.replace(build_part(1, [{"id": each} for each in ids]), job_name=job_name)
-        PostgresSink(postgres_dsn, "events", upsert_on="id").publish(part)
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1), (2), (3), (9)")
-    with ThreadPoolExecutor() as pool, psycopg.connect(postgres_dsn) as first_client:
-        first_client.execute("SELECT FROM events WHERE id = 9 FOR UPDATE")
-        with psycopg.connect(postgres_dsn) as second_client:
-            second_client.execute("SELECT FROM events WHERE id = 2 FOR UPDATE")
-            pool.submit(publish_rows, "first", 1, 2, 3, 9)
-            wait_until(lambda: run_sql(postgres_dsn, LONG_WAITS))
-            pool.submit(publish_rows, "second", 3, 1, 9)
-            wait_until(lambda: len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
-        query = f"SELECT pid FROM pg_stat_activity WHERE {first_client.info.backend_pid} = ANY(pg_blocking_pids(pid))"
-        wait_until(lambda: run_sql(postgres_dsn, query) and len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
-        assert wait([pool.submit(publish_rows, "third", 100)], timeout=3).done
 
 
 @pytest.mark.xfail(reason="A sink's threads write to one table serially", strict=True, raises=AssertionError)

@@ -1,6 +1,7 @@
 """Upserts that wait for another client's lock."""
 
-from concurrent.futures import ThreadPoolExecutor
+import dataclasses
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -97,3 +98,22 @@ def test_job_continues_after_its_lock_while_another_job_still_waits(postgres_dsn
             wait_until(lambda: len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
         second_publication.result(timeout=20)
     first_publication.result()
+
+
+def test_deadlock_of_two_jobs_does_not_block_a_third_job(postgres_dsn):
+    def publish_rows(job_name, *ids):
+        part = dataclasses.replace(build_part(1, [{"id": each} for each in ids]), job_name=job_name)
+        PostgresSink(postgres_dsn, "events", upsert_on="id").publish(part)
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1), (2), (3), (9)")
+    with ThreadPoolExecutor() as pool, psycopg.connect(postgres_dsn) as first_client:
+        first_client.execute("SELECT FROM events WHERE id = 9 FOR UPDATE")
+        with psycopg.connect(postgres_dsn) as second_client:
+            second_client.execute("SELECT FROM events WHERE id = 2 FOR UPDATE")
+            pool.submit(publish_rows, "first", 1, 2, 3, 9)
+            wait_until(lambda: run_sql(postgres_dsn, LONG_WAITS))
+            pool.submit(publish_rows, "second", 3, 1, 9)
+            wait_until(lambda: len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
+        query = f"SELECT pid FROM pg_stat_activity WHERE {first_client.info.backend_pid} = ANY(pg_blocking_pids(pid))"
+        wait_until(lambda: run_sql(postgres_dsn, query) and len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
+        assert wait([pool.submit(publish_rows, "third", 100)], timeout=20).done

@@ -352,15 +352,17 @@ class PostgresSession:
                 # The lock may have been another client's, so only consecutive waits affect later parts.
                 self._exclusive_until_s = time.monotonic() + self._exclusive_duration_s
                 self._exclusive_duration_s = min(2 * self._exclusive_duration_s + 1, _EXCLUSIVE_DURATION_S)
-        if not builder.may_catch_errors():
-            with suppress(errors.LockNotAvailable):
-                self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE + _SET_CONFLICT_TIMEOUT)
-                return
-            # Another client holds the lock. A wait for it under _LOCK_EXCLUSIVE would block all other rows too.
-            with suppress(errors.DeadlockDetected):
-                self._insert_with_lock(part, builder, _LOCK_FOR_WAIT)
-                return
-        self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)
+        if builder.may_catch_errors():
+            self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE)
+            return
+        with suppress(errors.LockNotAvailable):
+            self._insert_with_lock(part, builder, _LOCK_EXCLUSIVE + _SET_CONFLICT_TIMEOUT)
+            return
+        # Another client holds the lock. A wait for it under _LOCK_EXCLUSIVE would block all other rows too.
+        with suppress(errors.DeadlockDetected):
+            self._insert_with_lock(part, builder, _LOCK_FOR_WAIT)
+            return
+        self._insert_with_lock(part, builder, _LOCK_FOR_WAIT)
 
     def _insert_with_lock(self, part: OutputPart, builder: InsertBuilder, lock_query: str) -> None:
         query = SQL("SET LOCAL lock_timeout = {};" + lock_query).format(
