@@ -1,6 +1,5 @@
 import errno
 import math
-from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -15,11 +14,10 @@ from streamscale.engine.sink_repair import get_rewind_variable
 from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
+from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
 from tests.engine.connectors.test_postgres_moves import move_sink
 from tests.engine.connectors.test_postgres_table_cursors import RoutingSink, select_key
-from tests.engine.connectors.test_postgres_upserts import create_trigger
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
-from tests.engine.connectors.test_sinks import build_part
 from tests.support.services import run_sql
 
 
@@ -120,21 +118,6 @@ def test_failover_omits_the_output_of_an_intermediate_file_sink(object_store, po
     assert job.list_epochs() == [[1, 3, 4]] * 2
 
 
-@pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)
-def test_shared_rows_of_a_table_with_triggers_do_not_deadlock(postgres_dsn):
-    def publish_names(index, names):
-        sink = PostgresSink(postgres_dsn, "events", upsert_on="name")
-        sink.publish(build_part(1, [{"id": index, "name": name} for name in names], index))
-        sink._session._connection.execute("SELECT pg_stat_force_next_flush()")
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int, name text PRIMARY KEY); CREATE SEQUENCE arrivals")
-    barrier = "WHILE (SELECT last_value FROM arrivals) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP"
-    create_trigger(postgres_dsn, f"PERFORM nextval('arrivals'); {barrier}")
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(publish_names, (0, 1), ("aab", "bba")))
-    assert run_sql(postgres_dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()") == [(0,)]
-
-
 @pytest.mark.xfail(reason="A failover between a sink's calls can reorder them", strict=True, raises=AssertionError)
 def test_failover_between_two_calls_keeps_their_order(postgres_dsn):
     class DividingSink(PostgresSink):
@@ -156,3 +139,8 @@ def test_worker_that_resumes_after_two_takeovers_repeats_no_consumed_file(tmp_pa
     consume_ids(tmp_path)
     publish_ids(publisher, 2, 2)
     assert consume_ids(tmp_path) == []
+
+
+@pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)
+def test_large_parts_with_few_shared_rows_do_not_deadlock(postgres_dsn):
+    assert count_deadlocks(postgres_dsn, add_unique_names("aab"), add_unique_names("bba")) == 0

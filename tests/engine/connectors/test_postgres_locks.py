@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from streamscale.connectors import PostgresSink
-from tests.engine.connectors.test_postgres_upserts import create_trigger
+from tests.engine.connectors.test_postgres_upserts import WAIT_FOR_PEER, create_trigger
 from tests.engine.connectors.test_sinks import build_part
 from tests.support.services import run_sql
 from tests.support.waiting import wait_until
@@ -117,3 +117,35 @@ def test_deadlock_of_two_jobs_does_not_block_a_third_job(postgres_dsn):
         query = f"SELECT pid FROM pg_stat_activity WHERE {first_client.info.backend_pid} = ANY(pg_blocking_pids(pid))"
         wait_until(lambda: run_sql(postgres_dsn, query) and len(run_sql(postgres_dsn, LONG_WAITS)) == 2)
         assert wait([pool.submit(publish_rows, "third", 100)], timeout=20).done
+
+
+def count_deadlocks(dsn, *names_by_worker):
+    def publish_names(index, names):
+        sink = PostgresSink(dsn, "events", upsert_on="name")
+        sink.publish(build_part(1, [{"id": index, "name": name} for name in names], index))
+        sink._session._connection.execute("SELECT pg_stat_force_next_flush()")
+
+    run_sql(dsn, "CREATE TABLE events (id int, name text PRIMARY KEY); CREATE SEQUENCE arrivals")
+    barrier = WAIT_FOR_PEER.format(allows_blocked_peer=True)
+    create_trigger(dsn, f"PERFORM nextval('arrivals'); {barrier}")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(publish_names, (0, 1), names_by_worker))
+    return run_sql(dsn, "SELECT deadlocks FROM pg_stat_database WHERE datname = current_database()")[0][0]
+
+
+def add_unique_names(names):
+    return [*names, *(f"{names}{index}" for index in range(1000))]
+
+
+def test_shared_rows_of_a_table_with_triggers_do_not_deadlock(postgres_dsn):
+    assert count_deadlocks(postgres_dsn, "aab", "bba") == 0
+
+
+def test_large_parts_with_shared_rows_do_not_deadlock(postgres_dsn):
+    names = list(map(str, range(2000)))
+    assert count_deadlocks(postgres_dsn, names, names[::-1]) == 0
+
+
+def test_large_parts_with_few_shared_rows_are_written(postgres_dsn):
+    count_deadlocks(postgres_dsn, add_unique_names("aab"), add_unique_names("bba"))
+    assert run_sql(postgres_dsn, "SELECT count(*) FROM events") == [(2002,)]

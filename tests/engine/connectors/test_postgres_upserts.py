@@ -12,6 +12,12 @@ from tests.support.services import run_sql
 NAMES = "qzaqmzbb"
 
 
+WAIT_FOR_PEER = """
+WHILE (SELECT last_value FROM arrivals) < 2 AND NOT EXISTS (
+    SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid)) AND {allows_blocked_peer}
+) LOOP PERFORM pg_sleep(0.01); END LOOP"""
+
+
 def create_trigger(dsn, body):
     run_sql(
         dsn,
@@ -115,14 +121,14 @@ def test_concurrent_upserts_do_not_deadlock(postgres_dsn, second_names):
         records = [{"id": index, "name": name} for name in names]
         PostgresSink(postgres_dsn, "events", upsert_on="name").publish(build_part(1, records, index))
 
-    # No transaction writes its second row before both have written their first, so they must start in parallel.
+    # No transaction writes its second row before both have written their first, unless they share rows.
     run_sql(
         postgres_dsn,
-        """CREATE TABLE events (id int, name text PRIMARY KEY); CREATE SEQUENCE arrivals;
+        f"""CREATE TABLE events (id int, name text PRIMARY KEY); CREATE SEQUENCE arrivals;
         CREATE FUNCTION wait_for_peer() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
             IF EXISTS (SELECT FROM events) THEN
                 PERFORM nextval('arrivals');
-                WHILE (SELECT last_value FROM arrivals) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP;
+                {WAIT_FOR_PEER.format(allows_blocked_peer=second_names == "ba")};
             END IF;
             RETURN NEW;
         END $$;

@@ -20,6 +20,7 @@ from streamscale.engine.connectors.base import (
     RestorePendingError,
     SinkBehindError,
 )
+from streamscale.engine.connectors.postgres_row_locks import build_row_locks
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
 from streamscale.engine.connectors.postgres_transactions import IS_NOT_TRANSACTION_ROW, TransactionHistory
 from streamscale.engine.connectors.rejections import find_rejections
@@ -254,8 +255,11 @@ class PostgresSession:
             self._commit_message(self._build_advance(part, values, published_check))
         elif is_intact:
             with self._report_notices(part):
-                write_part = self._upsert_part if conflict_columns else self._insert_part
-                write_part(part, InsertBuilder(self._connection, table, conflict_columns, max_row_count))
+                builder = InsertBuilder(self._connection, table, conflict_columns, max_row_count)
+                if conflict_columns:
+                    self._upsert_part(part, builder, conflict_columns)
+                else:
+                    self._insert_part(part, builder)
         else:
             raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
@@ -338,12 +342,14 @@ class PostgresSession:
         if not self._fetch_rows(message)[0][0]:
             raise ConnectionError("the server has changed, or has lost published output")
 
-    def _upsert_part(self, part: OutputPart, builder: InsertBuilder) -> None:
+    def _upsert_part(self, part: OutputPart, builder: InsertBuilder, conflict_columns: list[str]) -> None:
         if time.monotonic() >= self._exclusive_until_s:
-            # A trigger would take the timeout for its own failure, so only a deadlock shows its table's conflicts.
-            timeout = "" if builder.may_catch_errors() else _SET_CONFLICT_TIMEOUT
             try:
-                self._insert_with_lock(part, builder, _LOCK_SHARED + timeout)
+                if builder.may_catch_errors():  # A trigger would take a lock timeout for its own failure.
+                    row_locks = build_row_locks(self._table, conflict_columns, part.batch.to_records())
+                    self._insert_with_lock(part, builder, "{row_locks}" + _LOCK_SHARED, row_locks=row_locks)
+                else:
+                    self._insert_with_lock(part, builder, _LOCK_SHARED + _SET_CONFLICT_TIMEOUT)
                 self._exclusive_duration_s = 0.0
                 return
             except errors.DeadlockDetected:
@@ -364,9 +370,11 @@ class PostgresSession:
             return
         self._insert_with_lock(part, builder, _LOCK_FOR_WAIT)
 
-    def _insert_with_lock(self, part: OutputPart, builder: InsertBuilder, lock_query: str) -> None:
+    def _insert_with_lock(
+        self, part: OutputPart, builder: InsertBuilder, lock_query: str, **values: Composable
+    ) -> None:
         query = SQL("SET LOCAL lock_timeout = {};" + lock_query).format(
-            _ADVISORY_LOCK_TIMEOUT, self._table.as_string(), job=f"{part.cluster_id}/{part.job_name}"
+            _ADVISORY_LOCK_TIMEOUT, self._table.as_string(), job=f"{part.cluster_id}/{part.job_name}", **values
         )
         while True:
             try:
