@@ -15,7 +15,6 @@ from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
-from tests.engine.connectors.test_postgres_moves import move_sink
 from tests.engine.connectors.test_postgres_table_cursors import RoutingSink, select_key
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
@@ -86,36 +85,6 @@ def test_retry_can_reorder_the_calls_for_one_table(postgres_dsn):
     for tables in ({1: "events"}, {2: "events", 1: "events"}):  # The first attempt crashes between its calls.
         publish_ids(create_publisher(RoutingSink(postgres_dsn, tables), Lineage("id")), 1, 1, 2)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
-
-
-@pytest.mark.xfail(
-    reason="A returning sink overlooks rows that were lost meanwhile", strict=True, raises=AssertionError
-)
-def test_returning_sink_publishes_lost_rows(object_store, postgres_dsn):
-    job = PublishingJob(object_store, postgres_dsn)
-    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
-    job.run_epochs(1)
-    job.create_replica()
-    job.run_epochs(1)
-    move_sink(job, "_other", 1)
-    job.promote_replica()
-    move_sink(job, "", 1)
-    assert job.list_epochs() == [[1, 2, 4]] * 2
-
-
-@pytest.mark.xfail(reason="A database can get a file sink's output", strict=True, raises=AssertionError)
-def test_failover_omits_the_output_of_an_intermediate_file_sink(object_store, postgres_dsn, tmp_path):
-    job = PublishingJob(object_store, postgres_dsn)
-    job.run_epochs(1)
-    job.create_replica()
-    for sinks, _ in job.workers:
-        sinks["output"] = JsonLinesSink(tmp_path / "files")
-    job.start_attempt()
-    job.run_epochs(1)
-    move_sink(job, "", 1)
-    job.promote_replica()
-    job.run_epochs(1)
-    assert job.list_epochs() == [[1, 3, 4]] * 2
 
 
 @pytest.mark.xfail(reason="A failover between a sink's calls can reorder them", strict=True, raises=AssertionError)

@@ -16,6 +16,13 @@ class DestinationPeriod(NamedTuple):
     first_epoch: int
     earlier_part_indexes: tuple[int, ...] = ()  # the parts of first_epoch that the previous destination received
     stored_epoch: int = 0  # the latest that the destination had at the move, from an earlier period
+    # The last parts of the previous period, if its destination can verify them.
+    previous_epoch: int = 0
+    previous_part_indexes: tuple[int, ...] = ()
+
+    @property
+    def first_whole_epoch(self) -> int:
+        return self.first_epoch + bool(self.earlier_part_indexes)
 
 
 class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
@@ -32,12 +39,43 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
         if (later.epoch, later.destination_id) == (self.epoch, self.destination_id):
             first_epoch, part_indexes = min(self.first_epoch, first_epoch), self.part_indexes + part_indexes
         periods = [*self.periods, *later.periods]
-        if self.epoch and later.periods and not self.periods:
+        if not later.destination_id and self.is_needed_by_workers():
+            if self.destination_id:
+                # A custom sink may write to the same destination. Its cursors then link the next period to this one.
+                periods.append(self.build_next_period(later.epoch, self.epoch))
+            first_epoch = periods[-1].first_whole_epoch
+        if self.epoch and periods and not self.periods:
             periods.append(DestinationPeriod(self.first_epoch))
         # Only the first worker of a period is sure to read the cursors before they advance, so the highest one counts.
         by_start = {period[:2]: period for period in sorted(periods) if period.first_epoch <= first_epoch}
         recent = tuple(by_start.values())[-_MAX_PERIOD_COUNT:]
         return msgspec.structs.replace(later, part_indexes=part_indexes, first_epoch=first_epoch, periods=recent)
+
+    def is_needed_by_workers(self) -> bool:
+        """Return whether the sink has ever had a destination that verifies its output."""
+        return bool(self.destination_id or self.periods)
+
+    def build_next_period(self, first_epoch: int, stored_epoch: int) -> DestinationPeriod:
+        earlier_indexes = self.part_indexes if self.epoch == first_epoch else ()
+        if not self.destination_id:
+            return DestinationPeriod(first_epoch, earlier_indexes, stored_epoch)
+        return DestinationPeriod(first_epoch, earlier_indexes, stored_epoch, self.epoch, self.part_indexes)
+
+    def find_departure(self, stored_epoch: int) -> DestinationPeriod | None:
+        """Return the period after the last verifiable one of the destination with stored_epoch, if the sink left it."""
+        stored_period = self._find_period(stored_epoch)
+        if not stored_epoch or (self.destination_id and self.has_own_epoch(stored_epoch)):
+            return None
+        for index, period in reversed(list(enumerate(self.periods))):
+            if period.previous_epoch and stored_period in self._find_own_periods(index):
+                return period
+        return None
+
+    def build_return_receipt(self, departure: DestinationPeriod, destination_id: str, epoch: int) -> "SinkReceipt":
+        """Return the receipt of the destination that the sink left at departure, and returns to in epoch."""
+        period = self.build_next_period(epoch, departure.previous_epoch)
+        last_parts = departure.previous_epoch, departure.previous_part_indexes
+        return SinkReceipt(*last_parts, destination_id, period.first_whole_epoch, (*self.periods, period))
 
     def find_earliest_epoch(self) -> int:
         """Return the first epoch that the destination received in any of its periods."""
@@ -53,8 +91,9 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
             return outputs  # It was restored from another destination's backup.
         return [each for each in outputs if self._find_period(each.info.epoch, each.info.part_index) in own]
 
-    def _find_own_periods(self) -> set[DestinationPeriod]:
-        own = set(self.periods[-1:])
+    def _find_own_periods(self, end_index: int | None = None) -> set[DestinationPeriod]:
+        """Return the last period before end_index, and the earlier ones of its destination."""
+        own = set(self.periods[:end_index][-1:])
         for period in reversed(self.periods):
             if period in own and period.stored_epoch:
                 own.add(self._find_period(period.stored_epoch))

@@ -2,9 +2,13 @@
 
 import pytest
 
+from streamscale import get_context
+from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
+from tests.engine.connectors.test_custom_sink_calls import FunctionSink
 from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
 from tests.support.services import run_sql
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -74,3 +78,84 @@ def test_copy_from_before_the_moves_is_completed_at_another_address(job):
     run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
     job.run_epochs(1)
     assert job.list_epochs() == [[1, 2, 4, 5, 6]] * WORKER_COUNT
+
+
+def replace_sink(job, sink):
+    for sinks, _ in job.workers:
+        sinks["output"] = sink
+    job.start_attempt()
+    job.run_epochs(1)
+
+
+@pytest.fixture(params=["database", "files"])
+def departed_job(job, request, tmp_path):
+    """Return a job whose database has lost epoch 2 while epoch 3 went to another destination."""
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    if request.param == "files":
+        replace_sink(job, JsonLinesSink(tmp_path / "files"))
+    else:
+        move_sink(job, "_other", 1)
+    job.promote_replica()
+    return job
+
+
+def test_returning_sink_publishes_lost_rows(departed_job):
+    move_sink(departed_job, "", 1)
+    assert departed_job.list_epochs() == [[1, 2, 4]] * WORKER_COUNT
+    run_sql(departed_job.dsn, "TRUNCATE events, streamscale_cursors")
+    departed_job.run_epochs(1)
+    assert (departed_job.list_epochs(), departed_job.dead_letters) == ([[1, 2, 4, 5]] * WORKER_COUNT, [])
+
+
+def test_idle_returning_sink_publishes_lost_rows(departed_job, monkeypatch):
+    def has_lost_rows():
+        publisher.verify_idle_sinks()
+        if publisher.get_due_time_s() < float("inf"):
+            job.publish_next(publisher)
+            return False
+        return job.list_epochs() == [[1, 2]] * WORKER_COUNT
+
+    monkeypatch.setattr(get_context(), "subtask_indexes", {"output": [0]})
+    move_sink(job := departed_job, "", 0)
+    publisher = job.publishers[0]
+    publisher.receipts = job.announced_receipts = dict(job.queue.receipts)
+    publisher.publish_epoch = job.epoch
+    wait_until(has_lost_rows)
+    job.run_epochs(1)
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    job.run_epochs(1)
+    assert job.list_epochs() == [[1, 2, 4, 5]] * WORKER_COUNT
+
+
+def test_returning_sink_publishes_the_lost_rows_of_several_periods(job):
+    job.run_epochs(1)
+    job.create_replica()
+    for suffix in ("", "_other", "", "_other"):
+        move_sink(job, suffix, 1)
+    job.promote_replica()
+    move_sink(job, "", 2)
+    assert job.list_epochs() == [[1, 2, 4, 6, 7]] * WORKER_COUNT
+
+
+def test_return_to_an_intact_database_needs_no_expired_output(job):
+    job.run_epochs(2)
+    move_sink(job, "_other", 1)
+    job.expire_output()
+    move_sink(job, "", 1)
+    assert (job.list_epochs(), job.dead_letters) == ([[1, 2, 4]] * WORKER_COUNT, [])
+
+
+@pytest.mark.parametrize(("is_file_sink", "expected"), [(True, [1, 2, 4, 5]), (False, [1, 2, 3, 4, 5])])
+def test_failover_omits_the_output_of_an_intermediate_file_sink(job, tmp_path, is_file_sink, expected):
+    """A custom sink has no destination ID either, but can write to the same database."""
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    custom_sink = FunctionSink(PostgresSink(job.dsn, "events").publish)
+    replace_sink(job, JsonLinesSink(tmp_path / "files") if is_file_sink else custom_sink)
+    move_sink(job, "", 1)
+    job.promote_replica()
+    job.run_epochs(1)
+    assert job.list_epochs() == [expected] * WORKER_COUNT

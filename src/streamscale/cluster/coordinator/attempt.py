@@ -378,7 +378,7 @@ class Attempt:
             recipients = group_by_node(self._committed_slots | self._publications.get_holders())
         publish_epoch = self._publications.get_publish_epoch(self._committed_epoch)
         generation = self._committed_assignment.generation
-        receipts = {sink: receipt for sink, receipt in self._publications.receipts.items() if receipt.destination_id}
+        receipts = {sink: each for sink, each in self._publications.receipts.items() if each.is_needed_by_workers()}
         commit = Commit(self._context.attempt, self._committed_epoch, generation, publish_epoch, receipts)
         self._context.workers.broadcast_command(recipients, commit)
 

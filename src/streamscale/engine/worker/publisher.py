@@ -113,6 +113,7 @@ class Publisher:
         self._repetition_receipts: dict[str, tuple[int, SinkReceipt]] = {}
         self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
         self._stored_epochs: dict[str, int] = {}  # by sink; see DestinationPeriod
+        self._departures: dict[str, DestinationPeriod | None] = {}  # by sink; see SinkReceipt.find_departure
         self._rejection_searches: dict[str, Future[RejectedIndexes]] = {}  # by sink
         self._first_output_searches: dict[str, Future[RecentOutput]] = {}  # by sink
         self._monitors: dict[str, DestinationMonitor] = {}  # by sink, since its latest part
@@ -155,7 +156,9 @@ class Publisher:
             placeholder = OutputRef(OutputInfo(name, receipt.epoch, _PLACEHOLDER_INDEX, 0, 0), b"")
             verify = partial(self._verify_destination, placeholder, receipt)
             error = self._monitors.setdefault(name, DestinationMonitor()).poll_loss(verify)
-            if error and self._unavailable_epoch < receipt.epoch <= self.publish_epoch:
+            if not error or receipt.epoch > self.publish_epoch:
+                continue
+            if self._unavailable_epoch < self._get_receipt(name, receipt.epoch).epoch:
                 self._add_repetition(name, error, receipt.epoch)
                 self.add_part(placeholder)
         for name, monitor in self._monitors.items():
@@ -234,6 +237,7 @@ class Publisher:
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
             self._verified_sinks.add(part.sink)
+            part.previous = self._get_previous_output(part, destination_id)  # The cursors may have shown a return.
         if (previous := part.previous) and not previous.is_same_destination and part.sink in self._continued_sinks:
             # A copy can be from before the previous destination's latest period.
             part.previous = previous._replace(first_epoch=min(previous.first_epoch, self._stored_epochs[part.sink]))
@@ -291,8 +295,14 @@ class Publisher:
 
     def _verify_destination(self, placeholder: OutputRef, receipt: SinkReceipt) -> None:
         part, sink = self._build_part(placeholder.info, None), self._sinks[placeholder.info.sink]
-        part.previous = self._describe_receipt(receipt, sink.get_receipt_destination_id())
+        part.previous = self._describe_receipt(receipt, destination_id := sink.get_receipt_destination_id())
         sink.verify_previous_output(part)
+        if isinstance(sink, PostgresSink) and destination_id != receipt.destination_id:
+            stored_epoch = max(PostgresSink.list_cursors(sink, part).values(), default=0)
+            if departure := receipt.find_departure(stored_epoch):
+                returned = receipt.build_return_receipt(departure, destination_id, part.epoch)
+                part.previous = self._describe_receipt(returned, destination_id)
+                sink.verify_previous_output(part)
 
     def _restart_repetition(self, missing: OutputInfo) -> None:
         """Output retention can delete a repeated part after the search. The next search reports that."""
@@ -304,26 +314,39 @@ class Publisher:
             error = SinkBehindError(receipt.epoch or receipt.first_epoch, secrets.token_hex(8))
             self._repetitions[missing.sink] = Repetition(error, last_epoch)
 
+    def _get_receipt(self, sink: str, epoch: int) -> SinkReceipt:
+        """Return the announced receipt or, until that shows a return in epoch, the one of the earlier destination."""
+        if not (destination_id := self._sinks[sink].get_receipt_destination_id()):
+            return SinkReceipt()
+        receipt = self.receipts.get(sink, SinkReceipt())
+        if destination_id != receipt.destination_id and (departure := self._departures.get(sink)):
+            return_epoch = max(epoch, self._repetition_receipts.get(sink, (0, None))[0])
+            return receipt.build_return_receipt(departure, destination_id, return_epoch)
+        return receipt
+
     def _get_previous_output(self, part: OutputPart, destination_id: str) -> PreviousOutput | None:
         last_epoch, repeated = self._repetition_receipts.get(part.sink, (0, None))
-        receipt = repeated if part.epoch <= last_epoch else self.receipts.get(part.sink)
+        receipt = repeated if part.epoch <= last_epoch else self._get_receipt(part.sink, part.epoch)
         return self._describe_receipt(receipt, destination_id)
 
     def _describe_receipt(self, receipt: SinkReceipt | None, destination_id: str) -> PreviousOutput | None:
         if not destination_id:
             return None
-        receipt = receipt or SinkReceipt()
+        if not (receipt and receipt.destination_id):
+            receipt = SinkReceipt(first_epoch=receipt.first_epoch if receipt else 0)
         term_id, is_same = self._lineage.get_term_id(receipt.epoch), receipt.destination_id == destination_id
         return PreviousOutput(term_id, receipt.epoch, receipt.part_indexes, receipt.first_epoch, is_same)
 
     def _record_receipt(self, part: OutputPart, destination_id: str) -> None:
         first_epoch, periods = part.epoch, list[DestinationPeriod]()
+        announced = self.receipts.get(part.sink, SinkReceipt())
         if part.previous and (part.previous.is_same_destination or part.sink in self._continued_sinks):
-            first_epoch = self.receipts.get(part.sink, SinkReceipt()).first_epoch
+            current = self._get_receipt(part.sink, part.epoch)
+            first_epoch = current.first_epoch
+            periods += current.periods[len(announced.periods) :]
         elif part.previous:
-            earlier_indexes = part.previous.part_indexes if part.previous.epoch == part.epoch else ()
-            first_epoch += bool(earlier_indexes)
-            periods.append(DestinationPeriod(part.epoch, earlier_indexes, self._stored_epochs[part.sink]))
+            periods.append(announced.build_next_period(part.epoch, self._stored_epochs[part.sink]))
+            first_epoch = periods[0].first_whole_epoch
         receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch, tuple(periods))
         if part.sink in self._repetition_receipts:
             last_epoch, repeated = self._repetition_receipts[part.sink]
@@ -356,7 +379,7 @@ class Publisher:
         return bool(added)
 
     def _start_search(self, part: OutputPart, error: SinkBehindError) -> None:
-        sink, receipt = self._sinks[part.sink], self.receipts.get(part.sink, SinkReceipt())
+        sink, receipt = self._sinks[part.sink], self._get_receipt(part.sink, part.epoch)
         cursors = sink.list_cursors(part).values()
         rewound_epoch = max(cursors, default=error.first_epoch) or receipt.first_epoch
         if not any(cursors) and rewound_epoch <= receipt.first_epoch:
@@ -387,7 +410,7 @@ class Publisher:
                 f"skip its output with {self._format_dead_letter_command(sink)}"
             )
         self._dead_letters += [DeadLetter(f"{error}, and {gap}", None, operator=sink) for gap in gaps]
-        parts = self.receipts.get(sink, SinkReceipt()).select_own_output(parts, error.first_epoch)
+        parts = self._get_receipt(sink, self._parts[0].info.epoch).select_own_output(parts, error.first_epoch)
         queued_infos = {part.info for part in self._parts}
         parts = [part for part in parts if part.info not in queued_infos]
         self._repeated_infos.update(part.info for part in parts)
@@ -446,7 +469,9 @@ class Publisher:
         first_epoch = max(1, part.previous.first_epoch if part.previous else 0)
         stored_epoch = max((epoch for epoch in cursors.values() if epoch < part.epoch), default=0)
         self._stored_epochs[part.sink] = stored_epoch
-        if first_epoch <= stored_epoch or self.receipts.get(part.sink, SinkReceipt()).has_own_epoch(stored_epoch):
+        receipt = self.receipts.get(part.sink, SinkReceipt())
+        self._departures.setdefault(part.sink, receipt.find_departure(stored_epoch))
+        if first_epoch <= stored_epoch or receipt.has_own_epoch(stored_epoch):
             self._continued_sinks.add(part.sink)
         if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
             self._rewind_sink(part, ahead, last_epochs)
