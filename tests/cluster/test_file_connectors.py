@@ -2,9 +2,13 @@
 
 import json
 import re
+import shutil
+from contextlib import closing
 
 import duckdb
 
+from tests.engine.connectors.test_file_rotation import compress_file
+from tests.support.black_box import Cluster
 from tests.support.cluster import start_cluster, submit_file, wait_for_state
 from tests.support.waiting import wait_until
 
@@ -63,3 +67,20 @@ def test_only_a_file_deleted_unread_stops_the_job(tmp_path):
         wait_until(lambda: re.search(r"b\.jsonl.* was deleted", client.get_job("copy").status.reason))
         submit_job(skip="true")
         append_and_verify("a.jsonl", range(400, 500))
+
+
+def test_file_that_is_compressed_between_the_submission_and_the_first_listing_is_read(tmp_path):
+    with closing(Cluster(tmp_path)) as cluster:
+        cluster.start()
+        cluster.append_records([{"id": 0}, {"id": 1}])
+        cluster.environment["IS_CLIENT"] = "1"
+        cluster.submit_job("""
+            while not (os.environ.get("IS_CLIENT") or os.path.exists("started")):
+                time.sleep(0.05)
+            job.source("events", JsonLinesSource("input")).sink("out")
+        """)
+        path = cluster.input_directory / "events.jsonl"
+        compress_file(shutil.copy2(path, path.with_name("events.jsonl.1")))
+        path.write_text('{"id": 2}\n')
+        (tmp_path / "started").touch()
+        cluster.assert_output([{"id": value} for value in range(3)], timeout_s=60)

@@ -149,17 +149,6 @@ def test_plain_generation_that_has_two_names_during_a_transfer_is_read_once(tmp_
     assert read_all_ids(log) == []
 
 
-@pytest.mark.xfail(reason="A mirror's first file can be skipped", strict=True, raises=AssertionError)
-def test_mirrored_file_that_is_rotated_before_the_first_listing_is_read(tmp_path):
-    log = RotatedLog(tmp_path)
-    log.append_ids(0)
-    get_context().submitted_at_s = time.time()
-    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
-    shutil.copy2(log.path, log.get_path(1))
-    log.replace_file(log.path.name, 1)
-    assert read_all_ids(log) == [0, 1]
-
-
 @pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=True, raises=AssertionError)
 def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
     log = start_log(tmp_path, [1, 1])
@@ -236,17 +225,13 @@ def test_edited_archive_that_predates_the_current_file_is_not_read(tmp_path, tri
     assert read_all_ids(log) == [1001]
 
 
-@pytest.mark.xfail(reason="A compressed first generation can be skipped", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("trigger", ["copytruncate", "copied_directory"])
-def test_file_that_is_compressed_before_the_first_listing_is_read(tmp_path, trigger):
-    (tmp_path / "origin").mkdir()
-    log = RotatedLog(tmp_path / "origin")
+@pytest.mark.xfail(reason="A first file that `submit` cannot see can be skipped", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_unrecorded_file_that_is_copied_and_truncated_before_the_first_listing_is_read(tmp_path, suffix):
+    log = RotatedLog(tmp_path)
     log.append_ids(0)
     get_context().submitted_at_s = time.time()
     time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
-    log.rotate_file(copies=trigger == "copytruncate", suffix="gz")
+    log.rotate_file(copies=True, suffix=suffix)
     log.append_ids(1)
-    if trigger == "copied_directory":
-        time.sleep(0.02)
-        log = RotatedLog(shutil.copytree(log.directory, tmp_path / "copy"))
     assert read_all_ids(log) == [0, 1]

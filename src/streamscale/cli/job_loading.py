@@ -13,6 +13,8 @@ from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.submission import StoredSubmission
 from streamscale.engine.api import Job
 from streamscale.engine.connectors.base import Source
+from streamscale.engine.connectors.json_lines import JsonLinesSource
+from streamscale.engine.context import SubmittedFiles
 from streamscale.engine.legacy_key_signatures import rebuild_graph
 from streamscale.engine.operators.source_verification import verify_positions
 from streamscale.engine.packaging import find_literal_job_name, package_job
@@ -22,6 +24,8 @@ from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
 from streamscale.redaction import reveal_text
+
+_MAX_INPUT_FILE_COUNT = 500  # the job's record and each Deploy contain them
 
 
 class SubmissionChangedError(Exception):
@@ -60,6 +64,17 @@ def load_submission(
     if name != assumed_name and (actual := find_submission(client, name)) != previous:
         previous, submission = actual, None
     return name, submission or _package_submission(arguments, program, previous)[1], previous
+
+
+def list_input_files() -> SubmittedFiles:
+    """Return those of the JSON Lines sources of the job that was loaded last."""
+    files: SubmittedFiles = {}
+    connectors = (source for job in get_loaded_jobs() for source in _get_sources(job).values())
+    sources = [source for source in connectors if isinstance(source, JsonLinesSource)]
+    for source in sources:
+        directory, listed = source.list_submitted_files(max(1, _MAX_INPUT_FILE_COUNT // len(sources)))
+        files[directory] = sorted({*files.get(directory, ()), *listed})
+    return files
 
 
 def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:

@@ -73,6 +73,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # A thread for each core doubles the cost of importing NumPy.
     from streamscale.cli.job_loading import (
         SubmissionChangedError,
+        list_input_files,
         load_submission,
         rebuild_previous_graph,
         verify_submission,
@@ -86,6 +87,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
     while True:
         with redirect_stdout(sys.stderr):  # the file's own output must not corrupt --json
             name, submission, previous = load_submission(client, arguments, program)
+            submitted_files = {} if previous else list_input_files()
             previous_graph = rebuild_previous_graph(previous) if previous else None
         request = SubmitRequest(
             graph=submission.graph,
@@ -93,6 +95,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
             included_paths=submission.included_paths,
             excluded_names=submission.excluded_names,
             previous_graph=previous_graph,
+            submitted_files=submitted_files,
             dropped_state=tuple(arguments.drop_state),
             kept_state=tuple(arguments.keep_state),
             settings_patch=settings_patch,

@@ -12,6 +12,7 @@ from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, JobSettings
 from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.cluster.config import NodeSize
+from streamscale.engine.context import SubmittedFiles
 from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
@@ -134,6 +135,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     change_ids: tuple[int, ...] = ()  # of the latest changes, which tell a descendant from a diverged record
     recovered_at_s: float = 0.0  # when the coordinator replaced an outdated record with the one in the log
     refused_restore: RestoreRequest | None = None  # of the latest record that it replaced for lack of the savepoint
+    submitted_files: SubmittedFiles = {}  # at submitted_at_s
     # Read only by controllers.
     origin: VersionOrigin = VersionOrigin()
     versions: tuple[CodeVersion, ...] = ()  # the latest earlier ones, oldest first

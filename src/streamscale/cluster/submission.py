@@ -6,6 +6,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.manifest import RescaleMode
+from streamscale.engine.context import SubmittedFiles
 from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
@@ -32,6 +33,7 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     excluded_names: tuple[str, ...] = ()
     # The graph that the current code builds now. It supplies the state schemas and keys that an old record lacks.
     previous_graph: JobGraph | None = None
+    submitted_files: SubmittedFiles = {}  # stored only for a new job
 
 
 class StoredSubmission(msgspec.Struct, kw_only=True):

@@ -1,6 +1,19 @@
 """What a job file can ask about the job that it runs in."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
+
+
+class SubmittedFile(NamedTuple):
+    """An input file as `submit` saw it. The checksums are those of its first and its last 4 KiB."""
+
+    name: str
+    size_bytes: int
+    first_checksum: int
+    last_checksum: int
+
+
+SubmittedFiles = dict[str, list[SubmittedFile]]  # by the absolute path of the directory
 
 
 @dataclass
@@ -18,6 +31,7 @@ class JobContext:
     # By operator name: its parallelism, and the indexes of its subtasks in this worker.
     parallelism: dict[str, int] = field(default_factory=dict)
     subtask_indexes: dict[str, list[int]] = field(default_factory=dict)
+    submitted_files: SubmittedFiles = field(default_factory=dict)  # at the job's first submission
 
 
 _context = JobContext()

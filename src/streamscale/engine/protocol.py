@@ -7,6 +7,7 @@ from streamscale.autoscaler.work import GroupWork
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
+from streamscale.engine.context import SubmittedFiles
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import AssignmentChange
 from streamscale.graph.watermark import NO_WATERMARK_MS as NO_WATERMARK_MS
@@ -80,6 +81,7 @@ class Deploy(Message):
     delta: DeployDelta | None = None
     shares_reads: bool = False  # see exchange/shared_reads.py
     submitted_at_s: float = 0.0  # see JobContext
+    submitted_files: SubmittedFiles = {}
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):

@@ -1,13 +1,27 @@
 """A file that was input at the submission is read, even if it is rotated before the job lists the directory."""
 
 import os
+import shutil
 import time
 
 import pytest
 
+from streamscale.connectors import JsonLinesSource
 from streamscale.engine.context import get_context
 from tests.engine.connectors.test_file_copies import RotatedLog, remove_timeouts  # noqa: F401
+from tests.engine.connectors.test_file_losses import read_all_ids
 from tests.engine.connectors.test_file_rotation import compress_file
+
+
+@pytest.fixture
+def submit_job(monkeypatch):
+    def record_submission(log):
+        files = dict([JsonLinesSource(log.directory).list_submitted_files(10)])
+        monkeypatch.setattr(get_context(), "submitted_files", files)
+        get_context().submitted_at_s = time.time()
+        time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+
+    return record_submission
 
 
 @pytest.mark.parametrize("plain_count", [0, 1, 9])
@@ -48,3 +62,53 @@ def test_earlier_generation_that_a_mirror_delivers_after_the_submission_is_not_r
     if suffix:
         compress_file(log.get_path(1))
     log.assert_remaining_ids([0])
+
+
+def test_mirrored_file_that_is_rotated_before_the_first_listing_is_read(tmp_path, submit_job):
+    log = RotatedLog(tmp_path)
+    log.append_ids(0)
+    submit_job(log)
+    shutil.copy2(log.path, log.get_path(1))
+    log.replace_file(log.path.name, 1)
+    assert read_all_ids(log) == [0, 1]
+
+
+@pytest.mark.parametrize("trigger", ["copytruncate", "copied_directory"])
+def test_file_that_is_compressed_before_the_first_listing_is_read(tmp_path, submit_job, trigger):
+    (tmp_path / "origin").mkdir()
+    log = RotatedLog(tmp_path / "origin")
+    log.append_ids(0)
+    submit_job(log)
+    log.rotate_file(copies=trigger == "copytruncate", suffix="gz")
+    log.append_ids(1)
+    if trigger == "copied_directory":
+        time.sleep(0.02)
+        log = RotatedLog(shutil.copytree(log.directory, tmp_path / "copy"))
+    assert read_all_ids(log) == [0, 1]
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_backup_of_a_submitted_file_is_not_read(tmp_path, submit_job, suffix):
+    log = RotatedLog(tmp_path)
+    log.append_ids(0, 1)
+    shutil.copy2(log.path, log.get_path(1))
+    if suffix:
+        compress_file(log.get_path(1))
+    submit_job(log)
+    log.append_ids(2)
+    log.assert_remaining_ids([0, 1, 2])
+
+
+@pytest.mark.parametrize("header", [[], [-1], [-1] * 1000])
+def test_generations_before_a_submitted_file_are_not_read(tmp_path, submit_job, header):
+    log = RotatedLog(tmp_path)
+    for value in range(4):
+        log.append_ids(*header, value)
+        if value == 2:
+            submit_job(log)
+        log.rotate_file(copies=True, suffix="gz")
+    log.assert_remaining_ids([*header, 2, *header, 3])
+
+
+def test_directory_that_the_client_lacks_has_no_submitted_files(tmp_path):
+    assert JsonLinesSource(tmp_path / "missing").list_submitted_files(10) == (str(tmp_path / "missing"), [])

@@ -87,6 +87,7 @@ class Upgrades:
             if (base := await self._table.read_record(name)) is None:
                 shard = choose_shard(name, request.graph, self._table.job_counts)
                 base = JobRecord(name, request.graph, ProgramRef(""), shard, submitted_at_s=time.time())
+                base = replace(base, submitted_files=request.submitted_files)
                 base = await asyncio.to_thread(recover_record, self._store, base)
                 await self._require_parameters(base, request.program)
             if token and token.is_applied(base):

@@ -32,6 +32,7 @@ def build_deploy(context: JobContext, assignment: Assignment, partitions: Partit
         unpublished=[],
         variables=context.record.variables,
         submitted_at_s=context.record.submitted_at_s,
+        submitted_files=context.record.submitted_files,
         lineage=committed.lineage,
         partition_states={source: dict(states) for source, states in committed.partition_states.items()},
     )

@@ -70,6 +70,7 @@ from streamscale.engine.connectors.line_files import (
 )
 from streamscale.engine.connectors.pending_files import PendingFiles
 from streamscale.engine.connectors.rewritten_archives import find_file_with_end
+from streamscale.engine.connectors.submitted_files import find_rotated_files, get_submitted_files
 from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
@@ -98,7 +99,7 @@ class InputDirectory:
         self._comparer = ListingComparer(warnings)
         self._first_partition = ""
         self._has_checked_moves = False
-        # The input names and modification times of list_initial_files; None before the first discovery.
+        # The input names and modification times of the input at the submission; None before the first discovery.
         self._initial_files: set[tuple[str | None, int]] | None = None
         self._directory_identity = (0, 0)  # at the latest listing
         self._owned: set[str] = set()
@@ -645,6 +646,7 @@ class InputDirectory:
         if self._initial_files is None:
             unlisted = [] if self._first_partition else entries  # An earlier listing made such files partitions.
             initial = list_initial_files(unlisted, self._find_input_name, get_context().submitted_at_s)
+            initial += find_rotated_files(get_submitted_files(self.path), unlisted)
             self._initial_files = set(map(self._get_generation_key, initial))
         self._decompress_missed_files(entries)
         unattached = self.locate_files(entries)

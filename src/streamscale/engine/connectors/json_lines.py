@@ -8,6 +8,7 @@ from typing import Unpack
 import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
+from streamscale.engine.connectors.directory_listing import escape_name
 from streamscale.engine.connectors.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.input_directory import InputDirectory
@@ -15,6 +16,8 @@ from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.engine.connectors.line_files import read_lines
 from streamscale.engine.connectors.record_parsing import RecordBlock
+from streamscale.engine.connectors.submitted_files import list_submitted_files
+from streamscale.engine.context import SubmittedFile
 from streamscale.errors import InvalidInputError
 
 
@@ -38,6 +41,10 @@ class JsonLinesSource(JsonSource):
 
     def describe_partition(self, partition: str) -> str:
         return parse_partition_name(partition).file_name
+
+    def list_submitted_files(self, max_count: int) -> tuple[str, list[SubmittedFile]]:
+        """Return this source's item of SubmittedFiles."""
+        return escape_name(self._directory.path), list_submitted_files(self._directory.path, self._pattern, max_count)
 
     def start_attempt(self) -> None:
         self._directory = InputDirectory(self._directory.path, self._pattern, self._warnings)

@@ -111,6 +111,7 @@ class WorkerRuntime:
         self._bases.add_generation(deploy.attempt, deploy.assignment, dict(deploy.addresses))
         self._environment.segment_reader.route_segments(deploy, self._environment.graph)
         get_context().variables, get_context().submitted_at_s = deploy.variables, deploy.submitted_at_s
+        get_context().submitted_files = deploy.submitted_files
         self._attempt = Attempt(self._environment, deploy, self._timer, self._report_progress)
         early_messages, self._early_messages = self._early_messages, []
         for message in early_messages:

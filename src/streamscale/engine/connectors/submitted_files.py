@@ -1,0 +1,66 @@
+"""Records the input files at a job's first submission, and finds them by their content after a rotation."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+
+from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, get_decompressed_name, open_entry
+from streamscale.engine.connectors.directory_listing import escape_name, list_directory
+from streamscale.engine.connectors.file_names import find_input_name, list_original_names
+from streamscale.engine.connectors.line_files import CHECKSUM_BYTES, compute_checksum
+from streamscale.engine.context import SubmittedFile, get_context
+
+
+def list_submitted_files(directory: str, pattern: str | None, max_count: int) -> list[SubmittedFile]:
+    """Return the most recently modified input files. Those that this host cannot read are omitted."""
+    try:
+        entries, _ = list_directory(directory)
+    except OSError:
+        return []
+    entries = [each for each in entries if each.stat().st_size and find_input_name(each.name, pattern) == each.name]
+    files = []
+    for entry in sorted(entries, key=lambda each: -each.stat().st_mtime_ns)[:max_count]:
+        size_bytes = entry.stat().st_size
+        with suppress(OSError):
+            first, last = _read_checksum(entry, min(size_bytes, CHECKSUM_BYTES)), _read_checksum(entry, size_bytes)
+            if first is not None and last is not None:
+                files.append(SubmittedFile(entry.name, size_bytes, first, last))
+    return files
+
+
+def get_submitted_files(directory: str) -> list[SubmittedFile]:
+    """A directory that the first submission did not name may be a copy of any that it did."""
+    files = get_context().submitted_files
+    return files.get(escape_name(directory), [file for each in files.values() for file in each])
+
+
+def find_rotated_files(files: Iterable[SubmittedFile], entries: Iterable[Entry]) -> list[Entry]:
+    """Return the newest entry that starts with each of files, unless the entry with its name still does."""
+    generations, rotated = defaultdict[str, list[Entry]](list), []
+    for entry in entries:
+        name = get_decompressed_name(entry.name) or entry.name
+        for original_name in (name, *list_original_names(name)):
+            generations[original_name].append(entry)
+    for file in files:
+        candidates = sorted(generations[file.name], key=lambda each: (each.name != file.name, -each.stat().st_mtime_ns))
+        match = next((each for each in candidates if _starts_with_file(each, file)), None)
+        if match and match.name != file.name:
+            rotated.append(match)
+    return rotated
+
+
+def _starts_with_file(entry: Entry, file: SubmittedFile) -> bool:
+    checksums = {min(file.size_bytes, CHECKSUM_BYTES): file.first_checksum, file.size_bytes: file.last_checksum}
+    is_archive = entry.name != file.name and get_decompressed_name(entry.name)
+    with suppress(FileNotFoundError, PermissionError, InputDeletedError):  # The discovery defers or reports entry.
+        return all(
+            _read_checksum(DecompressedEntry(entry, offset) if is_archive else entry, offset) == checksum
+            for offset, checksum in checksums.items()
+        )
+    return False
+
+
+def _read_checksum(entry: Entry, offset: int) -> int | None:
+    with open_entry(entry) as descriptor:
+        return compute_checksum(descriptor, offset)
