@@ -203,12 +203,13 @@ def test_kubelet_removes_a_pod_that_lost_its_service_account_before_its_start(re
     """`helm uninstall` does this to a pod that has just been scheduled."""
     client, name = release.kubernetes, "never-started"
     client.create(ServiceAccount.from_dict({"metadata": {"name": name}}))
+    client.create(Secret.from_dict({"metadata": {"name": "d"}, "stringData": {"UNUSED": "1"}}))
     account = {"serviceAccountName": name, "automountServiceAccountToken": True}
     spec = render_agent_spec().to_dict() | account | {"schedulingGates": [{"name": "test"}]}
-    client.create(Pod.from_dict({"metadata": {"name": name}, "spec": spec}))
+    client.create(Pod.from_dict({"metadata": {"name": name, "labels": {NODE_ID_LABEL: name}}, "spec": spec}))
     client.delete(ServiceAccount, name)
     client.patch(Pod, name, {"spec": {"schedulingGates": None}})
-    wait_until(lambda: client.get(Pod, name).spec.nodeName, 120, interval_s=0.5)
+    wait_until((release.kubelet._directory / name).exists, 120, "an attempt to start the pod")
     client.delete(Pod, name)
     wait_until(lambda: not list(client.list(Pod, fields={"metadata.name": name})), 120, interval_s=0.5)
     assert name not in release.kubelet.pods
