@@ -1,8 +1,8 @@
 # Some indirect key changes keep their state
 
 - **Found by:** an independent check, r2i 3 and 4.
-- **Symptom:** `submit` accepts a dictionary that is reordered behind a helper, a conditional expression or a proxy, and a changed `read` in a filter's parser.
-- **Cause:** By reading, `_list_possible_values` follows none of those, and a filter's methods count as pure.
+- **Symptom:** `submit` accepts a dictionary that is reordered and that a function returns, and a changed `read` in a filter's parser.
+- **Cause:** By reading, `_list_possible_values` does not follow results, and a filter's methods count as pure.
 - **Fix:** None. Comparing every dictionary's order would refuse unchanged jobs whose tables are built from sets.
 - **Test:** Expected failures in `tests/known_issues/test_key_comparison.py`
 - **Cost:** None.

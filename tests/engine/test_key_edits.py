@@ -279,3 +279,27 @@ def test_helper_that_the_function_imports_is_compared(statement):
             return load_job(JobProgram("job.py", code, files=files), directory).build_graph()
 
     assert build_graph("a") == build_graph("a") != build_graph("b")
+
+
+def test_order_of_ties_in_a_sorted_dictionary_is_compared():
+    code = "T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T, key=len).index(r['a'])" + KEY
+    assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "T = {0: A}\ng = lambda names, row: dict(zip(names, row))\nf = lambda r: g(T[r['a']], r['row'])",
+        "f = lambda r: dict(zip(A if r['a'] else (), r['row']))",
+        "import types\nT = types.MappingProxyType({0: A})\nf = lambda r: dict(zip(T[r['a']], r['row']))",
+    ],
+    ids=["helper", "conditional", "proxy"],
+)
+def test_order_of_an_indirectly_iterated_dictionary_is_compared(code):
+    assert list_changed_operators("A = dict.fromkeys(EDIT)\n" + code + MAP, "['id', 'n']", "['n', 'id']") == ["sum"]
+
+
+@pytest.mark.parametrize(("use", "expected"), [("t[r['b']]", []), ("sorted(t)[0]", []), ("list(t)[0]", ["sum"])])
+def test_order_of_a_dictionary_in_a_helper_matters_only_if_it_is_iterated(use, expected):
+    code = "T = {0: dict.fromkeys(EDIT)}\ndef f(r):\n t = T.get(r['a'])\n t = t or {}\n return g(t, r)\n"
+    assert list_changed_operators(f"{code}g = lambda t, r: {use}{KEY}", "'ab'", "'ba'") == expected

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.engine.test_key_edits import EVENT, KEY, MAP, WINDOW, list_changed_operators
+from tests.engine.test_key_edits import EVENT, MAP, WINDOW, list_changed_operators
 
 
 @pytest.mark.xfail(
@@ -18,26 +18,12 @@ def test_unrelated_class_leaves_a_dictionary_update_transparent():
 
 
 @pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
-def test_order_of_ties_in_a_sorted_dictionary_is_compared():
-    code = "T = dict.fromkeys(EDIT)\nf = lambda r: sorted(T, key=len).index(r['a'])" + KEY
-    assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
-
-
-@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    "code",
-    [
-        "T = {0: A}\ng = lambda names, row: dict(zip(names, row))\nf = lambda r: g(T[r['a']], r['row'])",
-        "f = lambda r: dict(zip(A if r['a'] else (), r['row']))",
-        "import types\nT = types.MappingProxyType({0: A})\nf = lambda r: dict(zip(T[r['a']], r['row']))",
-    ],
-    ids=["helper", "conditional", "proxy"],
-)
-def test_order_of_an_indirectly_iterated_dictionary_is_compared(code):
-    assert list_changed_operators("A = dict.fromkeys(EDIT)\n" + code + MAP, "['id', 'n']", "['n', 'id']") == ["sum"]
-
-
-@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
 def test_side_effect_of_a_method_in_a_filter_is_compared():
     code = "import io\ndef f(r):\n s = io.StringIO(r['a'])\n h = s.read(EDIT)\n r['id'] = s.read()\n return True"
     assert list_changed_operators(code + MAP.replace(".map", ".filter"), "1", "2") == ["sum"]
+
+
+@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
+def test_order_of_a_returned_dictionary_is_compared():
+    code = "T = {0: dict.fromkeys(EDIT)}\ng = lambda r: T[r['a']]\nf = lambda r: dict(zip(g(r), r['row']))" + MAP
+    assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]

@@ -14,7 +14,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property, partial, reduce
-from types import FunctionType, MethodType, ModuleType
+from types import FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import NamedTuple
 
 import numpy as np
@@ -63,12 +63,14 @@ _KNOWN_METHODS = {
 _CONVERSION_FUNCTIONS = (str, bytes, int, float, bool, len, range, round, abs, hash, repr)
 _CONVERSION_METHODS = {*dir(str), "decode", "loads", "dumps", "tolist"}
 _UNORDERED_FUNCTIONS = (len, sorted, set, frozenset, any, all, bool, isinstance)
+_TABLE_TYPES = (dict, MappingProxyType, list, tuple)
 
 
 class Argument(NamedTuple):
     keyword: str | None = None
     value: object = UNKNOWN
     observed_paths: FieldPaths = NOTHING  # the caller reads them after the call, so their modification matters
+    possible_values: Sequence[object] = ()  # those of the table in which the caller looks it up
 
 
 class FunctionSlice(NamedTuple):
@@ -189,7 +191,8 @@ class CodeAnalysis:
             return None
         for name, parameter in inspect.signature(function, follow_wrapped=False).parameters.items():
             bindings.setdefault(name, Argument(name, parameter.default))
-        key = (function, paths, *((name, id(each.value), each.observed_paths) for name, each in bindings.items()))
+        value_ids = (tuple(map(id, (each.value, *each.possible_values))) for each in bindings.values())
+        key = (function, paths, *((name, each.observed_paths) for name, each in bindings.items()), *value_ids)
         if key not in self._slices:
             self._active_functions.append(function)
             slicer = _FunctionSlicer(self, node, get_namespace(function), bindings)
@@ -243,6 +246,7 @@ class _FunctionSlicer(ExpressionSlicer):
         self._definitions: dict[str, tuple[FieldPath, ast.expr]] = {}  # of the variables that are substituted
         self._substitutions: dict[tuple[str, FieldPaths], Description] = {}
         self._indexes: dict[str, int] = {}
+        self._possible_values: dict[str, list[object]] = {}  # by name
         self._result_paths = NOTHING
         self._results: list[Description] | None = None  # collects the results while conditions are ignored
 
@@ -289,8 +293,24 @@ class _FunctionSlicer(ExpressionSlicer):
             case _ if (value := self.resolve_value(node)) is not UNKNOWN:
                 return [value]
             case ast.Subscript(table) | ast.Call(ast.Attribute(table, "get")):
-                tables = (each for each in self._list_possible_values(table) if isinstance(each, dict | list | tuple))
-                return [item for each in tables for item in (each.values() if isinstance(each, dict) else each)]
+                tables = (each for each in self._list_possible_values(table) if isinstance(each, _TABLE_TYPES))
+                items = [item for each in tables for item in (each.values() if isinstance(each, Mapping) else each)]
+                defaults = node.args[1:] if isinstance(node, ast.Call) else []
+                return items + [value for each in defaults for value in self._list_possible_values(each)]
+            case ast.IfExp(_, first, second):
+                return self._list_possible_values(first) + self._list_possible_values(second)
+            case ast.BoolOp(_, operands):
+                return [value for each in operands for value in self._list_possible_values(each)]
+            case ast.Name(name):
+                if name not in self._possible_values:
+                    values = self._possible_values[name] = list(self._bindings.get(name, Argument()).possible_values)
+                    for target, prefix, assigned in self._assignments:
+                        if isinstance(target, ast.Name) and target.id == name and not prefix:
+                            known_ids = set(map(id, values))
+                            values += [
+                                each for each in self._list_possible_values(assigned) if id(each) not in known_ids
+                            ]
+                return self._possible_values[name]
         return []
 
     def _list_iterables(self, node: ast.AST) -> list[ast.expr]:
@@ -303,7 +323,9 @@ class _FunctionSlicer(ExpressionSlicer):
             case ast.Call() if getattr(node.func, "attr", None) != "update":
                 function = self.resolve_value(node.func)
                 is_analyzed = isinstance(function, FunctionType) and is_job_code(function)
-                return [] if is_analyzed or any(function is each for each in _UNORDERED_FUNCTIONS) else node.args
+                keeps_ties = function is sorted and any(keyword.arg == "key" for keyword in node.keywords)
+                is_unordered = any(function is each for each in _UNORDERED_FUNCTIONS) and not keeps_ties
+                return [] if is_analyzed or is_unordered else node.args
         return []
 
     def _is_used_only_in_its_loop(self, target: ast.Name) -> bool:
@@ -529,7 +551,12 @@ class _FunctionSlicer(ExpressionSlicer):
             return self._describe_syntax(node)
         nodes = [*((None, each) for each in node.args), *((keyword.arg, keyword.value) for keyword in node.keywords)]
         arguments = [
-            Argument(keyword, self.resolve_value(value), observed[index] if observed else NOTHING)
+            Argument(
+                keyword,
+                self.resolve_value(value),
+                observed[index] if observed else NOTHING,
+                self._list_possible_values(value),
+            )
             for index, (keyword, value) in enumerate(nodes)
         ]
         description, read_paths = self._analysis.slice_call(function, arguments, paths)
