@@ -5,6 +5,7 @@ from contextlib import suppress
 from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.layout import EntryKey, ShardObjects
 from streamscale.checkpoint.log import ManifestLog
+from streamscale.checkpoint.log_head import write_head
 from streamscale.checkpoint.repair import repair_log
 from streamscale.storage.base import StoreUnavailableError
 from tests.checkpoint.test_full_store import fill_disk
@@ -42,3 +43,22 @@ def test_repair_ignores_a_deletion_that_an_earlier_repair_discarded(tmp_path, ob
     log.commit_entry(entry := log.create_entry([]))
     object_store.put(objects.get_entry_path(EntryKey(entry.term.number, entry.sequence)), b"corrupt")
     assert repair_log(objects).epochs == {"job": 1}
+
+
+def test_repair_resumes_no_job_from_freed_state(tmp_path, object_store, monkeypatch):
+    assert repair_log(damage_log_after_deletion(tmp_path, object_store, monkeypatch, 0)).epochs == {}
+
+
+def test_repair_keeps_a_deletion_whose_entry_is_lost(object_store):
+    (job := JobLog(object_store)).commit_checkpoint(1)
+    job.define_job(is_deleted=True)
+    write_head(objects := job.log.objects, position := job.log.state.position)
+    object_store.delete(objects.get_entry_path(EntryKey(position.term_number, position.sequence)))
+    assert repair_log(objects).epochs == {}
+
+
+def test_repair_keeps_a_deletion_whose_copy_is_corrupt(tmp_path, object_store, monkeypatch):
+    objects = damage_log_after_deletion(tmp_path, object_store, monkeypatch, 1)
+    [path] = list_paths(object_store, "manifests/job/deletions")
+    object_store.put(path, b"corrupt")
+    assert repair_log(objects).epochs == {}

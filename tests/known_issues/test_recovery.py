@@ -18,11 +18,6 @@ from tests.checkpoint.test_repaired_deletion import damage_log_after_deletion
 from tests.cluster.controller.test_tracked_job import RECORD
 
 
-@pytest.mark.xfail(reason="A repair can undo a deletion", raises=AssertionError, strict=True)
-def test_repair_resumes_no_job_from_freed_state(tmp_path, object_store, monkeypatch):
-    assert repair_log(damage_log_after_deletion(tmp_path, object_store, monkeypatch, 0)).epochs == {}
-
-
 @pytest.mark.xfail(reason="A changed job waits for etcd after a takeover", raises=AssertionError, strict=True)
 async def test_changed_job_starts_without_the_metadata_store(object_store):
     log = ManifestLog.claim_term(ShardObjects(object_store, RECORD.shard))

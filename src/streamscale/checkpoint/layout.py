@@ -11,7 +11,8 @@ SHARD_MARKER_PREFIX = "shards/"
 _JOB_MARKER_PREFIX = "jobs/"
 _SEQUENCE_DIGITS = 16
 
-ObjectKind = Literal["entries", "history", "snapshots", "terms"]
+EntryKind = Literal["entries", "deletions"]  # the objects that an EntryKey names
+ObjectKind = EntryKind | Literal["history", "snapshots", "terms"]
 
 
 class EntryKey(NamedTuple):
@@ -49,9 +50,9 @@ class ShardObjects:
     def get_path(self, kind: ObjectKind, number: int) -> str:
         return f"{self._get_prefix(kind)}{number:0{_SEQUENCE_DIGITS}d}"
 
-    def get_entry_path(self, key: EntryKey) -> str:
+    def get_entry_path(self, key: EntryKey, kind: EntryKind = "entries") -> str:
         term = "" if key.term_number == LEGACY_TERM.number else f"{key.term_number:010d}"
-        return f"{self._get_prefix('entries')}{term}{key.sequence:0{_SEQUENCE_DIGITS}d}"
+        return f"{self._get_prefix(kind)}{term}{key.sequence:0{_SEQUENCE_DIGITS}d}"
 
     def get_job_marker_path(self, job: str) -> str:
         return f"{_JOB_MARKER_PREFIX}{job}/{self.shard}"
@@ -60,14 +61,14 @@ class ShardObjects:
         """Return the last sequence number of the history object that holds entry sequence."""
         return sequence + -sequence % self.snapshot_interval
 
-    def list_entries(self, after: LogPosition) -> list[EntryKey]:
+    def list_entries(self, after: LogPosition, kind: EntryKind = "entries") -> list[EntryKey]:
         """Return the later entries of the term of after, and all entries of later terms."""
         after_key = EntryKey(after.term_number, after.sequence)
         # The names of format version 1 do not sort before the others.
-        start_after = "" if after.term_number == LEGACY_TERM.number else self.get_entry_path(after_key)
+        start_after = "" if after.term_number == LEGACY_TERM.number else self.get_entry_path(after_key, kind)
         keys = (
             EntryKey(int(name[:-_SEQUENCE_DIGITS] or LEGACY_TERM.number), int(name[-_SEQUENCE_DIGITS:]))
-            for name in _list_names(self.store, self._get_prefix("entries"), start_after)
+            for name in _list_names(self.store, self._get_prefix(kind), start_after)
             if name.isdecimal()
         )
         return sorted(key for key in keys if key > after_key)

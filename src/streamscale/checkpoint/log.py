@@ -13,6 +13,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
 
 from streamscale.checkpoint.chain import LogTail
+from streamscale.checkpoint.deletions import write_deletions
 from streamscale.checkpoint.history import History, encode_history, fold_entries
 from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, EntryKey, ShardObjects
 from streamscale.checkpoint.legacy_entries import SEAL
@@ -136,6 +137,7 @@ class ManifestLog:
             return
         objects = self.objects
         _write_job_markers(objects, pending.new_jobs)
+        write_deletions(objects, entry)
         path = objects.get_entry_path(EntryKey(self._term.number, entry.sequence))
         # Other content is possible only if the store was restored while this writer ran.
         if not objects.store.create(path, pending.data) and objects.read_if_exists(path) != pending.data:

@@ -5,10 +5,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from streamscale.checkpoint.chain import ChainReader, LogDamagedError
+from streamscale.checkpoint.deletions import find_deletions
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.log_head import find_lost_entries, read_head
-from streamscale.checkpoint.manifest import DefinitionChange, JobCommit, LogPosition, Manifest
+from streamscale.checkpoint.manifest import JobCommit
 from streamscale.errors import InvalidInputError
 
 REPAIR_HINT = "restore the object, or run `streamscale repair JOB` to resume from the entry before it"
@@ -46,19 +47,7 @@ def repair_log(objects: ShardObjects) -> Repair | None:
         )
         for name, job in jobs.items()
     ]
-    deletions = _find_deletions(reader.list_intact_entries(), log.state.position)
+    deletions = find_deletions(objects, reader.list_intact_entries(), log.state.position)
     changes = [replace(change, commit_count=len(commits)) for change in deletions]
     log.commit_entry(log.create_entry(commits, changes, is_repair=True))
     return Repair(damage, {name: job.epoch for name, job in jobs.items() if not log.state.jobs[name].is_deleted})
-
-
-def _find_deletions(entries: list[Manifest], position: LogPosition) -> list[DefinitionChange]:
-    """Return each job's last deletion after position. The collector may already have freed that job's data."""
-    deletions = {
-        change.definition.job: change
-        for entry in sorted(entries, key=lambda entry: (entry.term.number, entry.sequence))
-        if entry.sequence > position.sequence and entry.term.number >= position.term_number
-        for change in entry.definitions
-        if change.definition.is_deleted
-    }
-    return list(deletions.values())
