@@ -26,3 +26,13 @@ def test_only_entry_of_a_later_release_is_not_repaired(object_store, monkeypatch
         take_over_log(objects)
     with pytest.raises(UnknownVersionError):
         repair_log(objects)
+
+
+def test_only_entry_of_a_term_with_an_empty_claim_and_a_damaged_low_version_byte_is_repaired(object_store):
+    commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
+    take_over_log(objects)
+    object_store.put(objects.get_path("terms", 1), b"")
+    content = bytearray(object_store.get(path := get_entry_path(objects, 1, 4)))
+    content[0] ^= 16
+    object_store.put(path, content)
+    assert repair_log(objects).epochs["a"] == 2

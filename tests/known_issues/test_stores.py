@@ -6,16 +6,11 @@ from unittest import mock
 import pytest
 
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
-from streamscale.checkpoint.layout import ShardObjects
-from streamscale.checkpoint.repair import repair_log
-from streamscale.checkpoint.versioning import UnknownVersionError
 from streamscale.storage import directory
 from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.factory import open_store
-from tests.checkpoint.logs import SHARD, commit_epochs, get_entry_path
 from tests.checkpoint.test_full_store import fill_disk
 from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
-from tests.support.manifest_log import take_over_log
 
 
 @pytest.mark.xfail(reason="A deletion frees nothing under a full quota", strict=True, raises=AssertionError)
@@ -58,14 +53,3 @@ def test_log_continues_within_120_inodes(tmp_path, object_store, monkeypatch):
     monkeypatch.setattr(directory, "write_new_file", write_if_inode)
     (job := JobLog(object_store)).define_job(is_deleted=True)
     job.truncate_entries()
-
-
-@pytest.mark.xfail(reason="Damage can look like a later release", strict=True, raises=UnknownVersionError)
-def test_only_entry_of_a_term_with_an_empty_claim_and_a_damaged_low_version_byte_is_repaired(object_store):
-    commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
-    take_over_log(objects)
-    object_store.put(objects.get_path("terms", 1), b"")
-    content = bytearray(object_store.get(path := get_entry_path(objects, 1, 4)))
-    content[0] ^= 16
-    object_store.put(path, content)
-    assert repair_log(objects).epochs["a"] == 2

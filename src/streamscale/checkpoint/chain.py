@@ -148,8 +148,8 @@ class ChainReader:
             decode_versioned(data, Manifest, version)
         except StoredFormatError:
             return False
-        if claim := self._objects.read_if_exists(self._objects.get_path("terms", key.term_number)):
-            return claim[0] <= FORMAT_VERSION
+        if (claim := self._objects.read_if_exists(self._objects.get_path("terms", key.term_number))) is not None:
+            return not claim or claim[0] <= FORMAT_VERSION  # Only earlier releases wrote empty claims.
         paths = (self._objects.get_entry_path(key._replace(sequence=key.sequence + step)) for step in (-1, 1))
         neighbours = filter(None, map(self._objects.read_if_exists, paths))
         return any(decode_header(neighbour).version <= FORMAT_VERSION for neighbour in neighbours)
