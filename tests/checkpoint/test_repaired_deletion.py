@@ -1,12 +1,15 @@
 """A repair keeps a job's deletion, since the collector may have freed the job's data."""
 
 from contextlib import suppress
+from unittest import mock
 
 from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.layout import EntryKey, ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.log_head import write_head
 from streamscale.checkpoint.repair import repair_log
+from streamscale.cli import repair
+from streamscale.errors import NotFoundError
 from streamscale.storage.base import StoreUnavailableError
 from tests.checkpoint.test_full_store import fill_disk
 from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
@@ -62,3 +65,13 @@ def test_repair_keeps_a_deletion_whose_copy_is_corrupt(tmp_path, object_store, m
     [path] = list_paths(object_store, "manifests/job/deletions")
     object_store.put(path, b"corrupt")
     assert repair_log(objects).epochs == {}
+
+
+def test_repair_needs_no_job_record(tmp_path, object_store, monkeypatch):
+    objects = damage_log_after_deletion(tmp_path, object_store, monkeypatch, 0)
+    client = mock.Mock(**{"get_job.side_effect": NotFoundError("there is no job")})
+    client.get_output_location.return_value.shard = objects.shard
+    monkeypatch.setattr(repair, "create_client", lambda _: client)
+    monkeypatch.setattr("streamscale.storage.factory.open_store", lambda _: objects.store)
+    repair.run_repair(mock.Mock(job="job"))
+    assert repair_log(objects) is None

@@ -1,16 +1,20 @@
 """Continues a shard's log from the last entry before a damaged one."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from streamscale.checkpoint.chain import ChainReader, LogDamagedError
 from streamscale.checkpoint.deletions import find_deletions
-from streamscale.checkpoint.layout import ShardObjects
+from streamscale.checkpoint.layout import ShardObjects, list_candidate_shards
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import JobCommit
+from streamscale.checkpoint.shard_state import ShardState
+from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.errors import InvalidInputError
+from streamscale.storage.base import ObjectStore
 
 REPAIR_HINT = "restore the object, or run `streamscale repair JOB` to resume from the entry before it"
 # Attempt numbers must never repeat, and those in a damaged entry are unknown.
@@ -22,11 +26,21 @@ class Repair(NamedTuple):
     epochs: dict[str, int]  # by job: the checkpoint from which it resumes
 
 
+def find_damaged_shards(store: ObjectStore, job: str) -> dict[str, LogDamagedError]:
+    """Return the damage that repair_log would discard, by shard whose log may have job."""
+    damages = {}
+    for shard in list_candidate_shards(store, job):
+        objects = ShardObjects(store, shard)
+        with suppress(StoredFormatError):  # No repair helps with unreadable snapshots, or a later format version.
+            if damage := _read_intact_state(objects, ChainReader(objects))[1]:
+                damages[shard] = damage
+    return damages
+
+
 def repair_log(objects: ShardObjects) -> Repair | None:
     """Discard the first damaged entry and all later ones, except their deletions. Return None if the log is intact."""
-    head, reader = read_head(objects), ChainReader(objects)
-    state, damage = reader.read_latest_state()
-    if (damage := damage or find_lost_entries(objects, head, state.position)) is None:
+    state, damage = _read_intact_state(objects, reader := ChainReader(objects))
+    if damage is None:
         return None
     later_history = objects.list_history(state.sequence, 2)
     if len({item.last_sequence for item in later_history}) > 1:
@@ -51,3 +65,9 @@ def repair_log(objects: ShardObjects) -> Repair | None:
     changes = [replace(change, commit_count=len(commits)) for change in deletions]
     log.commit_entry(log.create_entry(commits, changes, is_repair=True))
     return Repair(damage, {name: job.epoch for name, job in jobs.items() if not log.state.jobs[name].is_deleted})
+
+
+def _read_intact_state(objects: ShardObjects, reader: ChainReader) -> tuple[ShardState, LogDamagedError | None]:
+    head = read_head(objects)
+    state, damage = reader.read_latest_state()
+    return state, damage or find_lost_entries(objects, head, state.position)

@@ -9,6 +9,7 @@ from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.identity import derive_job_id
 from streamscale.checkpoint.layout import ShardObjects, list_candidate_shards
 from streamscale.checkpoint.manifest import JobDefinition
+from streamscale.checkpoint.repair import REPAIR_HINT, find_damaged_shards
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.records import JobRecord, decode_record, encode_record
@@ -82,6 +83,8 @@ def recover_record(store: ObjectStore, new_record: JobRecord) -> JobRecord:
 
     If new_record has no shard, it is only a name to look up, and its graph is not checked.
     """
+    if damage := next(iter(find_damaged_shards(store, new_record.name).values()), None):
+        raise InvalidInputError(f"cannot read the state of job {new_record.name!r}: {damage}; {REPAIR_HINT}")
     shards = list_candidate_shards(store, new_record.name)
     jobs = {shard: load_logged_job(store, replace(new_record, shard=shard)).committed for shard in shards}
     jobs = {shard: job for shard, job in jobs.items() if job.attempt or job.definition}

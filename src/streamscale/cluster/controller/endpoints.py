@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import DAY_S, JobSettings
+from streamscale.checkpoint.repair import find_damaged_shards
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
 from streamscale.cluster.controller.change_tokens import ChangeToken, create_token
@@ -197,8 +198,10 @@ async def get_job_timeline(leader: Leader, name: str) -> list[api.TimelinePoint]
 
 @register_endpoint("GET", "/jobs/{name}/output-location")
 async def get_output_location(leader: Leader, name: str) -> api.OutputLocation:
-    """Get the checkpoint store and the shard that hold a job's committed output."""
+    """Get the checkpoint store and shard of a job's committed output, or of the damaged log that blocks its name."""
     job = leader.table.jobs.get(name)
+    if job is None and name not in leader.external.jobs and (shard := await _find_unused_damaged_shard(leader, name)):
+        return api.OutputLocation(leader.config.access.store_url, shard)
     record = _require_engine_job(leader, name, job.record if job else None)
     return api.OutputLocation(leader.config.access.store_url, record.shard)
 
@@ -376,6 +379,15 @@ def _parse_version(record: JobRecord, text: str) -> int:
 
 async def _read_record(leader: Leader, name: str) -> JobRecord:
     return _require_engine_job(leader, name, await leader.table.read_record(name))
+
+
+async def _find_unused_damaged_shard(leader: Leader, name: str) -> str | None:
+    """A shard with jobs is repaired through one of them, whose status shows whether a coordinator still runs it."""
+    with suppress(InvalidInputError, StoreError):
+        validate_name("job name", name)
+        damages = await asyncio.to_thread(find_damaged_shards, leader.store, name)
+        return min(damages.keys() - {job.record.shard for job in leader.table.jobs.values()}, default=None)
+    return None
 
 
 def _require_engine_job(leader: Leader, name: str, record: JobRecord | None) -> JobRecord:
