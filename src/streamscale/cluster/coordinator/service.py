@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import structlog
@@ -46,22 +46,32 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
     store = open_store(config.access.store_url)
     metadata = open_metadata_store(config.access.metadata_url, credentials)
     try:
-        await _verify_store(metadata, store)
-        await _Service(config, store, metadata, credentials).run()
+        is_verified = await _verify_store(metadata, store)
+        service = _Service(config, store, metadata, credentials)
+        if not is_verified:
+            service.defer_store_verification()
+        await service.run()
+    except* InvalidInputError as errors:
+        raise errors.exceptions[0] from None
     finally:
         await metadata.close()
 
 
-async def _verify_store(metadata: MetadataStore, store: ObjectStore) -> None:
+async def _verify_store(metadata: MetadataStore, store: ObjectStore) -> bool:
+    """Return False if store rejects the writes of verify_preconditions, as a full one does."""
     while True:
         try:
             await verify_store_binding(metadata, store)
-            if await asyncio.to_thread(store.is_full):
-                return None  # Only a directory store reports this, and its hard links are always conditional.
-            return await asyncio.to_thread(store.verify_preconditions)
+            break
         except (StoreUnavailableError, MetadataUnavailableError) as error:
             logger.warning("waiting for a store", error=str(error))
             await asyncio.sleep(1.0)
+    try:
+        await asyncio.to_thread(store.verify_preconditions)
+    except StoreUnavailableError as error:
+        logger.warning("cannot write to the checkpoint store", error=str(error))
+        return False
+    return True
 
 
 class _Service:
@@ -91,6 +101,11 @@ class _Service:
         )
         self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
         self._tasks = asyncio.TaskGroup()
+
+    def defer_store_verification(self) -> None:
+        """Until the store accepts writes, report its error and collect garbage, but claim no log."""
+        self._environment.verify_store = cache(self._environment.store.verify_preconditions)
+        self._store_monitor.test_writes()  # Otherwise a peer takes this one for healthy, and releases its shards.
 
     async def run(self) -> None:
         access, connections = self._config.access, self._connections

@@ -53,6 +53,7 @@ class ShardEnvironment:
     get_time_s: Callable[[], float]
     on_event: Callable[[], None]
     hedger: RequestHedger = field(default_factory=RequestHedger)
+    verify_store: Callable[[], None] | None = None  # must succeed before a term is claimed
 
     def __post_init__(self) -> None:
         self.standby = Standby(self.store)
@@ -108,6 +109,8 @@ class ShardRunner:
             self._executor.shutdown(wait=False)
 
     async def _take_over(self) -> ManifestLog:
+        if verify_store := self._environment.verify_store:
+            await self._retry_request(verify_store)
         replica = await self._environment.standby.take_replica(self._shard)
         while True:
             try:
