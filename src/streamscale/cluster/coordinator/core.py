@@ -155,6 +155,9 @@ class CoordinatorCore:
     def has_lagging_job(self, shard: str, now_s: float) -> bool:
         return any(self.jobs[name].is_lagging(now_s) for name in self.job_names[shard] if name in self.jobs)
 
+    def has_rescaling_job(self, shard: str) -> bool:
+        return any(self.records[name][0].rescale for name in self.job_names[shard] if name in self.jobs)
+
     def _fail_node(self, node_id: str, reason: str, now_s: float) -> None:
         for name, job in self.jobs.items():
             if job.handle_node_lost(node_id, reason, now_s):

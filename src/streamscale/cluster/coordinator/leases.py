@@ -33,7 +33,7 @@ ISOLATED_CLAIM_DELAY_S = 5.0
 UNLEASED_PEER_TIMEOUT_S = 15.0
 # Moving a shard rolls its jobs back, so it happens at most this often, and only while membership is stable.
 REBALANCE_INTERVAL_S = 5.0
-# The move waits at most this long for the shard's jobs to catch up.
+# The move waits at most this long for the shard's jobs to catch up, and for their rescales, which it would abort.
 MAX_REBALANCE_DELAY_S = 60.0
 _POLL_INTERVAL_S = 0.25
 
@@ -53,7 +53,7 @@ class ShardLeases:
         shards: Collection[str],
         on_change: Callable[[set[str]], None],
         is_run_by_peer: Callable[[str], bool],
-        has_lagging_job: Callable[[str], bool],
+        should_delay_move: Callable[[str], bool],
         get_isolation: Callable[[], dict[str, bool]],
     ) -> None:
         self._metadata = metadata
@@ -62,7 +62,7 @@ class ShardLeases:
         self._shards = shards
         self._on_change = on_change
         self._is_run_by_peer = is_run_by_peer
-        self._has_lagging_job = has_lagging_job
+        self._should_delay_move = should_delay_move
         self._get_isolation = get_isolation
         self._isolation: dict[str, bool] = {}  # of the registered coordinators among them
         self._changed = asyncio.Event()
@@ -219,7 +219,7 @@ class ShardLeases:
                 await self._release_shard(shard, revision)
         elif len(self._revisions) > self._get_fair_share(list(self._isolation.values()).count(is_isolated)):
             shard, revision = max(self._revisions.items())
-            if time.monotonic() >= self._rebalance_at_s + MAX_REBALANCE_DELAY_S or not self._has_lagging_job(shard):
+            if time.monotonic() >= self._rebalance_at_s + MAX_REBALANCE_DELAY_S or not self._should_delay_move(shard):
                 await self._release_shard(shard, revision)
 
     async def _release_shard(self, shard: str, revision: int) -> None:
