@@ -192,3 +192,13 @@ def test_savepoint_is_not_restored_onto_a_disk_that_cannot_hold_it(disk_fraction
     assert cluster.summary.state_bytes == {"count": pytest.approx(6 * disk_fraction * CAPACITY.disk_bytes)}
     assert cluster.run_rescale(SPREAD_PLACEMENT).outcome == "completed"
     cluster.run_until(lambda: cluster.summary.state == "running")
+
+
+def test_resumed_job_counts_state_that_grew_after_the_last_report():
+    cluster = next(run_checked_job(SPREAD_PLACEMENT))
+    attempt = cluster.list_coordinators()[0].core.jobs[JOB].state.attempt
+    report_epoch = attempt.load_report_epoch
+    cluster.run_until(lambda: attempt.load_report_epoch > report_epoch)
+    set_state_sizes(cluster, LARGE_KEY_GROUPS, elapsed_s=1)
+    restart_job(cluster, has_takeover=False)
+    assert cluster.run_rescale(parse_placement("a0", "a1 b0 c0")).outcome == "refused"

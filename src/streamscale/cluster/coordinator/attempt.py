@@ -156,9 +156,12 @@ class Attempt:
             # The first epoch's work includes loading state, so it says nothing about the cost of records.
             if total.epoch > self.restored_epoch + 1 and any(epoch.start.record_limits.values()):
                 context.pacer.record_epoch(total, epoch.span_s)
-            context.measurements.add_loads(total.loads, context.record.graph.key_group_count, self._disk_bytes)
+            key_group_count = context.record.graph.key_group_count
             if epoch.start.reports_loads:
+                context.measurements.add_loads(total.loads, key_group_count, self._disk_bytes)
                 self.load_report_epoch = max(self.load_report_epoch, total.epoch)
+            elif total.epoch > self.load_report_epoch:  # An upload can delay a checkpoint past a later load report.
+                context.measurements.add_size_changes(total.loads, key_group_count, self._disk_bytes)
         self._submit_checkpoints(now_s)
 
     def handle_stall(self, slot: Slot, reason: str) -> None:

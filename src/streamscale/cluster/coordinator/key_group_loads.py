@@ -27,7 +27,12 @@ class KeyGroupLoadEstimate:
         self._noise_variances *= _DECAYS**2
         self._noise_variances += record_counts.sum() / len(self.state_bytes)
         self.state_bytes = np.zeros_like(self.state_bytes)
-        self.state_bytes[key_groups] = np.frombuffer(report.state_bytes, "<i8")
+        self.update_sizes(report)
+
+    def update_sizes(self, report: KeyGroupLoad) -> None:
+        """Replace the sizes of the key groups in report. Callers may still hold the previous array."""
+        self.state_bytes = self.state_bytes.copy()
+        self.state_bytes[np.frombuffer(report.key_groups, "<u2")] = np.frombuffer(report.state_bytes, "<i8")
 
     def get_recent_counts(self) -> NDArray[Any]:
         return np.array(self._counts[-1])

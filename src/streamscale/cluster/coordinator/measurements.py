@@ -68,8 +68,22 @@ class JobMeasurements:
         for group, report in reports.items():
             estimate = self._key_groups[group] = self._key_groups.get(group) or KeyGroupLoadEstimate(key_group_count)
             estimate.add_report(report)
-            self.state_bytes = {**self.state_bytes, group: int(estimate.state_bytes.sum())}
-            self._state_parallelism[group] = count_subtasks_for_key_groups(estimate.state_bytes, disk_bytes)
+            self._update_totals(group, disk_bytes)
+
+    def add_size_changes(self, reports: dict[str, KeyGroupLoad], key_group_count: int, disk_bytes: float) -> None:
+        """Add EpochDone.loads of a checkpoint without reports_loads, which has only some workers' sizes."""
+        for group, report in reports.items():
+            if group not in self._key_groups:
+                estimate = KeyGroupLoadEstimate(key_group_count)
+                estimate.state_bytes = self.get_key_group_bytes(group, key_group_count)
+                self._key_groups[group] = estimate
+            self._key_groups[group].update_sizes(report)
+            self._update_totals(group, disk_bytes)
+
+    def _update_totals(self, group: str, disk_bytes: float) -> None:
+        sizes = self._key_groups[group].state_bytes
+        self.state_bytes = {**self.state_bytes, group: int(sizes.sum())}
+        self._state_parallelism[group] = count_subtasks_for_key_groups(sizes, disk_bytes)
 
     def get_operator_bytes(self, graph: JobGraph) -> dict[str, int]:
         """Return state_bytes as Checkpoint.state_bytes, which stays valid if a new version regroups the operators."""

@@ -42,6 +42,7 @@ from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
 from streamscale.engine.worker.publisher import Publisher
+from streamscale.engine.worker.size_changes import SizeChangeFilter
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
     ConfirmCutTask,
@@ -73,6 +74,7 @@ class Executor:
         self._readers = readers
         self._partitions = partitions
         self._tasks = tasks
+        self._size_changes = SizeChangeFilter()
         self._uploader = uploader
         self._publisher = publisher
         self._timer = timer
@@ -203,8 +205,10 @@ class Executor:
         if epoch.command.is_checkpoint and (letters := epoch.dead_letters):
             batch = Batch.from_records([letter.operator for letter in letters], time.time_ns() // 10**6, letters)
             self._write_output(DEAD_LETTER_OUTPUT, batch, epoch)
-        if epoch.command.reports_loads:
-            epoch.done.loads = epoch.meter.build_loads(epoch.unreported_counts, self._environment.stores)
+        if epoch.command.reports_loads or epoch.command.is_checkpoint:
+            loads = epoch.meter.build_loads(epoch.unreported_counts, self._environment.stores)
+            epoch.done.loads = loads if epoch.command.reports_loads else self._size_changes.select_changes(loads)
+            self._size_changes.record_report(epoch.done.loads)
         self._uploader.finish_epoch(epoch.done)
 
     def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:

@@ -213,9 +213,9 @@ class ModelWorker:
         done.origins = {"events": protocol.OriginReport(done.work_s, 100 * any(done.offsets["events"]))}
         names = [str(partition) for partition in range(len(self._data.end_offsets))]
         done.discovered_partitions = {"events": [name for name in names if name not in partitions]}
-        if start.reports_loads and self._data.key_group_bytes is not None:
+        if (start.reports_loads or start.is_checkpoint) and self._data.key_group_bytes is not None:
             indexes = np.array(key_groups, "<u2")
-            arrays = indexes, np.ones(len(indexes), "<f4"), self._data.key_group_bytes[indexes]
+            arrays = indexes, np.ones(len(indexes) * start.reports_loads, "<f4"), self._data.key_group_bytes[indexes]
             done.loads = {"count": protocol.KeyGroupLoad(*(array.tobytes() for array in arrays))}
         if not start.is_checkpoint:
             return done
