@@ -76,3 +76,10 @@ def test_elapsed_time_expires_output_at_once(host):
     host.uptime_s += RETENTION_S
     host.run_collector(20)
     assert not host.has_all_output()
+
+
+@pytest.mark.xfail(reason="A clock that stays wrong expires data early", raises=AssertionError, strict=True)
+def test_clock_that_is_ahead_for_a_quarter_of_an_hour_expires_nothing(host):
+    host.offset_s += 8 * RETENTION_S
+    host.run_collector(900)
+    assert host.has_all_output()

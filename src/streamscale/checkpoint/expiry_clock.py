@@ -19,9 +19,11 @@ class ExpiryClock:
     """Follows a backward step of the system clock at once, and a forward one after it has lasted _CONFIRMATION_S.
 
     Downtime since an earlier process's state cannot be told from a forward step, and counts as one.
+    Once that is confirmed, a further step cannot be downtime, and must last later_confirmation_s.
     """
 
-    def __init__(self, state: ExpiryClockState) -> None:
+    def __init__(self, state: ExpiryClockState, later_confirmation_s: float = _CONFIRMATION_S) -> None:
+        self._confirmation_s, self._later_confirmation_s = _CONFIRMATION_S, later_confirmation_s
         self.state = state._replace(time_s=state.time_s + _MAX_RESTART_S)
         self._uptime_s = time.clock_gettime(time.CLOCK_BOOTTIME)
 
@@ -32,7 +34,8 @@ class ExpiryClock:
         step_s, duration_s = system_s - time_s, 0.0
         if self.state.step_s:
             step_s, duration_s = min(step_s, self.state.step_s), self.state.step_duration_s + elapsed_s
-        if step_s <= _MAX_DRIFT_S or duration_s >= _CONFIRMATION_S:
+        if step_s <= _MAX_DRIFT_S or duration_s >= self._confirmation_s:
+            self._confirmation_s = self._later_confirmation_s
             self.state = ExpiryClockState(time_s + step_s)
         else:
             self.state = ExpiryClockState(time_s, step_s, duration_s)

@@ -75,7 +75,6 @@ def test_savepoint_survives_a_clock_that_is_ahead_for_minutes(host, restarts):
     assert host.deploy_version(3, RestoreRequest("request", 1))
 
 
-@pytest.mark.xfail(reason="A clock that stays wrong expires data early", raises=AssertionError, strict=True)
 def test_savepoint_survives_a_clock_that_is_ahead_for_an_hour(host):
     host.offset_s += STEP_S
     host.commit_checkpoints(3600)
@@ -86,3 +85,24 @@ def test_savepoint_expires_with_elapsed_time(host):
     host.uptime_s += STEP_S
     host.commit_checkpoints(10)
     assert not host.get_job().savepoints
+
+
+def test_savepoints_before_and_after_a_lasting_step_expire_at_their_real_ages(host):
+    host.uptime_s += 3 * 86_400
+    host.commit_checkpoints(10)
+    host.offset_s += 100 * STEP_S
+    assert host.deploy_version(3)
+    counts = []
+    for _ in range(7):
+        host.uptime_s += 86_400
+        host.commit_checkpoints(10)
+        counts.append(len(host.get_job().savepoints))
+    assert counts == [2, 2, 2, 1, 1, 1, 0]
+
+
+@pytest.mark.xfail(reason="A clock that stays wrong expires data early", raises=AssertionError, strict=True)
+def test_savepoint_survives_a_start_with_a_clock_that_is_ahead_for_an_hour(host):
+    host.offset_s += STEP_S
+    host.start_coordinator()
+    host.commit_checkpoints(3600)
+    assert host.get_job().savepoints

@@ -17,6 +17,7 @@ from streamscale.checkpoint.log import FencedError, ManifestLog
 from streamscale.checkpoint.log_head import write_head
 from streamscale.checkpoint.manifest import LogPosition, Manifest
 from streamscale.checkpoint.repair import REPAIR_HINT
+from streamscale.checkpoint.shard_state import SAVEPOINT_RETENTION_S
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.entry_builder import EntryBuilder
@@ -57,7 +58,8 @@ class ShardEnvironment:
 
     def __post_init__(self) -> None:
         self.standby = Standby(self.store)
-        self.get_expiry_time_s = ExpiryClock(ExpiryClockState()).get_time_s  # the clock at the start is unconfirmed
+        # The clock at the start is unconfirmed. A later step counts once the savepoints from before it have expired.
+        self.get_expiry_time_s = ExpiryClock(ExpiryClockState(), SAVEPOINT_RETENTION_S).get_time_s
 
 
 class ShardRunner:
