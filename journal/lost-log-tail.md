@@ -11,3 +11,5 @@
 - **Why the rest stays:** A store that loses every write after some moment equals, byte for byte, one whose coordinator crashed at that moment, which must resume.
   Writing the head before each acknowledgement does not help: it is then the newest object, and is lost first. Only a record outside the store could tell
   the two apart. Writing one to the metadata store before each commit becomes readable would stop all output during that store's outages.
+  A copy of the head that is written there in the background would miss the same last half second. No witness restores the lost output: it only turns
+  the recomputation into a stall, which `repair` ends with the same recomputation. Neither was built.
