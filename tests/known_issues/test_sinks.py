@@ -15,7 +15,7 @@ from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
-from tests.engine.connectors.test_postgres_table_cursors import RoutingSink, select_key
+from tests.engine.connectors.test_postgres_table_cursors import RoutingSink
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
@@ -85,19 +85,6 @@ def test_retry_can_reorder_the_calls_for_one_table(postgres_dsn):
     for tables in ({1: "events"}, {2: "events", 1: "events"}):  # The first attempt crashes between its calls.
         publish_ids(create_publisher(RoutingSink(postgres_dsn, tables), Lineage("id")), 1, 1, 2)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
-
-
-@pytest.mark.xfail(reason="A failover between a sink's calls can reorder them", strict=True, raises=AssertionError)
-def test_failover_between_two_calls_keeps_their_order(postgres_dsn):
-    class DividingSink(PostgresSink):
-        def publish(self, part):
-            super().publish(select_key(part, 1))
-            run_sql(postgres_dsn, "TRUNCATE events, streamscale_cursors")  # The replica lacks the first call.
-            super().publish(select_key(part, 2))
-
-    run_sql(postgres_dsn, "CREATE TABLE events (sequence serial, id int)")
-    publish_ids(create_publisher(DividingSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
-    assert run_sql(postgres_dsn, "SELECT id FROM events ORDER BY sequence") == [(1,), (2,)]
 
 
 @pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)

@@ -204,7 +204,7 @@ class OutputPart:
     deferred_calls: list[Callable[[], None]] | None = None  # if a list, its calls follow a custom publish method
     known_term_ids: tuple[str, ...] = ()  # the job's terms in the store, oldest first; the last is the current one
     call_history: CallHistory | None = None  # for a custom publish method
-    call_index: int = 0  # see CallHistory.record_call
+    call_index: int = 0  # see SinkCall
 
 
 class RejectedRecordsError(ValueError):

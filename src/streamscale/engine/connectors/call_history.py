@@ -1,55 +1,35 @@
-"""Numbers the calls in which a custom sink passes one part to one destination. See journal/divided-part.md."""
+"""A custom sink's calls of built-in sinks for one part, through all of one publisher's retries."""
 
-import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Mapping
 
-import numpy as np
-import xxhash
-
-from streamscale.engine.batch import Array, Batch
-
-_AMBIGUOUS_CALL_MESSAGE = (
-    "two publish calls for one part and destination have the same keys but other values; only the first was written. "
-    "If the second is a retry, the engine's retry completes the part. If it has new records, do not merge the calls, "
-    "but select each batch with part.batch.take, or give it other keys"
-)
+from streamscale.engine.batch import Batch
+from streamscale.engine.connectors.destination_calls import DestinationCalls
 
 
 class CallHistory:
-    """The successful calls during one call of the custom sink's publish method."""
+    def __init__(self, part_index: int, receipt_destination_id: str) -> None:
+        """The arguments are those of the engine's part and of the custom sink."""
+        self.part_index = part_index
+        self.receipt_destination_id = receipt_destination_id
+        self._record_count = 0
+        self._destinations: dict[str, DestinationCalls] = {}
+        self._rejections: list[tuple[Mapping[int, str], dict[int, str], Batch]] = []  # reasons, their copy, their batch
 
-    def __init__(self) -> None:
-        # The index and the digest of the content, by destination ID and digest of the selected records.
-        self._calls: dict[tuple[str, bytes], tuple[int, bytes]] = {}
-        self._next_indexes: dict[tuple[str, int], int] = {}  # by destination ID and key group
-        self._locks: dict[str, threading.Lock] = {}  # by destination ID; an index depends on earlier calls' results
+    def start_publication(self, record_count: int) -> None:
+        """Only their order identifies batches that the sink has built, so their calls are numbered again."""
+        self._record_count, self._rejections = record_count, []
+        self._destinations = {
+            key: each for key, each in self._destinations.items() if not each.has_unidentified_records
+        }
+        for calls in self._destinations.values():
+            calls.start_retry()
 
-    @contextmanager
-    def record_call(self, destination_id: str, batch: Batch, key_groups: Array) -> Iterator[int]:
-        """Yield an index that no earlier call with one of key_groups had, unless it had the same batch.
+    def get_calls(self, destination_id: str) -> DestinationCalls:
+        return self._destinations.setdefault(destination_id, DestinationCalls(self._record_count))
 
-        Raise ValueError if only values differ from an earlier call, because that can be a retry or new records.
-        """
-        input_indexes = None if batch.input_indexes is None else sorted(batch.input_indexes.tolist())
-        call = destination_id, _compute_digest(input_indexes, sorted(map(repr, batch.keys.tolist())))
-        with self._locks.setdefault(destination_id, threading.Lock()):
-            if call in self._calls:
-                index, content_digest = self._calls[call]
-                if content_digest != _compute_content_digest(batch):
-                    raise ValueError(_AMBIGUOUS_CALL_MESSAGE)
-                yield index
-                return
-            groups = [(destination_id, group) for group in np.unique(key_groups).tolist()]
-            index = max((self._next_indexes.get(group, 0) for group in groups), default=0)
-            yield index
-            self._calls[call] = index, _compute_content_digest(batch)
-            self._next_indexes.update(dict.fromkeys(groups, index + 1))
+    def record_rejection(self, reasons: Mapping[int, str], batch: Batch) -> None:
+        self._rejections.append((reasons, dict(reasons), batch))
 
-
-def _compute_content_digest(batch: Batch) -> bytes:
-    return _compute_digest(batch.keys.tolist(), batch.times_ms.tolist(), batch.to_records())
-
-
-def _compute_digest(*values: object) -> bytes:
-    return xxhash.xxh3_128_digest(repr(values).encode(errors="backslashreplace"))
+    def find_rejected_batch(self, reasons: Mapping[int, str]) -> Batch | None:
+        """Return the batch that reasons refer to, unless the custom sink has created or converted them."""
+        return next((batch for each, copy, batch in self._rejections if each is reasons and copy == reasons), None)

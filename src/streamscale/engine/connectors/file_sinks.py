@@ -6,14 +6,21 @@ import secrets
 from abc import abstractmethod
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from streamscale.buffers import Buffer
-from streamscale.engine.connectors.active_parts import get_part_identity, restore_call_state
+from streamscale.engine.connectors.active_parts import (
+    build_call_part,
+    get_part_identity,
+    restore_call_state,
+    write_call,
+)
 from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, Sink
+from streamscale.engine.connectors.destination_calls import SinkCall
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.file_cursors import FileCursors
 from streamscale.engine.connectors.rejections import find_rejections
@@ -32,24 +39,30 @@ class FileSink(Sink):
         self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
 
     def publish(self, part: OutputPart) -> None:
-        if history := restore_call_state(part).call_history:
-            destination_id = repr((self._directory, self._suffix, get_part_identity(part)))
+        part = restore_call_state(part)
+        if not part.call_history:
+            self._publish_indexed_call(part)
+            return
+        part.call_history.get_calls(repr((self._directory, self._suffix, get_part_identity(part)))).publish_call(
             # File names have no key group, so all calls count as having the same one.
-            with history.record_call(destination_id, part.batch, np.zeros(1, int)) as index:
-                self._publish_indexed_call(part, index)
-        else:
-            self._publish_indexed_call(part, 0)
+            SinkCall(part.batch, np.zeros(max(1, len(part.batch)), int), part.part_index),
+            partial(write_call, self._publish_indexed_call, part),
+            lambda call: self._get_path(build_call_part(part, call)).exists(),
+        )
 
-    def _publish_indexed_call(self, part: OutputPart, call_index: int) -> None:
-        indexes = f"{part.part_index:06d}" + (f"{call_index:06d}" if call_index else "")
+    def _get_path(self, part: OutputPart) -> Path:
+        indexes = f"{part.part_index:06d}" + (f"{part.call_index:06d}" if part.call_index else "")
         stem = f"{_format_prefix(part)}{part.epoch:012d}+{indexes}+{part.term_id}".removesuffix("+")
-        path = self._directory / f"{stem}{self._suffix}"
+        return self._directory / f"{stem}{self._suffix}"
+
+    def _publish_indexed_call(self, part: OutputPart) -> None:
+        path = self._get_path(part)
         if not self._directory.is_dir():
             create_directory(self._directory)
         if part.is_for_builtin_sink:
             self._publish_with_cursor(part, path)
         elif not path.exists():
-            self._write_file(part, stem, path)
+            self._write_file(part, path.stem, path)
         sync_directory(self._directory)
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:

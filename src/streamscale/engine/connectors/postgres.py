@@ -5,11 +5,19 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import TYPE_CHECKING
 
 from streamscale.engine.batch import Batch
-from streamscale.engine.connectors.active_parts import get_part_identity, restore_call_state
+from streamscale.engine.connectors.active_parts import (
+    build_call_part,
+    find_active_part,
+    get_part_identity,
+    restore_call_state,
+    write_call,
+)
 from streamscale.engine.connectors.base import OutputPart, RestorePendingError, Sink, SinkBehindError
+from streamscale.engine.connectors.destination_calls import SinkCall
 from streamscale.engine.connectors.extras import require_extra
 
 if TYPE_CHECKING:
@@ -20,6 +28,7 @@ RESTORE_DELAY_S = 15.0
 # Of one statement. A statement timeout divides the limit by 10, and each published part doubles it.
 _MAX_ROW_COUNT = 1000
 _QUERY_CANCELED = "57014"
+_database_ids: dict[str, str] = {}  # by destination ID, which a custom sink may forward
 
 
 class PostgresSink(Sink):
@@ -42,13 +51,34 @@ class PostgresSink(Sink):
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
+        if not part.call_history and (active_part := find_active_part(part)) and self._has_receipts(active_part):
+            part = dataclasses.replace(part, previous=active_part.previous)
         part = restore_call_state(part)
-        if part.call_history:
-            destination_id = repr((PostgresSink.get_receipt_destination_id(self), get_part_identity(part)))
-            with part.call_history.record_call(destination_id, part.batch, part.key_groups) as index:
-                self._publish_indexed_call(dataclasses.replace(part, call_index=index))
-        else:
+        if not (history := part.call_history):
             self._publish_indexed_call(part)
+            return
+        # The cursors of key groups have no part index, and the cursor of another index belongs to another part.
+        call = SinkCall(part.batch, part.key_groups, part.part_index)
+        part = dataclasses.replace(part, part_index=history.part_index)
+        write, is_written = partial(write_call, self._publish_indexed_call, part), partial(self._has_call, part)
+        if not len(call.batch):
+            write(call)
+            return
+        calls = history.get_calls(repr((PostgresSink.get_receipt_destination_id(self), get_part_identity(part))))
+        # A server loses a suffix of its transactions.
+        if (written_calls := calls.list_written_calls()) and not is_written(written_calls[-1]):
+            for lost_call in written_calls:
+                write(lost_call)
+        calls.publish_call(call, write, is_written)
+
+    def _has_receipts(self, part: OutputPart) -> bool:
+        """Return whether part.previous describes this sink's database. Another one need not get every part."""
+        receipt_destination_id = part.call_history.receipt_destination_id if part.call_history else ""
+        return _database_ids[PostgresSink.get_receipt_destination_id(self)] == _database_ids.get(receipt_destination_id)
+
+    def _has_call(self, part: OutputPart, call: SinkCall) -> bool:
+        with self._use_session(part := build_call_part(part, call)) as session:
+            return session.has_records(part) or (part.deferred_calls is not None and session.has_complete_part(part))
 
     def _publish_indexed_call(self, part: OutputPart) -> None:
         if len(part.batch) or part.deferred_calls is None:
@@ -83,7 +113,9 @@ class PostgresSink(Sink):
     def get_receipt_destination_id(self) -> str:
         from streamscale.engine.connectors.postgres_session import compute_destination_id
 
-        return compute_destination_id(self._dsn, self._table)
+        destination_id = compute_destination_id(self._dsn, self._table)
+        _database_ids[destination_id] = compute_destination_id(self._dsn, "")
+        return destination_id
 
     def verify_previous_output(self, part: OutputPart) -> None:
         with self._use_session(part, is_read_only=True) as session:

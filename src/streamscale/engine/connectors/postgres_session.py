@@ -173,6 +173,11 @@ def _get_part_cursor(part_index: int) -> int:
     return -1 - part_index
 
 
+def _completes_part(part: OutputPart) -> bool:
+    """Return whether the call advances the part's cursor. Nothing verifies that for a custom sink without receipts."""
+    return part.deferred_calls is None and (part.call_history is None or part.previous is not None)
+
+
 def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
     return f"{part.cluster_id}/{part.job_name}/{part.sink}/{term_id}/{epoch:019}"
 
@@ -239,6 +244,10 @@ class PostgresSession:
         has_rows = self._compose_sql(_IS_PUBLISHED_IN_ANY_TABLE, part, **values, key_groups=key_groups)
         return bool(self._select_row("SELECT {} AND {}", part, has_cursor, has_rows)[0])
 
+    def has_records(self, part: OutputPart) -> bool:
+        values = self._build_cursor_values(part) | {"key_groups": np.unique(part.key_groups).tolist()}
+        return bool(self._select_row("SELECT {}", part, self._compose_sql(_IS_PUBLISHED, part, **values))[0])
+
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = self._build_cursor_values(part)
         # A custom sink can divide a part's key groups among several calls, and the first advances the part's row.
@@ -247,7 +256,7 @@ class PostgresSession:
         is_published, is_intact = self._select_row(
             "SELECT {}, {}", part, published_check, self._build_intact_check(part)
         )
-        if is_published and part.deferred_calls is not None:
+        if is_published and not _completes_part(part):
             return
         if is_published:
             # The table may no longer have the part's columns. An earlier release wrote no row for its index.
@@ -319,7 +328,7 @@ class PostgresSession:
             )
             for text in (_SINK_CURSOR_ID, _TABLE_CURSOR_ID)
         )
-        part_cursors = [_get_part_cursor(part.part_index)] if part.deferred_calls is None else []
+        part_cursors = [_get_part_cursor(part.part_index)] if _completes_part(part) else []
         return {
             "term_id": part.term_id,
             "epoch": part.epoch,

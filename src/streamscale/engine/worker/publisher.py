@@ -35,6 +35,7 @@ from streamscale.engine.connectors.base import (
 from streamscale.engine.connectors.call_history import CallHistory
 from streamscale.engine.connectors.file_sinks import FileSink
 from streamscale.engine.connectors.postgres import PostgresSink
+from streamscale.engine.connectors.record_indexes import RecordIndexes, attach_record_indexes
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
@@ -120,6 +121,7 @@ class Publisher:
         self._unavailable_epoch = 0  # the latest search has reported that output up to it may be gone
         # The records that are left out, once the checkpoint with their dead letters is committed.
         self._rejected_indexes_by_part: dict[OutputInfo, list[int]] = {}
+        self._call_histories: dict[OutputInfo, CallHistory] = {}  # of the queued parts that a custom sink has had
         self._dead_letters: list[DeadLetter] = []
         self._dead_letter_epoch = 0
         self._retry_at_s = 0.0
@@ -208,6 +210,7 @@ class Publisher:
             return None
         self.stall_reason = ""
         self._rejected_indexes_by_part.pop(self._parts[0].info, None)
+        self._call_histories.pop(self._parts[0].info, None)
         self._repeated_infos.discard(self._parts[0].info)
         epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
         if self._parts and self._parts[0].info.epoch == epoch:
@@ -250,6 +253,9 @@ class Publisher:
         if not part.is_for_builtin_sink and _allows_dead_letters(part.sink, part.epoch):
             # A sink that divides the part by index must get the same records as in the previous attempt.
             self._omit_earlier_rejections(part)
+        if not part.is_for_builtin_sink:
+            history = self._call_histories.setdefault(self._parts[0].info, CallHistory(part.part_index, destination_id))
+            part = dataclasses.replace(part, batch=attach_record_indexes(part.batch), call_history=history)
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes if len(part.batch) else [])
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
@@ -261,7 +267,7 @@ class Publisher:
                 return self._publish_oldest_part()
             if self._is_part_of_other_worker():
                 return True  # That worker commits the dead letters.
-            self._reject_records(part, indexes, error.reasons)
+            self._reject_records(part, indexes, _convert_reasons(part, indexes, error.reasons))
             return False
         except SinkBehindError as error:
             if isinstance(error, CursorsLostError):
@@ -508,12 +514,28 @@ class Publisher:
 
 def _publish_part(sink: Sink, part: OutputPart) -> None:
     calls: list[Callable[[], None]] | None = [] if part.previous and not part.is_for_builtin_sink else None
-    history = None if part.is_for_builtin_sink else CallHistory()
-    with register_active_part(dataclasses.replace(part, deferred_calls=calls, call_history=history)) as active_part:
+    if part.call_history:
+        part.call_history.start_publication(len(part.batch))
+    with register_active_part(dataclasses.replace(part, deferred_calls=calls)) as active_part:
         _require_synchronous_call(sink.publish, active_part)
     for call in calls or ():
         call()
     sink.record_publication(part)
+
+
+def _convert_reasons(part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> Mapping[int, str]:
+    """Return reasons by index in part, also if a custom sink has passed on those of a built-in sink's batch."""
+    batch = part.call_history.find_rejected_batch(reasons) if part.call_history else None
+    if batch is not None and isinstance(batch.input_indexes, RecordIndexes):
+        rows = np.searchsorted(indexes, batch.input_indexes).tolist()
+        return {rows[index]: reason for index, reason in reasons.items()}
+    if batch is not None and len(batch) != len(part.batch):
+        raise _RepairRequiredError(
+            "rejects a record of a batch that it has built, so its index in the part is unknown. Fix the destination, "
+            "derive the batch from part.batch, or raise a RejectedRecordsError with indexes in the part. "
+            f"The cause: {mark_private(min(reasons.items())[1])}"
+        )
+    return reasons
 
 
 def _require_synchronous_call(method: Callable[..., object], *arguments: object) -> None:

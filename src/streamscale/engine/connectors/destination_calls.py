@@ -1,0 +1,141 @@
+"""Numbers the calls in which a custom sink passes one part to one destination. See journal/record-identity.md."""
+
+import threading
+from collections import Counter
+from collections.abc import Callable, Hashable
+
+import numpy as np
+import xxhash
+
+from streamscale.engine.batch import Array, Batch
+from streamscale.engine.connectors.record_indexes import UniqueRecordIndexes
+
+_AMBIGUOUS_CALL_MESSAGE = (
+    "two publish calls for one part and destination have {}; only the first was written. If the second is a retry, the "
+    "engine's retry completes the part. If it has new records, do not merge the calls, but select disjoint batches "
+    "with part.batch.take, or build it with other keys"
+)
+_OTHER_VALUES_MESSAGE = _AMBIGUOUS_CALL_MESSAGE.format("the same keys but other values")
+_EQUAL_RECORDS_MESSAGE = _AMBIGUOUS_CALL_MESSAGE.format("some equal records, and more records than the part")
+
+
+class SinkCall:
+    """Records that a built-in sink writes atomically, and at most once for each index."""
+
+    def __init__(self, batch: Batch, key_groups: Array, part_index: int) -> None:
+        self.batch, self.key_groups, self.part_index = batch, np.asarray(key_groups), part_index
+        self.index = 0
+        self.is_running = True
+        indexes = range(len(batch)) if batch.input_indexes is None else batch.input_indexes.tolist()
+        keys = batch.keys.tolist()
+        self.selection_id = _compute_digest(part_index, sorted(indexes), sorted(map(repr, keys)))
+        self.digests = list(map(_compute_digest, keys, batch.times_ms.tolist(), batch.to_records()))
+        is_identified = isinstance(batch.input_indexes, UniqueRecordIndexes)
+        self.record_ids = [(part_index, index) for index in indexes] if is_identified else []
+
+
+class DestinationCalls:
+    """A record belongs to one call. A later call that has it repeats that one, which the destination recognizes."""
+
+    def __init__(self, record_count: int) -> None:
+        """record_count is that of the part."""
+        self.has_unidentified_records = False
+        self._remaining_count = record_count
+        self._condition = threading.Condition()
+        self._calls: dict[Hashable, SinkCall] = {}  # by selection ID and by record ID
+        self._written: list[SinkCall] = []
+        self._failed: list[SinkCall] = []  # each keeps its index until the destination is shown to lack it
+        self._index_masks = Counter[int]()  # by key group; a bit for each reserved index
+        self._digest_counts = Counter[bytes]()
+        # Since the engine's latest call of the custom sink. The digests are by record ID.
+        self._selection_ids: set[bytes] = set()
+        self._digests: dict[Hashable, bytes] = {}
+
+    def start_retry(self) -> None:
+        self._selection_ids, self._digests = set(), {}
+
+    def publish_call(
+        self, call: SinkCall, write_call: Callable[[SinkCall], None], is_written: Callable[[SinkCall], bool]
+    ) -> None:
+        """Raise ValueError, before any write, if call can be either a retry or new records."""
+        with self._condition:
+            self._condition.wait_for(lambda: not any(each.is_running for each in self._find_overlapping(call)))
+            self._resolve_failures(call, is_written)
+            earlier_calls = self._find_overlapping(call)
+            if new_call := self._select_new_records(call, earlier_calls):
+                self._reserve_index(new_call)
+            self._selection_ids.add(call.selection_id)
+            self._digests.update(zip(call.record_ids, call.digests, strict=False))
+        results = self._failed
+        try:
+            for each in [*earlier_calls, new_call] if new_call else earlier_calls:
+                write_call(each)
+            results = self._written
+        finally:
+            if new_call:
+                with self._condition:
+                    results.append(new_call)
+                    new_call.is_running = False
+                    self._condition.notify_all()
+
+    def list_written_calls(self) -> list[SinkCall]:
+        return list(self._written)
+
+    def _find_overlapping(self, call: SinkCall) -> list[SinkCall]:
+        calls = map(self._calls.get, [*call.record_ids, call.selection_id])
+        return list(dict.fromkeys(filter(None, calls)))
+
+    def _resolve_failures(self, call: SinkCall, is_written: Callable[[SinkCall], bool]) -> None:
+        for failed in [each for each in self._failed if not self._selection_ids or self._may_repeat(call, each)]:
+            if is_written(failed):
+                self._written.append(failed)
+            else:
+                self._release_index(failed)
+            self._failed.remove(failed)
+
+    def _may_repeat(self, call: SinkCall, failed: SinkCall) -> bool:
+        if call.record_ids and failed.record_ids:
+            return not set(call.record_ids).isdisjoint(failed.record_ids)
+        has_equal_record = not set(call.digests).isdisjoint(failed.digests)
+        return call.selection_id == failed.selection_id or has_equal_record or len(call.batch) > self._remaining_count
+
+    def _select_new_records(self, call: SinkCall, earlier_calls: list[SinkCall]) -> SinkCall | None:
+        if not earlier_calls:
+            is_unidentified = self.has_unidentified_records or not call.record_ids
+            may_repeat = is_unidentified and len(call.batch) > self._remaining_count
+            if may_repeat and any(map(self._digest_counts.get, call.digests)):
+                raise ValueError(_EQUAL_RECORDS_MESSAGE)
+            return call
+        if not all(each.record_ids for each in (call, *earlier_calls)):
+            if any(sorted(each.digests) != sorted(call.digests) for each in earlier_calls):
+                raise ValueError(_OTHER_VALUES_MESSAGE)
+            return None
+        has_other_values = list(map(self._digests.get, call.record_ids, call.digests)) != call.digests
+        if has_other_values and call.selection_id not in self._selection_ids:
+            raise ValueError(_OTHER_VALUES_MESSAGE)
+        rows = [row for row, record_id in enumerate(call.record_ids) if record_id not in self._calls]
+        return SinkCall(call.batch.take(rows), call.key_groups[rows], call.part_index) if rows else None
+
+    def _reserve_index(self, call: SinkCall) -> None:
+        """Give call the lowest index that no call with one of its key groups has."""
+        mask = 0
+        for group in (groups := set(call.key_groups.tolist())):
+            mask |= self._index_masks[group]
+        call.index = (~mask & (mask + 1)).bit_length() - 1
+        self._index_masks.update(dict.fromkeys(groups, 1 << call.index))
+        self._calls.update(dict.fromkeys([call.selection_id, *call.record_ids], call))
+        self._digest_counts.update(call.digests)
+        self._remaining_count -= len(call.batch)
+        self.has_unidentified_records |= len(call.record_ids) < len(call.batch)
+
+    def _release_index(self, call: SinkCall) -> None:
+        self._index_masks.subtract(dict.fromkeys(call.key_groups.tolist(), 1 << call.index))
+        for key in [call.selection_id, *call.record_ids]:
+            self._calls.pop(key, None)
+            self._digests.pop(key, None)
+        self._digest_counts.subtract(call.digests)
+        self._remaining_count += len(call.batch)
+
+
+def _compute_digest(*values: object) -> bytes:
+    return xxhash.xxh3_128_digest(repr(values).encode(errors="backslashreplace"))

@@ -1,0 +1,156 @@
+"""Custom sinks whose calls overlap, fail, or differ between retries."""
+
+import dataclasses
+import json
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from streamscale import OutputPart, get_context
+from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.engine.sink_repair import get_dead_letter_variable
+from tests.engine.connectors.test_custom_sink_calls import LINEAGE, FunctionSink, replace_records
+from tests.engine.connectors.test_postgres_failover import PublishingJob
+from tests.engine.connectors.test_postgres_moves import replace_sink
+from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.support.services import run_sql
+
+
+def select_rows(part, rows):
+    return dataclasses.replace(part, batch=part.batch.take(rows), key_groups=part.key_groups[rows])
+
+
+@pytest.fixture(params=["files", "postgres"])
+def destination(request, tmp_path):
+    """Return a sink, and a function that returns its sorted IDs."""
+    if request.param == "files":
+        return JsonLinesSink(tmp_path), lambda: sorted(
+            json.loads(line)["id"] for path in tmp_path.glob("*.jsonl") for line in path.read_text().splitlines()
+        )
+    run_sql(dsn := request.getfixturevalue("postgres_dsn"), "CREATE TABLE events (id int, version int)")
+    return PostgresSink(dsn, "events"), lambda: sorted(row[0] for row in run_sql(dsn, "TABLE events"))
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_random_calls_and_failures_write_each_record_once(destination, thread_count):
+    def write_or_fail(part):
+        outcome = generator.randrange(6)
+        if outcome:
+            write_part(part)
+        if outcome < 2:
+            raise ConnectionError("before or after the commit")
+
+    def publish_selections(part):
+        rows = generator.sample(range(8), 8)
+        selections = [generator.sample(rows, 3), *np.array_split(rows, generator.randint(1, 3))]
+        with ThreadPoolExecutor(thread_count) as pool:
+            results = [pool.submit(sink.publish, select_rows(part, each)) for each in selections]
+        for result in results:
+            result.result()
+
+    (sink, read_ids), generator = destination, random.Random(0)
+    write_part, sink._publish_indexed_call = sink._publish_indexed_call, write_or_fail
+    publisher = create_publisher(FunctionSink(publish_selections), LINEAGE)
+    for epoch in range(1, 11):
+        is_published = publish_ids(publisher, epoch, *range(8 * epoch, 8 * epoch + 8))
+        assert is_published or any(publisher.publish_next() for _ in range(200)), publisher.stall_reason
+    assert read_ids() == [*range(8, 88)]
+
+
+def test_empty_calls_hide_no_record(destination):
+    def publish_selections(part):
+        for rows in ([], [0], [], [1]):
+            sink.publish(select_rows(part, rows))
+
+    sink, read_ids = destination
+    assert (publish_ids(create_publisher(FunctionSink(publish_selections), LINEAGE), 1, 1, 2), read_ids()) == (
+        1,
+        [1, 2],
+    )
+
+
+def test_chunks_of_repeated_records_are_all_written(destination):
+    def publish_versions(part):
+        repeated = select_rows(part, [0, 0, 0, 1, 1, 1])
+        repeated.batch = repeated.batch.with_columns(version=range(6))
+        for start in (0, 2, 4):
+            sink.publish(select_rows(repeated, [start, start + 1]))
+
+    sink, read_ids = destination
+    assert publish_ids(create_publisher(FunctionSink(publish_versions), LINEAGE), 1, 1, 2) == 1
+    assert read_ids() == [1, 1, 1, 2, 2, 2]
+
+
+def test_other_values_for_some_published_records_are_refused_in_every_retry(destination):
+    def publish_with_alert(part):
+        sink.publish(part)
+        alert = select_rows(part, [1])
+        sink.publish(dataclasses.replace(alert, batch=alert.batch.with_records([{"id": 9}])))
+
+    sink, read_ids = destination
+    publisher = create_publisher(FunctionSink(publish_with_alert), LINEAGE)
+    assert (publish_ids(publisher, 1, 1, 2), publisher.publish_next(), read_ids()) == (None, None, [1, 2])
+    assert "the same keys but other values" in publisher.stall_reason
+
+
+def test_filtered_retry_of_a_built_batch_repeats_no_record(destination):
+    def publish_with_retry(part):
+        sink.publish(built := replace_records(part, version := next(versions)))
+        if not version:
+            sink.publish(select_rows(built, [1]))
+
+    (sink, read_ids), versions = destination, iter(range(2))
+    publisher = create_publisher(FunctionSink(publish_with_retry), LINEAGE)
+    assert (publish_ids(publisher, 1, 1, 2) or publisher.publish_next(), read_ids()) == (1, [1, 2])
+
+
+@pytest.mark.parametrize("is_built", [False, True])
+def test_dead_letters_that_move_the_chunk_boundaries_lose_no_row(postgres_dsn, monkeypatch, is_built):
+    class DividingSink(PostgresSink):
+        def publish(self, part):
+            for rows in np.array_split(range(len(part.batch)), 3):
+                super().publish(replace_records(select_rows(part, rows), 0) if is_built else select_rows(part, rows))
+
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
+    run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id NOT IN (4, 6)), version int)")
+    publisher, letters = create_publisher(DividingSink(postgres_dsn, "events"), LINEAGE, lambda: None), []
+    publish_ids(publisher, 1, *range(7))
+    for _ in range(2):
+        letters += [letter.record["id"] for letter in publisher.take_dead_letters(1)]
+        publisher.publish_next()
+    ids = [row[0] for row in run_sql(postgres_dsn, "TABLE events")]
+    assert (ids, letters) == (([0, 1, 2], []) if is_built else ([0, 1, 2, 3, 5], [4, 6]))
+    assert ("its index in the part is unknown" in publisher.stall_reason) == is_built
+
+
+def route_even_epochs(object_store, dsn, convert_part):
+    """Return the rows of a second database that gets only some parts."""
+
+    class RoutingSink(PostgresSink):
+        def publish(self, part):
+            assert len(published_epochs) < 8, "a part is published again"
+            published_epochs.append(part.epoch)
+            super().publish(part)
+            if part.epoch % 2 == 0:
+                PostgresSink(f"{dsn}_other", "events").publish(convert_part(part))
+
+    job, published_epochs = PublishingJob(object_store, dsn), []
+    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
+    replace_sink(job, RoutingSink(dsn, "events"))
+    for _ in range(3):
+        job.commit_epoch()
+        for publisher in job.publishers:
+            assert job.publish_next(publisher) == job.epoch, publisher.stall_reason
+    return run_sql(f"{dsn}_other", "SELECT epoch FROM events")
+
+
+def construct_part(part):
+    names = ("job_name", "sink", "epoch", "part_index", "batch", "key_groups", "cluster_id", "term_id")
+    return OutputPart(**{name: getattr(part, name) for name in names})
+
+
+@pytest.mark.parametrize("convert_part", [construct_part])
+def test_second_database_need_not_get_every_part(object_store, postgres_dsn, convert_part):
+    assert route_even_epochs(object_store, postgres_dsn, convert_part) == [(2,), (2,), (4,), (4,)]
