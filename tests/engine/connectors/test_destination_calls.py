@@ -151,6 +151,5 @@ def construct_part(part):
     return OutputPart(**{name: getattr(part, name) for name in names})
 
 
-@pytest.mark.parametrize("convert_part", [construct_part])
-def test_second_database_need_not_get_every_part(object_store, postgres_dsn, convert_part):
-    assert route_even_epochs(object_store, postgres_dsn, convert_part) == [(2,), (2,), (4,), (4,)]
+def test_second_database_need_not_get_every_constructed_part(object_store, postgres_dsn):
+    assert route_even_epochs(object_store, postgres_dsn, construct_part) == [(2,), (2,), (4,), (4,)]
