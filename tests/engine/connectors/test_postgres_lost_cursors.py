@@ -6,8 +6,11 @@ import pytest
 
 from streamscale import get_context
 from streamscale.engine.connectors import postgres
+from streamscale.engine.connectors.base import PreviousOutput
+from streamscale.engine.connectors.postgres_session import PostgresSession
 from streamscale.engine.worker import destination_monitor
 from tests.engine.connectors.test_postgres_failover import PublishingJob
+from tests.engine.connectors.test_sinks import build_part
 from tests.support.services import run_sql
 from tests.support.waiting import wait_until
 
@@ -39,3 +42,17 @@ def test_idle_sink_reports_rows_that_were_lost_with_its_cursors(job, monkeypatch
 def test_sink_with_new_output_reports_the_loss_during_the_restore_delay(job):
     job.commit_epoch()
     wait_until(lambda: job.publish_next(job.publishers[0]) is None and job.publishers[0].lost_since_s == 1)
+
+
+@pytest.mark.parametrize("job", ["TRUNCATE"], indirect=True)
+def test_restore_during_a_verification_is_no_loss(job, monkeypatch):
+    def restore_and_list_cursors(session, part):
+        run_sql(job.dsn, "INSERT INTO streamscale_cursors TABLE backup")
+        return list_cursors(session, part)
+
+    list_cursors = PostgresSession.list_cursors
+    monkeypatch.setattr(PostgresSession, "list_cursors", restore_and_list_cursors)
+    part = build_part(2, [], cluster_id="id")
+    part.sink, part.previous = "output", PreviousOutput("", 2, (0, 1), 1, True)
+    postgres.PostgresSink(job.dsn, "events").verify_previous_output(part)
+    assert run_sql(job.dsn, "TABLE streamscale_cursors")

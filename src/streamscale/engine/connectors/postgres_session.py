@@ -273,8 +273,12 @@ class PostgresSession:
             raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
     def verify_previous_output(self, part: OutputPart) -> None:
-        if not self._select_row("SELECT {}", part, self._build_intact_check(part))[0]:
-            raise self._build_loss_error(part, is_idempotent=False)
+        intact_check = self._build_intact_check(part)
+        if not self._select_row("SELECT {}", part, intact_check)[0]:
+            error = self._build_loss_error(part, is_idempotent=False)
+            # A restore may have added the cursors since the check.
+            if not self._select_row("SELECT {}", part, intact_check)[0]:
+                raise error
 
     @contextmanager
     def _report_notices(self, part: OutputPart) -> Iterator[None]:
