@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import CheckpointRequest, OutputLost, StartEpoch
+from streamscale.engine.protocol import CheckpointRequest, Commit, OutputLost, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
@@ -133,3 +134,21 @@ def test_checkpoint_for_dead_letters_reads_no_input_while_sinks_are_behind(clust
         cluster.scheduler.run_for(3)
     assert list(starts.values()) == [(True, {"events": 0})] * 3
     cluster.data.nodes_without_sink.clear()
+
+
+def test_new_attempt_announces_the_periods_of_a_file_sink_before_its_first_checkpoint(cluster, monkeypatch):
+    def record_command(worker, command):
+        if isinstance(command, Commit) and command.attempt > attempt:
+            commits.append(command)
+        elif isinstance(command, StartEpoch) and command.attempt > attempt:
+            started_epochs.append(command.epoch)
+        handle_command(worker, command)
+
+    context, commits, started_epochs = get_job(cluster).context, [], []
+    attempt, handle_command = context.attempt, ModelWorker.handle_command
+    monkeypatch.setattr(ModelWorker, "handle_command", record_command)
+    context.committed.receipts["moved"] = SinkReceipt(1, (0,), "database", 1).merge_receipt(SinkReceipt(2, (0,)))
+    submit_version(cluster)
+    cluster.run_until(lambda: commits and started_epochs)
+    assert commits[0].epoch < started_epochs[0]
+    assert [period.first_epoch for period in commits[0].receipts["moved"].periods] == [1, 2]

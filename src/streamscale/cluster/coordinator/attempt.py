@@ -63,7 +63,7 @@ class Attempt:
         self._deployer: Deployer | None = Deployer(context, deploy, parts)  # until the first checkpoint
         self._deployer.deploy_workers(previous)
         self._publications.add_parts(parts)
-        if parts or any(receipt.destination_id for receipt in committed.receipts.values()):
+        if parts or any(receipt.is_needed_by_workers() for receipt in committed.receipts.values()):
             self._announce_commit()
 
     @property
