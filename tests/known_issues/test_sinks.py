@@ -7,6 +7,7 @@ import pytest
 from streamscale import get_context
 from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.receipts import select_unpublished
 from streamscale.cluster.logged_records import recover_record
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
@@ -15,6 +16,7 @@ from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
+from tests.engine.connectors.test_postgres_moves import move_sink
 from tests.engine.connectors.test_postgres_table_cursors import RoutingSink
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
@@ -100,3 +102,22 @@ def test_worker_that_resumes_after_two_takeovers_repeats_no_consumed_file(tmp_pa
 @pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)
 def test_large_parts_with_few_shared_rows_do_not_deadlock(postgres_dsn):
     assert count_deadlocks(postgres_dsn, add_unique_names("aab"), add_unique_names("bba")) == 0
+
+
+@pytest.mark.xfail(reason="A sink's move can give a part to both destinations", strict=True, raises=AssertionError)
+def test_move_directly_after_a_repetition_publishes_each_part_once(object_store, postgres_dsn):
+    job = PublishingJob(object_store, postgres_dsn)
+    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    job.promote_replica()
+    outputs = job.commit_epoch()
+    job.publish_part(job.publishers[0])
+    move_sink(job, "_other", 0)
+    job.announced_receipts = dict(job.queue.receipts)
+    for output in select_unpublished(outputs, job.queue.receipts):
+        job.publishers[1].add_inherited_part(output)
+        job.publish_part(job.publishers[1])
+    query = "SELECT worker FROM events WHERE epoch = 3"
+    assert sorted(run_sql(postgres_dsn, query) + run_sql(job.dsn, query)) == [(0,), (1,)]
