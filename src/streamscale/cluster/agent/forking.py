@@ -21,6 +21,8 @@ _WORKER_ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
     "MALLOC_ARENA_MAX": "1",
+    # hash() and the order of a set must not depend on the node that runs a job's function, or on its restarts.
+    "PYTHONHASHSEED": "1",
 }
 
 
