@@ -16,6 +16,8 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     # Since which Unix time it may have lagged while it was not polled; 0 after a read without such a gap.
     unobserved_since_ms: int = 0
     has_unobserved_lag: bool = False  # its last append time shows a lag, over an idle timeout after that
+    # If its last records were a stalled append: their event time, and the one that was due when they arrived.
+    stall_times_ms: tuple[int, int] | None = None
 
     @property
     def may_have_steady_lag(self) -> bool:

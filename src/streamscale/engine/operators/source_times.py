@@ -106,6 +106,7 @@ class EventTimeTracker:
             previous_time_ms = series.latest_time_ms
             if count and self._source.merges_by_event_time:
                 self._measure_lag(partition, times_ms[end - count : end], now_ms)
+                self._detect_flush_after_stall(series, times_ms[end - count : end])
                 series.append_times(times_ms[end - count : end])
                 self._read_ahead[partition.series] = partition
             elif count and not self.has_append_times:
@@ -289,7 +290,13 @@ class EventTimeTracker:
         # Beyond this time, a watermark would have made one of the records late.
         deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
         if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
-            self.ends_outage |= partition.covered_at_s * 1000 - previous_delay_ms > deadline_ms + _MIN_OUTAGE_MS
+            due_ms, first_ms = round(partition.covered_at_s * 1000) - previous_delay_ms, int(times_ms[0])
+            if due_ms > deadline_ms + _MIN_OUTAGE_MS:
+                # An append that was in progress when all input stopped does not show that records were created since.
+                if first_ms - _MIN_OUTAGE_MS < self._merged_until_ms <= deadline_ms and not activity.lagging_since_ms:
+                    activity.stall_times_ms = activity.stall_times_ms or (first_ms, due_ms)
+                else:
+                    self.ends_outage = True
         # A restored partition knows only when its last record arrived.
         arrived_at_ms = now_ms if previous_delay_ms is None else series.latest_time_ms + previous_delay_ms
         unpolled_ms = max(0, now_ms - (round(partition.covered_at_s * 1000) or arrived_at_ms))
@@ -305,6 +312,15 @@ class EventTimeTracker:
             activity.unpolled_ms = unpolled_ms
             if min(unpolled_ms, now_ms - int(times_ms.max())) <= _MAX_POLL_INTERVAL_MS:
                 activity.lagging_since_ms, activity.has_steady_lag = 0, False
+
+    def _detect_flush_after_stall(self, series: SeriesTimes, times_ms: Array) -> None:
+        """A stalled append was the start of a flush if the next records with another time are overdue too."""
+        if not series.activity.stall_times_ms:
+            return
+        stalled_ms, due_ms = series.activity.stall_times_ms
+        if len(other_times_ms := times_ms[times_ms != stalled_ms]):
+            self.ends_outage |= due_ms > int(other_times_ms.min()) + _MIN_OUTAGE_MS
+            series.activity.stall_times_ms = None
 
     def _measure_unobserved_lag(self, series: SeriesTimes, appended_at_ms: int) -> None:
         """A backlog merges in order, so only the append time of its last record shows that the series lagged."""
