@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from streamscale.engine import in_band
-from streamscale.engine.operators import source
+from streamscale.engine.operators import series_times, source
 from streamscale.engine.operators.source_cut import combine_proposals, find_ceiling_horizon
 from streamscale.engine.protocol import IdleRule
 from tests.support.watermark_job import SeriesSource
@@ -78,6 +78,29 @@ def test_recent_records_wait_at_a_jump_only_in_the_first_backlog(monkeypatch, ev
     connector.partitions["east"] += [(0, now_ms - 60_000, None)] * 1100 + [(0, now_ms - 1000, None)]
     times_ms = [time_ms for epoch in range(3, 7) for time_ms in run_epoch(reader, epoch, ceiling_ms=2 * now_ms)[0]]
     assert len(times_ms) == (1100 if event == "start" else 1101)
+
+
+@pytest.mark.parametrize("fault", ["rollback", "handover"])
+@pytest.mark.parametrize(("caught_up_s", "expected_count"), [(0, 1100), (20, 1101)])
+def test_first_backlog_continues_after_a_fault_unless_it_had_ended(monkeypatch, fault, caught_up_s, expected_count):
+    clock = SimpleNamespace(time=time.time, thread_time=time.thread_time, monotonic=lambda: 0)
+    for module in series_times, source:
+        monkeypatch.setattr(module, "time", clock)
+    connector, now_ms = SeriesSource(["east"]), round(time.time() * 1000)
+    clock.time, record = lambda: now_ms / 1000, (0, now_ms - 300_000, None)
+    connector.partitions["east"].append(record)
+    reader, states = source.SourceReader(connector, 0, ["east"], {}, OWNED), {}
+    for epoch in (1, 2):
+        run_epoch(reader, epoch, ceiling_ms=2 * now_ms)
+        states |= reader.take_states()
+        clock.monotonic = lambda: caught_up_s
+    if fault == "rollback":
+        reader = source.SourceReader(connector, 0, ["east"], {0: 1}, OWNED, states)
+    else:
+        reader.accept_handover(reader.export_handover(OWNED))
+    connector.partitions["east"] += [record] * 1100 + [(0, now_ms - 1000, None)]
+    times_ms = [time_ms for epoch in range(3, 7) for time_ms in run_epoch(reader, epoch, ceiling_ms=2 * now_ms)[0]]
+    assert len(times_ms) == expected_count
 
 
 def run_shared_epoch(readers, epoch):

@@ -18,6 +18,7 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     has_unobserved_lag: bool = False  # its last append time shows a lag, over an idle timeout after that
     # If its last records were a stalled append: their event time, and the one that was due when they arrived.
     stall_times_ms: tuple[int, int] | None = None
+    is_in_first_backlog: bool = False  # JumpWait.is_first_backlog of its reader, once it has a record
 
     @property
     def may_have_steady_lag(self) -> bool:

@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Collection, Mapping, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -90,7 +91,6 @@ class SourceReader:
         self._source, self._source_index = source, source_index
         self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
         self._has_in_band_watermarks = False
-        self._jump_wait = JumpWait(is_first_backlog=not offsets)
         self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(
             source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
@@ -122,6 +122,7 @@ class SourceReader:
             if state := states.get(partition.index):
                 partition.restore_state(state)
         self._acquire_partitions(restored)
+        self._jump_wait = JumpWait(is_first_backlog=not offsets or self._times.has_first_backlog)
 
     def get_partition_fraction(self) -> float:
         """Return the fraction of the source's partitions that this worker owns."""
@@ -175,7 +176,7 @@ class SourceReader:
         self._discovery, self._discovery_due_s = _Discovery(), 0.0
         self._may_lag_until_s = time.monotonic() + _HANDOVER_LAG_S
         self._jump_wait.record_backlog()
-        self._jump_wait.is_first_backlog = False
+        self._jump_wait.is_first_backlog = self._times.has_first_backlog
 
     def set_coordinator_time_ms(self, time_ms: int) -> None:
         self._source.set_coordinator_time_ms(time_ms)
@@ -200,6 +201,8 @@ class SourceReader:
             self._jump_wait.record_backlog()
         elif self.partitions and self.get_discovery_horizon() != START_POSITION:
             self._jump_wait.record_catch_up(time.monotonic())
+        if has_in_band_watermarks:
+            self._times.record_first_backlog(chain(self.partitions, self._tombstones), self._jump_wait.is_first_backlog)
         for limit_ms in merge_limit_ms, self._find_backlog_jump_ms(latest) if has_in_band_watermarks else None:
             if limit_ms is not None and latest.merge_key[0] >= limit_ms:
                 horizon = min(horizon or latest, MergePosition((limit_ms, -1), 0, 0))

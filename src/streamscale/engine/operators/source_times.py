@@ -1,6 +1,7 @@
 """The event times of the partitions that a worker reads: their watermarks, and the order of their records."""
 
 import math
+from collections.abc import Iterable
 from itertools import accumulate
 
 import numpy as np
@@ -45,6 +46,10 @@ class EventTimeTracker:
     def has_append_times(self) -> bool:
         """Whether the source itself dates its records, so that none is ahead of the others."""
         return self._append_watermark_ms is not None
+
+    @property
+    def has_first_backlog(self) -> bool:
+        return any(each.activity.is_in_first_backlog for each in self.series_times.values())
 
     def start_epoch(self, epoch: int, idle_rule: IdleRule) -> None:
         """Call it before the epoch's first poll."""
@@ -194,6 +199,19 @@ class EventTimeTracker:
                 series.activity.lagging_since_ms = series.activity.lagging_since_ms or self._clock.get_time_ms()
                 self._unsaved[each.index] = each
         self._merged_until_ms = cut.end.merge_key[0]
+
+    def record_first_backlog(self, partitions: Iterable[Partition], is_first_backlog: bool) -> None:
+        """Save JumpWait.is_first_backlog with each series that has records, for its next reader."""
+        changed = {
+            index: each.activity
+            for index, each in self.series_times.items()
+            if each.activity.is_in_first_backlog != is_first_backlog and each.latest_time_ms
+        }
+        for activity in changed.values():
+            activity.is_in_first_backlog = is_first_backlog
+        for each in partitions if changed else ():
+            if each.series in changed and each.offset is not None:
+                self._unsaved[each.index] = each
 
     def take_unsaved_partitions(self) -> dict[int, Partition]:
         """Return by index those whose SeriesState has changed without a new offset since the previous call."""
