@@ -8,5 +8,5 @@
 - **Test:** `tests/engine/operators/test_truncated_lookahead.py`.
 - **Cost:** In such a backlog, windows close up to 242 records after a real gap. The run still delays its own series in the merge.
 
-It stays open for [in-band watermarks](in-band-watermarks.md). There a result must precede the first record after a real gap, and follow it
+It stays [partly](known-fast-clock-in-large-records.md) open for [in-band watermarks](in-band-watermarks.md). There a result must precede the first record after a real gap, and follow it
 after a fast clock. Only records beyond the memory limit tell which it is. Gaps are far more common, so the watermark follows the jump.

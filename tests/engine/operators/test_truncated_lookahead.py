@@ -1,8 +1,12 @@
 """Jumps in a backlog of records that are too large to read LOOKAHEAD_COUNT of them ahead."""
 
+import time
+from functools import partialmethod
+
 import pytest
 
 from streamscale.engine.operators import series_times, source_merge
+from streamscale.engine.operators.source import SourceReader
 from tests.support.source_job import SourceJob
 from tests.support.watermark_job import SeriesSource
 
@@ -54,3 +58,35 @@ def test_regular_steps_do_not_delay_the_watermark(monkeypatch):
     for _ in range(100):
         records = job.run_epoch(3)
     assert job.get_watermark_ms() >= records[-1]
+
+
+@pytest.fixture
+def in_band_watermarks(monkeypatch):
+    propose_cut = partialmethod(SourceReader.propose_cut, has_in_band_watermarks=True)
+    monkeypatch.setattr(SourceReader, "propose_cut", propose_cut)
+
+
+@pytest.mark.usefixtures("in_band_watermarks")
+@pytest.mark.parametrize("fault", [None, SourceJob.restart, SourceJob.rescale])
+@pytest.mark.parametrize("evidence", ["earlier outlier", "ahead of the clock"])
+def test_run_from_a_known_fast_clock_moves_no_in_band_watermark(monkeypatch, fault, evidence):
+    start_ms = 1 if evidence == "earlier outlier" else round(time.time() * 1000) - 60_000
+    times_ms = list(range(start_ms, start_ms + 500))
+    times_ms[100:100] = range(start_ms + 600_000, start_ms + 600_050)
+    if evidence == "earlier outlier":
+        times_ms.insert(10, 600_000)
+    job, records = create_job(monkeypatch, east=times_ms), []
+    while len(records) < len(times_ms):
+        records += job.run_epoch(3)
+        assert job.get_watermark_ms() <= min(times_ms[len(records) :], default=times_ms[-1])
+        if fault and job.epoch % 7 == 0:
+            fault(job)
+    assert job.get_watermark_ms() == times_ms[-1]
+
+
+@pytest.mark.usefixtures("in_band_watermarks")
+def test_in_band_watermark_follows_a_gap_in_ordered_input_at_once(monkeypatch):
+    job = create_job(monkeypatch, east=[*range(1, 30), *range(600_000, 601_000)])
+    for _ in range(20):
+        records = job.run_epoch(3)
+        assert job.get_watermark_ms() >= records[-1]

@@ -92,6 +92,11 @@ class SeriesTimes:
     def latest_time_ms(self) -> int:
         return int(self._merge_times_ms[-1])
 
+    @property
+    def may_have_fast_clock(self) -> bool:
+        """Whether a record has been ahead of its successors, or the latest is ahead of the clock."""
+        return self._has_outliers or self.latest_time_ms > (time.time() + _ARRIVAL_TOLERANCE_S) * 1000
+
     def list_remaining_times_ms(self) -> Array:
         """Return the merge times of the last taken record, if there is one, and of the pending records."""
         times_ms = self._merge_times_ms[self._taken_count :]

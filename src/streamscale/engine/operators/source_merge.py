@@ -112,6 +112,7 @@ class EventTimeMerger:
         """Return the last position up to which all records are read and fit record_limit, or None if all of them do.
 
         may_defer_jumps is False if a delayed watermark would change the position of results among records.
+        It does not apply to a series that may have a fast clock, whose later records would be late.
         """
         for series in self._series.values():
             series.times.awaits_successors = False
@@ -129,8 +130,9 @@ class EventTimeMerger:
         end = self._read_until_limit(behind, record_limit, chunk_count)
         while end and self._lookahead_count < LOOKAHEAD_COUNT and self._read_jump_successors(behind, end):
             end = self._read_until_limit(behind, record_limit, chunk_count)
-        for series in behind if may_defer_jumps else ():
-            series.times.awaits_successors = bool(series.unread or series.stalled_at_s)
+        for series in behind:
+            if may_defer_jumps or series.times.may_have_fast_clock:
+                series.times.awaits_successors = bool(series.unread or series.stalled_at_s)
         return end
 
     def read_arrivals(self, unread: Sequence[Partition], record_limit: int, end: MergePosition) -> None:
