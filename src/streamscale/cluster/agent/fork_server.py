@@ -56,8 +56,10 @@ class _Server:
             os.waitpid(pid, 0)
 
     def _handle_next_event(self) -> bool:
-        readable, _, _ = select.select([self._control_socket, self._signal_reader], [], [])
-        if self._signal_reader in readable:
+        poller = select.poll()  # The inherited socket's descriptor can exceed the limit of select.select.
+        for each in (self._control_socket, self._signal_reader):
+            poller.register(each, select.POLLIN)
+        if self._signal_reader.fileno() in dict(poller.poll()):
             self._signal_reader.recv(4096)
             self._reap_children()
             return True
