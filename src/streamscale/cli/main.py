@@ -53,6 +53,9 @@ def build_parser(command: str = "") -> argparse.ArgumentParser:
 def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else argv
     arguments = build_parser(*argv[:1]).parse_args(argv)
+    if sys.stdout is (stream := sys.__stdout__) and stream and stream.write_through:
+        # With PYTHONUNBUFFERED, the stream drops the rest of a short write.
+        sys.stdout = open(stream.fileno(), "w", 1, stream.encoding, stream.errors, closefd=False)  # noqa: SIM115
     try:
         exit_status: int = arguments.run(arguments) or 0
         sys.stdout.flush()
