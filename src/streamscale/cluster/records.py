@@ -49,10 +49,10 @@ class ProgramRef(msgspec.Struct, frozen=True, array_like=True):
     path: str
 
 
-def encode_program(program: JobProgram, job_name: str = "") -> tuple[ProgramRef, bytes]:
+def encode_program(program: JobProgram, job_name: str = "", prefix: str = "") -> tuple[ProgramRef, bytes]:
     """Return the reference to program and the bytes to store at its path."""
     data = encode_record(program)
-    return ProgramRef(f"{PROGRAM_PREFIX}/{job_name}@{hashlib.sha256(data).hexdigest()}"), data
+    return ProgramRef(f"{PROGRAM_PREFIX}/{job_name}@{prefix}{hashlib.sha256(data).hexdigest()}"), data
 
 
 class RescaleRequest(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ from streamscale.checkpoint.manifest import DefinitionChange
 from streamscale.cluster.api import RescaleRequest
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
+from streamscale.cluster.controller.job_changes import MAX_VERSION_COUNT
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.logged_records import build_definition, is_outdated, record_change
 from streamscale.cluster.records import JOB_PREFIX
@@ -138,3 +139,23 @@ async def test_submission_is_checked_against_the_agents_capacity_before_the_firs
         capacity = replace(leader.nodes.get_capacity(None), disk_bytes=12345)
         leader.nodes.get_capacity = lambda _: capacity
         assert leader.upgrades._get_node_capacity() == capacity
+
+
+@pytest.mark.parametrize("deletes_job", [False, True])
+async def test_delayed_deletion_spares_the_same_code_submitted_again(tmp_path, object_store, deletes_job):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        first = await submit_job(leader, code="first")
+        assert (await submit_job(leader, code="first")).program == first.program
+        if deletes_job:
+            await endpoints.delete_job(leader, "job")
+            await remove_record(term)
+            await wait_until_async(lambda: not leader.table.jobs)
+        else:
+            for index in range(MAX_VERSION_COUNT + 1):
+                await submit_job(leader, code=str(index))
+        await wait_until_async(
+            lambda: first.program.path not in {e.path for e in object_store.list_objects("programs")}
+        )
+        record = await submit_job(leader, code="first")
+        object_store.delete([first.program.path])
+        assert (await leader.upgrades.read_submission(record, record.version)).require_program().source_code == "first"

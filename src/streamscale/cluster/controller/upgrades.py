@@ -95,7 +95,7 @@ class Upgrades:
             change = await self._plan_submission(completed := _complete_graph(base, request.previous_graph), request)
             graph = _inherit_defaults(completed, request.graph, change, request.kept_state)
             dropped_state = _inherit_dropped_state(base, request) + change.dropped_fields
-            program, content = encode_program(replace(request.program, dropped_state=dropped_state), name)
+            program, content = _encode_next_program(base, replace(request.program, dropped_state=dropped_state))
             origin = VersionOrigin(
                 time.time(),
                 dropped_state=dropped_state,
@@ -130,7 +130,7 @@ class Upgrades:
                     f"input after the savepoint was deleted or rotated: {', '.join(preview.deleted_partitions)}. "
                     "Set accepts_deleted_partitions to continue with the input that is left"
                 )
-            reference, content = encode_program(program, base.name)
+            reference, content = _encode_next_program(base, program)
             origin = replace(
                 target.origin,
                 deployed_at_s=time.time(),
@@ -434,6 +434,15 @@ def _describe_savepoint(job: CommittedJob, version: int) -> api.SavepointInfo | 
 
 def _get_digest(program: ProgramRef) -> str:
     return program.path[-DIGEST_LENGTH:]
+
+
+def _encode_next_program(base: JobRecord, program: JobProgram) -> tuple[ProgramRef, bytes]:
+    """Reuse only a path that base refers to. A delayed request can still delete any other earlier one."""
+    reference, content = encode_program(program, base.name, f"{base.submitted_at_s * 1e6:.0f}-{base.version + 1}-")
+    digest = reference.path.rpartition("-")[2]
+    paths = (code.program.path for code in (get_current_version(base), *base.versions))
+    reusable = (ProgramRef(path) for path in paths if _is_own_program(base, path) and path.endswith(digest))
+    return next(reusable, reference), content
 
 
 def _get_program_paths(record: JobRecord) -> set[str]:
