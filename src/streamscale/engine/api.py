@@ -99,6 +99,12 @@ class Job:
     def source(self, name: str, connector: Source, **bounds: Unpack[Bounds]) -> "Stream":
         if not isinstance(connector, Source):
             raise InvalidInputError(f"connector of source {name!r} is {connector!r}; expected a Source")
+        for vertex in self.vertices:
+            if vertex.implementation is connector:
+                raise InvalidInputError(
+                    f"sources {vertex.spec.name!r} and {name!r} have the same connector object, which tracks the input "
+                    "of one source; create a connector for each, or use one source's stream twice"
+                )
         _validate_integers(name, bounds)
         spec = OperatorSpec(name, "source", **bounds)
         self.vertices.append(Vertex(spec, connector, (), record_builders=(getattr(connector, "decode_record", None),)))
