@@ -56,3 +56,17 @@ def test_drop_state_is_obeyed_for_unchanged_code_whose_key_cannot_be_analyzed(pr
     project.wait_for_savepoint()
     project.append_amount(3)
     project.assert_output("1eur 2eur 3eur")
+
+
+def test_operator_does_not_silently_move_across_sort_by_time(project):
+    stages = ["map('copy', dict)", "sort_by_time('ordered')"]
+    above, below = (
+        JOB.replace("events.process", f"events.{'.'.join(each)}.process") for each in (stages, stages[::-1])
+    )
+    project.submit_job(code=above)
+    for code in (below, above):
+        message = project.submit_job(code=code, expected_status=2)
+        assert "operator 'copy' moved across sort_by_time" in message and "--keep-state ordered" in message
+        project.submit_job("--keep-state=ordered", code=code)
+    assert "moved across" in project.run_command("rollback", expected_status=2)
+    project.submit_job("--drop-state=ordered", code=below)

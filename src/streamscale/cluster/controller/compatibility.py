@@ -10,11 +10,14 @@ from streamscale.engine.state.schema import find_state_changes
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph, KeyDescription
 
+_KEEPABLE_KINDS = ("key", "position")  # --keep-state accepts them
+
 
 class DataLoss(NamedTuple):
     # "return" is the addition of an operator whose data a rollback has removed, or a rollback to a dropped one.
     # "input" is the removal of an operator that holds records which it has yet to emit.
-    kind: Literal["removal", "input", "type", "key", "return"]
+    # "position" is the move of another operator from one side of such an operator to the other.
+    kind: Literal["removal", "input", "position", "type", "key", "return"]
     operator: str
     path: str  # the argument of --drop-state that accepts it: the operator, or a field. Empty if none does
     description: str
@@ -52,7 +55,9 @@ def plan_data_change(
         if loss.kind == "removal":
             is_accepted = is_empty or is_rollback
         else:
-            is_accepted = (is_empty and is_stopped) or (loss.kind == "key" and loss.operator in kept_operators)
+            is_accepted = (is_empty and is_stopped) or (
+                loss.kind in _KEEPABLE_KINDS and loss.operator in kept_operators
+            )
         if not is_accepted:
             losses.append(loss)
     dropped_fields = accept_data_losses(record.name, losses, dropped_paths)
@@ -60,7 +65,7 @@ def plan_data_change(
     removals = _select_operators_with_data(record.graph) - new_names
     removed = get_removed_operators(record) | dict.fromkeys(sorted(removals) if is_rollback else (), record.version)
     removed = {name: version for name, version in removed.items() if name not in {*new_names, *dropped_paths}}
-    reset_operators = {loss.operator for loss in losses if loss.kind in ("key", "return")}
+    reset_operators = {loss.operator for loss in losses if loss.kind in (*_KEEPABLE_KINDS, "return")}
     reset_operators |= (new_names - old_names).intersection(dropped_paths)
     other_paths = set(dropped_paths).difference(reset_operators, (loss.path for loss in changes))
     reset_operators |= _select_requested_resets(record, graph, other_paths)
@@ -121,6 +126,12 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
             yield DataLoss("key", name, name, f"the key of {subject} {key_change}")
         if after and after.kind == before.kind:
             yield from (DataLoss("type", name, *change) for change in find_state_changes(before, after))
+        if after and after.holds_records and (moved_names := _find_moved_operators(old, new, name)):
+            description = (
+                f"operator {min(moved_names)!r} moved across sort_by_time operator {name!r}, whose held records would "
+                "pass it twice or never"
+            )
+            yield DataLoss("position", name, name, description)
 
 
 def accept_data_losses(job_name: str, losses: Collection[DataLoss], accepted_paths: Collection[str]) -> tuple[str, ...]:
@@ -131,8 +142,11 @@ def accept_data_losses(job_name: str, losses: Collection[DataLoss], accepted_pat
         if names := [loss.operator for loss in refused if loss.kind == "key"]:
             sentences.append(f"If every record still gets the same key, pass {_format_options('--keep-state', names)}")
             sentences.append(f"Only if the keys differ, pass {_format_options('--drop-state', names)}")
+        if names := [loss.operator for loss in refused if loss.kind == "position"]:
+            sentences.append(f"If that changes no result, pass {_format_options('--keep-state', names)}")
+            sentences.append("Otherwise submit the code under another name, which reads the input again")
         if options := _format_options(
-            "--drop-state", (loss.path for loss in refused if loss.path and loss.kind != "key")
+            "--drop-state", (loss.path for loss in refused if loss.path and loss.kind not in _KEEPABLE_KINDS)
         ):
             sentences.append(f"To drop that data, pass {options}")
         raise InvalidInputError(". ".join(sentences))
@@ -202,6 +216,18 @@ def _find_upstream_names(graph: JobGraph, name: str) -> set[str]:
         if operator.name in names:
             names.update(edge.upstream for edge in operator.inputs)
     return names
+
+
+def _find_moved_operators(old: JobGraph, new: JobGraph, name: str) -> set[str]:
+    """Return the operators that are upstream of name in one graph, and downstream of it in the other."""
+    moved_names: set[str] = set()
+    for first, second in ((old, new), (new, old)):
+        downstream_names = {name}
+        for operator in first.operators:
+            if any(edge.upstream in downstream_names for edge in operator.inputs):
+                downstream_names.add(operator.name)
+        moved_names |= downstream_names & _find_upstream_names(second, name)
+    return moved_names - {name}
 
 
 def _select_operators_with_data(graph: JobGraph) -> set[str]:
