@@ -8,6 +8,7 @@ import structlog
 
 from streamscale.cluster.agent.bundler import Bundler
 from streamscale.cluster.agent.coordinator_links import CoordinatorLink
+from streamscale.cluster.agent.deleted_files import DeletedFileHolder
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
@@ -26,7 +27,16 @@ from streamscale.cluster.node_protocol import (
     WorkersSet,
 )
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import Deploy, EpochDone, Failed, MetricsReport, Stalled, StartEpoch, WorkerEvent
+from streamscale.engine.protocol import (
+    Deploy,
+    EpochDone,
+    Failed,
+    InputFileDeleted,
+    MetricsReport,
+    Stalled,
+    StartEpoch,
+    WorkerEvent,
+)
 from streamscale.scheduler.admission import find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
@@ -78,6 +88,7 @@ class Node:
         self._is_released = False
         self._is_terminating = False
         self._store_monitor = StoreMonitor(store)
+        self._deleted_files = DeletedFileHolder(tasks)
 
     def list_workers(self) -> list[Worker]:
         return [worker for job in self._jobs.values() for worker in job.workers.values()]
@@ -223,6 +234,8 @@ class Node:
             worker.account.record_metrics(event)
             job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
             self._send_due_metrics(job)
+        elif isinstance(event, InputFileDeleted):
+            self._deleted_files.hold_file(worker.process, event)
         elif not isinstance(event, EpochDone):
             self._send_event(RelayedEvent(job.name, worker.slot_index, event))
             if isinstance(event, Failed) and event.is_persistent:

@@ -6,10 +6,22 @@ import signal
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import NamedTuple
 
 # A rescale's switch ends within 120 s.
-_HANDOVER_TIMEOUT_S = 150.0
+HANDOVER_TIMEOUT_S = 150.0
+
+
+@dataclass
+class AgentLink:
+    """In a worker, the agent that keeps deleted files readable after the worker's exit."""
+
+    pid: int
+    hold_file: Callable[[bytes, int], None]  # takes a result of get_process_path, and the inode
+
+
+agent_link = AgentLink(0, lambda _path, _inode: None)
 
 
 class DepartedEntry(NamedTuple):
@@ -30,7 +42,7 @@ def get_process_path(descriptor: int) -> bytes:
 
 
 def close_after_handover(close_file: Callable[[], None]) -> None:
-    timer = threading.Timer(_HANDOVER_TIMEOUT_S, close_file)
+    timer = threading.Timer(HANDOVER_TIMEOUT_S, close_file)
     timer.daemon = True
     timer.start()
 
@@ -39,6 +51,15 @@ def find_entry(path: bytes, inode: int) -> DepartedEntry | None:
     with suppress(OSError):
         if (attributes := os.stat(path)).st_ino == inode:
             return DepartedEntry(path, attributes)
+    return None
+
+
+def find_held_entry(agent_pid: int, inode: int) -> DepartedEntry | None:
+    """Return the deleted file with inode among the descriptors of agent_pid."""
+    with suppress(OSError), os.scandir(b"/proc/%d/fd" % agent_pid) as links:
+        for link in links:
+            if (entry := find_entry(link.path, inode)) and link.is_file() and not entry.attributes.st_nlink:
+                return entry
     return None
 
 

@@ -14,7 +14,9 @@ from streamscale.engine.connectors.compressed_files import DecompressedEntry, En
 from streamscale.engine.connectors.content_checksum import ContentChecksum, ContentVerifier
 from streamscale.engine.connectors.departed_file import (
     DepartedEntry,
+    agent_link,
     find_entry,
+    find_held_entry,
     get_descriptor_path,
     get_process_path,
     has_writer,
@@ -71,6 +73,7 @@ class FileProof(msgspec.Struct, array_like=True):
     first_end: tuple[int, int | None] | None = None
     process_path: bytes = b""  # of the descriptor that keeps the file readable, if it was deleted
     is_renamed: bool = False  # its inode was once seen under a new name
+    agent_pid: int = 0  # of the worker that opened it last; that agent holds the file if it is deleted
 
     def get_last_name(self) -> str:
         return self.archive.name if self.archive else self.name
@@ -194,6 +197,8 @@ class FollowedFile:
             return False  # The path is the previous owner's.
         is_deleted = file and not self.is_selected and not file.stat().st_nlink
         self.proof.process_path = get_process_path(file.fileno()) if file and is_deleted else b""
+        if self.proof.process_path not in (previous, b""):
+            agent_link.hold_file(self.proof.process_path, self.proof.inode)
         return self.proof.process_path != previous
 
     def open_process_path(self) -> None:
@@ -201,6 +206,15 @@ class FollowedFile:
         path = b"" if self._file or self._retained_file else self.proof.process_path
         if path and (entry := find_entry(path, self.proof.inode)) and self._open_file(entry):
             self.is_finished, self._is_traceable = False, True
+        elif path:
+            self.open_held_file()
+
+    def open_held_file(self) -> None:
+        """Continue in the deleted file if the agent of its previous owner holds it."""
+        if self.proof.agent_pid and not self.is_open:
+            entry = find_held_entry(self.proof.agent_pid, self.proof.inode)
+            if entry and self._open_file(entry):
+                self.is_finished, self._is_traceable = False, True
 
     def detach_file(self) -> None:
         """Record that the file is not in the directory. It stays readable while it is open."""
@@ -334,7 +348,7 @@ class FollowedFile:
         self.close()
         self._file, self._changed_at_s, self.is_awaited = PooledFile(file), time.monotonic(), False
         self.status = inspect_file(file.fileno(), attributes, FileStatus())
-        proof.inode, proof.modified_ns = attributes.st_ino, attributes.st_mtime_ns
+        proof.inode, proof.modified_ns, proof.agent_pid = attributes.st_ino, attributes.st_mtime_ns, agent_link.pid
         if proof.checksum is None:
             proof.checksum = compute_checksum(file.fileno(), proof.offset)
             proof.first_modified_ns = attributes.st_mtime_ns

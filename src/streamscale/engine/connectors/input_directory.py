@@ -203,6 +203,9 @@ class InputDirectory:
         """Attach each partition to its file, and return the entries of the other files."""
         self._admitted.clear()
         entries = self._list_entries() if entries is None else entries
+        for file in self._list_missing_files():
+            if file.proof.inode not in self._listed_inodes:
+                file.open_held_file()  # The checkpoint may precede the deletion.
         for _ in range(_MAX_LISTING_COUNT):
             if self._list_missing_files():
                 self._decompress_missed_files(entries)

@@ -15,11 +15,12 @@ from typing import NoReturn, TypeVar
 import msgspec
 import uvloop
 
+from streamscale.engine.connectors.departed_file import agent_link
 from streamscale.engine.exchange.peers import PeerNetwork
 from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmentReader
 from streamscale.engine.output_capture import capture_output
 from streamscale.engine.program import load_job
-from streamscale.engine.protocol import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
+from streamscale.engine.protocol import Deploy, Failed, InputFileDeleted, PeerUnreachable, WorkerCommand, WorkerEvent
 from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
@@ -67,6 +68,8 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     def emit(event: WorkerEvent | WorkerHello) -> None:
         agent.send([msgspec.msgpack.encode(event)])
 
+    agent_link.pid = config.agent_pid
+    agent_link.hold_file = lambda process_path, inode: emit(InputFileDeleted(0, process_path, inode))
     try:
         object_store = open_store(config.store_url)
         state_directory = Path(config.state_directory).resolve()
