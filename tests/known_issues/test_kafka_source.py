@@ -22,12 +22,11 @@ def test_merge_keeps_its_order_through_a_long_outage(monkeypatch):
 
 
 @pytest.mark.xfail(reason="Without topic IDs, a job can miss a re-created topic", strict=True, raises=AssertionError)
-def test_recreated_topic_with_a_transaction_marker_at_the_last_read_offset_is_read_from_its_start():
+def test_recreated_topic_without_the_first_and_the_last_read_offset_is_read_from_its_start():
     with closing(ScriptedBroker(1)) as broker:
         append_indexes(broker.logs[0], range(3))
         read_indexes(job := start_job(broker, skip_deleted=True))
-        append_indexes(log := PartitionLog(), [10, 11], producer_id=1)
-        log.end_transaction(1, is_commit=True)
-        append_indexes(log, range(12, 20))
+        append_indexes(log := PartitionLog(), range(10, 15))
+        del log.batches[2], log.batches[0]
         broker.logs[0] = log
-        assert read_indexes(job) == [*range(10, 20)]
+        assert read_indexes(job) == [11, 13, 14]

@@ -207,3 +207,48 @@ def test_reads_of_single_partitions_share_one_round_of_probes():
             for name in names:
                 read_message(name, 1)
         assert [len(call.args[0]) for call in start_probes.call_args_list if call.args[0]] == [8]
+
+
+def test_recreated_topic_with_a_transaction_marker_at_the_last_read_offset_is_read_from_its_start():
+    with closing(ScriptedBroker(1)) as broker:
+        append_indexes(broker.logs[0], range(3))
+        read_indexes(job := start_job(broker, skip_deleted=True))
+        append_indexes(log := PartitionLog(), [10, 11], producer_id=1)
+        log.end_transaction(1, is_commit=True)
+        append_indexes(log, range(12, 20))
+        broker.logs[0] = log
+        assert read_indexes(job) == [*range(10, 20)]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_recreated_topic_with_aborted_messages_at_all_read_offsets_is_an_error(broker, is_restarted):
+    append_indexes(broker.logs[0], range(3))
+    read_indexes(job := start_job(broker))
+    append_indexes(log := PartitionLog(), range(10, 15), producer_id=1)
+    log.end_transaction(1, is_commit=False)
+    append_indexes(log, range(15, 20))
+    broker.logs[0] = log
+    if is_restarted:
+        job.restart()
+    with pytest.raises(InputDeletedError, match="its topic was created again"):
+        read_indexes(job)
+
+
+def test_recreated_topic_that_starts_with_an_aborted_message_is_read_from_its_start(broker):
+    append_indexes(broker.logs[0], range(5))
+    read_indexes(job := start_job(broker, skip_deleted=True))
+    log = PartitionLog()
+    for indexes, is_commit in [([9], False), ([10, 11], True), ([12, 13], True)]:
+        append_indexes(log, indexes, producer_id=1)
+        log.end_transaction(1, is_commit)
+    broker.logs[0] = log
+    assert read_indexes(job) == [10, 11, 12, 13]
+
+
+def test_compaction_of_all_read_messages_is_no_recreation(broker):
+    (log,) = broker.logs
+    append_indexes(log, range(3))
+    read_indexes(job := start_job(broker))
+    log.batches.clear()
+    append_indexes(log, [3])
+    assert read_indexes(job) == [3]

@@ -21,7 +21,7 @@ from streamscale.engine.connectors.kafka_history import (
     is_other_topic,
 )
 from streamscale.engine.connectors.kafka_monitor import REQUEST_TIMEOUT_S, TopicMonitor
-from streamscale.engine.connectors.kafka_probes import MessageProber
+from streamscale.engine.connectors.kafka_probes import PROBE_CONFIG, MessageProber
 
 MAX_READ_AHEAD_BYTES = 32 << 20
 _MESSAGE_OVERHEAD_BYTES = 300
@@ -169,9 +169,9 @@ class TopicFetcher:
             elif unverified <= self._monitor.unavailable.keys():
                 break
 
-    def _select_unverified(self, end_offsets: Mapping[int, int]) -> dict[int, MessageProof]:
-        """Return the last read message of each partition that has unverified messages before end_offsets."""
-        proofs = {}
+    def _select_unverified(self, end_offsets: Mapping[int, int]) -> set[int]:
+        """Return the partitions that have unverified messages before end_offsets."""
+        numbers = set()
         for number, end_offset in end_offsets.items():
             buffer = self._buffers[number]
             if buffer.rewound_offset is not None:
@@ -180,17 +180,17 @@ class TopicFetcher:
             if not (buffer.returned or buffer.history):
                 buffer.verified_offset = buffer.fetched_offset
             elif not buffer.is_suspended and buffer.verified_offset < min(end_offset, buffer.fetched_offset):
-                proofs[number] = compute_proof(buffer.returned[-1]) if buffer.returned else buffer.history[-1]
-        return proofs
+                numbers.add(number)
+        return numbers
 
     def _start_probes(self, end_offsets: Mapping[int, int]) -> set[int]:
         """Return the partitions that need the result of a probe."""
-        proofs = self._select_unverified(end_offsets)
-        added = {number: proofs[number] for number in proofs.keys() - self._prober.pending.keys()}
-        for number in added:
-            self._buffers[number].probed_offset = self._buffers[number].fetched_offset
+        numbers, added = self._select_unverified(end_offsets), {}
+        for number in numbers - self._prober.pending.keys():
+            buffer = self._buffers[number]
+            buffer.probed_offset, added[number] = buffer.fetched_offset, extend_history(buffer.history, buffer.returned)
         self._prober.start_probes(added)
-        return set(proofs)
+        return numbers
 
     def _set_assigned(self, states: Mapping[int, bool]) -> None:
         assigned, unassigned = [], []
@@ -295,11 +295,12 @@ class TopicFetcher:
         buffer = self._buffers[number]
         offsets = range(start_offset, min(buffer.read_offset, self._monitor.query_offset(number, "latest")))
         history = extend_history(buffer.history, buffer.returned)
+        if not buffer.topic_id:
+            with closing(Consumer(self._config | PROBE_CONFIG)) as consumer:
+                if is_other_topic(history, offsets, partial(self._load_message, consumer, number)):
+                    return min(start_offset, buffer.read_offset), ()
         with self._open_probe_consumer() as consumer:
-            load_message = cache(partial(self._load_message, consumer, number))
-            if not buffer.topic_id and is_other_topic(history, offsets, load_message):
-                return min(start_offset, buffer.read_offset), ()
-            return find_divergence(history, offsets, load_message)
+            return find_divergence(history, offsets, cache(partial(self._load_message, consumer, number)))
 
     def _load_message(self, consumer: Any, number: int, offset: int) -> Any:
         consumer.assign([position := TopicPartition(self._topic, number, offset)])
