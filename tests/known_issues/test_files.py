@@ -117,20 +117,6 @@ def test_unread_end_of_a_concatenation_is_read(tmp_path):
     assert read_all_ids(log) == [6]
 
 
-@pytest.mark.xfail(reason="A leftover plain file hides an archive", strict=True, raises=InputDeletedError)
-def test_archive_beside_a_decompressed_copy_of_another_generation_is_read(tmp_path):
-    log = start_log(tmp_path, [0, 1])
-    log.rotate_file(suffix="gz")
-    log.append_ids(2)
-    read_all_ids(log)
-    log.get_path(2).write_bytes(gzip.decompress(log.get_path(1, "gz").read_bytes()))
-    for value in (3, 4):
-        log.append_ids(value)
-        log.rotate_file(suffix="gz")
-    log.restart()
-    assert read_all_ids(log) == [3, 4]
-
-
 @pytest.mark.xfail(reason="A new mirror can get a false warning", strict=True, raises=AssertionError)
 def test_new_file_that_is_transferred_twice_between_two_listings_is_not_reported(tmp_path):
     log = RotatedLog(tmp_path)
@@ -235,3 +221,13 @@ def test_unrecorded_file_that_is_copied_and_truncated_before_the_first_listing_i
     log.rotate_file(copies=True, suffix=suffix)
     log.append_ids(1)
     assert read_all_ids(log) == [0, 1]
+
+
+@pytest.mark.xfail(reason="A leftover plain file hides an archive", strict=True, raises=AssertionError)
+def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
+    log = start_log(tmp_path, [0])
+    log.get_path(2).touch()
+    for value in (1, 2, 3):
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    assert read_all_ids(log) == [1, 2, 3]

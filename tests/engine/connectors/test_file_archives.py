@@ -282,3 +282,27 @@ def test_missed_generation_with_the_end_of_an_expired_one_is_read(tmp_path):
     log.rotate_file(suffix="gz")
     log.get_path(2, "gz").unlink()
     assert read_all_ids(log) == [-3, *range(500)]
+
+
+def test_archive_beside_a_decompressed_copy_of_another_generation_is_read(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.rotate_file(suffix="gz")
+    log.append_ids(2)
+    read_all_ids(log)
+    log.get_path(2).write_bytes(gzip.decompress(log.get_path(1, "gz").read_bytes()))
+    for value in (3, 4):
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    log.restart()
+    assert read_all_ids(log) == [3, 4]
+
+
+@pytest.mark.parametrize("written_fraction", [0, 0.001, 0.5, 1])
+def test_archive_that_is_being_written_beside_its_original_is_not_read(tmp_path, written_fraction):
+    log = start_log(tmp_path, [0])
+    log.rotate_file()
+    log.append_ids(*range(1, 5000))
+    log.rotate_file()
+    content = gzip.compress(log.get_path(1).read_bytes())
+    log.get_path(1, "gz").write_bytes(content[: int(written_fraction * len(content))])
+    log.assert_remaining_ids(list(range(1, 5000)))

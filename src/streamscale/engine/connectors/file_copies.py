@@ -4,10 +4,12 @@ import os
 import re
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import lru_cache
 
 import xxhash
 
-from streamscale.engine.connectors.compressed_files import Entry, open_entry, read_gzip_trailer
+from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, open_entry, read_gzip_trailer
 from streamscale.engine.connectors.departed_file import has_writer, is_prepared_replacement
 from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
 from streamscale.engine.connectors.followed_file import FollowedFile
@@ -56,6 +58,16 @@ def may_be_copy(entry: Entry, original: Entry, default: bool = True) -> bool:
             descriptor, size_bytes
         )
     return default
+
+
+@lru_cache(1024)
+def has_other_start(archive: Entry, plain: Entry, _change_times_ns: tuple[int, int]) -> bool:
+    """Return whether the content of archive is shown to differ from plain. Either may be incomplete."""
+    with suppress(FileNotFoundError, PermissionError, InputDeletedError):
+        head = DecompressedEntry(archive, CHECKSUM_BYTES)
+        with open_entry(head) as descriptor, open_entry(plain) as plain_descriptor:
+            return not has_equal_start(descriptor, plain_descriptor, min(head.stat().st_size, plain.stat().st_size))
+    return False
 
 
 def is_stale_version(entry: Entry, rotated: Entry) -> bool:

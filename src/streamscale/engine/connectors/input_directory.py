@@ -24,6 +24,7 @@ from streamscale.engine.connectors.file_copies import (
     contains_entry,
     has_backup_name,
     has_file_prefix,
+    has_other_start,
     has_same_records,
     is_being_rewritten,
     is_complete_copy,
@@ -315,17 +316,22 @@ class InputDirectory:
 
     def _list_archives(self, entries: list[Entry]) -> list[tuple[str, Entry]]:
         """Return the compressed files that are not in decompressed_entries, each with its original's name."""
-        names = {entry.name for entry in entries}
+        by_name = {entry.name: entry for entry in entries}
         for entry in entries if self.decompressed_entries else ():
             if isinstance(decompressed := self.decompressed_entries.get(_get_archive_key(entry)), DecompressedEntry):
                 decompressed.name = get_decompressed_name(entry.name) or decompressed.name  # Rotations rename it.
         return [
             (name, entry)
             for entry in entries
+            if (name := get_decompressed_name(entry.name)) and _get_archive_key(entry) not in self.decompressed_entries
             # gzip deletes the original only once its output is complete.
-            if (name := get_decompressed_name(entry.name)) and name not in names
-            if _get_archive_key(entry) not in self.decompressed_entries
+            if name not in by_name or self._is_other_generation(entry, by_name[name])
         ]
+
+    def _is_other_generation(self, archive: Entry, plain: Entry) -> bool:
+        """Rotations give one name to successive archives, beside any plain file that was left under that name."""
+        is_rotated = not self._input_names.isdisjoint(list_original_names(plain.name))
+        return is_rotated and has_other_start(archive, plain, (archive.stat().st_ctime_ns, plain.stat().st_ctime_ns))
 
     def _decompress_missed_files(self, entries: list[Entry]) -> None:
         """Add the compressed files that may have unread records to decompressed_entries."""
