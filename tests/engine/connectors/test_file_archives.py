@@ -306,3 +306,14 @@ def test_archive_that_is_being_written_beside_its_original_is_not_read(tmp_path,
     content = gzip.compress(log.get_path(1).read_bytes())
     log.get_path(1, "gz").write_bytes(content[: int(written_fraction * len(content))])
     log.assert_remaining_ids(list(range(1, 5000)))
+
+
+def test_generations_that_are_compressed_between_a_poll_and_its_discovery_are_read(tmp_path):
+    log = start_log(tmp_path, [0], "events.jsonl", "events.{}.jsonl")
+    for value in (1, 2, 3):
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    log.append_ids(4)
+    for index in range(len(log.readers)):
+        log._discover_partitions(index)
+    log.assert_remaining_ids([1, 2, 3, 4])

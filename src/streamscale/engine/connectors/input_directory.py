@@ -382,6 +382,9 @@ class InputDirectory:
         if not (fingerprint and self._is_responsible(head, name, self._is_primary)):
             return True
         files = self._select_files(fingerprint)
+        for file in files:
+            if file.is_open and file.proof.inode not in self._listed_inodes:
+                file.refresh_status()  # The archive also has what was appended after the last poll.
         archive = Archive(head.name, compute_file_checksum(entry))
         if not files and (input_name is None or (fingerprint, 0) in self._latest_partitions):
             return True  # With an input name, release 0.1 finished it, and stored no proof.
