@@ -145,15 +145,6 @@ def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
     assert read_all_ids(log) == [1, 1]
 
 
-@pytest.mark.xfail(reason="A file with only a header continues in its successor", strict=True, raises=AssertionError)
-def test_records_after_a_header_are_read_in_order_after_copytruncate(tmp_path):
-    log = start_log(tmp_path, [-1])
-    log.append_ids(0, 1)
-    log.rotate_file(copies=True)
-    log.append_ids(-1, 2)
-    assert [value for value in read_all_ids(log) if value >= 0] == [0, 1, 2]
-
-
 @pytest.mark.xfail(reason="A mirror can repeat a generation", strict=True, raises=AssertionError)
 def test_archive_that_is_renumbered_during_an_unfinished_transfer_is_read_once(tmp_path, monkeypatch, request):
     monkeypatch.setattr("streamscale.engine.connectors.directory_listing._TRANSFER_TIMEOUT_S", 3600)

@@ -395,3 +395,21 @@ def test_small_file_with_a_copied_backup_continues_in_its_longer_copy(tmp_path, 
         interrupt(log)
         assert read_all_ids(log) == [value]
     log.assert_remaining_ids([])
+
+
+def test_records_after_a_header_are_read_in_order_after_copytruncate(tmp_path):
+    log = start_log(tmp_path, [-1])
+    log.append_ids(0, 1)
+    log.rotate_file(copies=True)
+    log.append_ids(-1, 2)
+    assert [value for value in read_all_ids(log) if value >= 0] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("header", [[-1], [-1, -2]])
+def test_file_of_which_only_the_header_was_read_continues_in_its_copy(tmp_path, header, suffix):
+    log = start_log(tmp_path, header)
+    log.append_ids(0, 1)
+    log.rotate_file(copies=True, suffix=suffix)
+    log.append_ids(*header, 2)
+    log.assert_remaining_ids([0, 1, *header, 2])

@@ -40,6 +40,11 @@ def is_single_line(entry: Entry, size_bytes: int) -> bool:
         return not has_several_lines(descriptor, size_bytes)
 
 
+def may_be_refilled(file: FollowedFile) -> bool:
+    """Return whether the open file has changed, and its proof may cover only a header, which hides a truncation."""
+    return file.is_selected and file.size_bytes <= MAX_HEADER_BYTES and file.is_status_stale()
+
+
 def is_proof_ambiguous(file: FollowedFile, match: Entry, others: Iterable[Entry]) -> bool:
     """Return whether the proof of file also matches one of others that is no copy of match."""
     for other in others:

@@ -126,6 +126,12 @@ class FollowedFile:
     def has_changed_recently(self) -> bool:
         return time.monotonic() - self._changed_at_s < ROTATION_TIMEOUT_S
 
+    def is_status_stale(self) -> bool:
+        try:
+            return self._file is not None and not self._is_unchanged(self._file.stat())
+        except OSError:
+            return False  # refresh_status handles it.
+
     def get_read_offset(self) -> int:
         return max(self.proof.offset, self._read_offset)
 

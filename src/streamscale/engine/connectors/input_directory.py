@@ -38,6 +38,7 @@ from streamscale.engine.connectors.file_copies import (
     matches_proof,
     may_be_copy,
     may_be_other_log,
+    may_be_refilled,
     measure_concatenation,
     select_gzip_originals,
 )
@@ -208,7 +209,7 @@ class InputDirectory:
             if file.proof.inode not in self._listed_inodes:
                 file.open_held_file()  # The checkpoint may precede the deletion.
         for _ in range(_MAX_LISTING_COUNT):
-            if self._list_missing_files():
+            if self._list_missing_files() or any(map(may_be_refilled, self.files.values())):
                 self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
             self._remove_duplicate_partitions()
@@ -570,15 +571,14 @@ class InputDirectory:
         def may_be_truncated(file: FollowedFile) -> bool:
             """After copytruncate the inode has a later generation, which matches a proof that covers only a header."""
             names = [entry.name for entry in by_inode.get(file.proof.inode, ())]
-            return not (file.is_open or file.is_finished) and names == [file.proof.name] == [file.partition.file_name]
+            is_unverified = may_be_refilled(file) if file.is_open else not file.is_finished
+            return is_unverified and names == [file.proof.name] == [file.partition.file_name]
 
         identities = {partition: file.proof.get_identity() for partition, file in self.files.items()}
         attributes, previous_identity = os.stat(self.path), self._directory_identity
         self._directory_identity = attributes.st_dev, attributes.st_ino
         detached, unverified = [], []
         for file in sorted((self.files | self._proposed).values(), key=lambda each: each.is_finished):
-            if file.is_open:
-                file.refresh_status()
             if (
                 may_be_truncated(file)
                 and matches_proof(file, entry := by_inode[file.proof.inode][0])
@@ -586,7 +586,10 @@ class InputDirectory:
             ):
                 unverified.append((file, entry))
                 attached.add(_get_identity(entry))
-            elif not attach_inode(file):
+                continue
+            if file.is_open:
+                file.refresh_status()
+            if not attach_inode(file):
                 detached.append(file)
         # The longest proof goes first, since a shorter one can match the same file.
         for file in sorted(detached, key=lambda each: -max(each.size_bytes, each.proof.prefix.length)):
@@ -601,6 +604,11 @@ class InputDirectory:
                 rotated = [each for each in by_name[entry.name] if not self._is_selected(each)]
                 copies = [each for each in select_available(file, rotated) if is_proof_ambiguous(file, entry, [each])]
                 attach_first(file, [*self._sort_unread_entries(file, copies), entry])
+            if file.is_open and file.proof.inode == entry.stat().st_ino:
+                attached.discard(_get_identity(entry))
+                file.refresh_status()  # It extends the proof, so it follows the search for a copy.
+                if not attach_inode(file):
+                    attach_copy(file)
         changed = (name for name, file in self.files.items() if file.proof.get_identity() != identities[name])
         self.changed_partitions.update(changed)
         return [entry for entry in entries if _get_identity(entry) not in attached]

@@ -1,7 +1,7 @@
 """A source that follows a directory of growing JSON Lines files."""
 
 from collections.abc import Collection, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Unpack
 
@@ -9,6 +9,7 @@ import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.engine.connectors.directory_listing import escape_name
+from streamscale.engine.connectors.file_copies import may_be_refilled
 from streamscale.engine.connectors.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.initial_files import read_birth_time_s
@@ -85,8 +86,11 @@ class JsonLinesSource(JsonSource):
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
         directory = self._directory
         needs_scan = not self._unpolled.isdisjoint(partitions)
+        has_directory_changed = cache(directory.has_changed)
         for file in map(directory.files.get, partitions):
-            if file and file.is_open:
+            if file and may_be_refilled(file) and has_directory_changed():
+                needs_scan = True
+            elif file and file.is_open:
                 needs_scan |= not (file.is_unchanged_at(directory.path) if file.is_selected else file.refresh_status())
             elif file:
                 needs_scan |= file.is_awaited
