@@ -7,3 +7,5 @@
   and during transfers of related files, and is then a log of its own.
 - **Test:** `test_numbered_file_of_a_mirror_waits_for_the_rest_of_its_transfer` and the test before it.
 - **Cost:** Such a file starts 5 s later. A mirror that keeps the stale `app.jsonl` for longer at the job's first rotation repeats up to 4 KiB.
+- **Tried:** Removing the limit of 4 KiB. A mirror of a log that is rotated without a successor leaves the same two files, and its 5,000 records were read again.
+  That case must continue, so the limit stays. If `app.jsonl` grows later, it is read whole, and only the default key is wrong.
