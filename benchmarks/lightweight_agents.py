@@ -165,7 +165,7 @@ class StubLauncher:
     def create_process(self, _job, on_event):
         return StubWorker(on_event)
 
-    async def run_process(self, process, _job, slot_index, _program):
+    async def run_process(self, process, _job, slot_index, _program, _outline):
         process.slot = Slot(self._node_id, slot_index)
         process.start_finished.set()
         await process.killed.wait()

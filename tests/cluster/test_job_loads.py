@@ -6,6 +6,19 @@ import pytest
 
 from tests.support.black_box import Cluster
 
+ROTATED_JOB = """
+def count_event(event, context):
+    context.state = (context.state or 0) + 1
+    yield {"region": event["region"], "count": context.state}
+
+shift = os.getpid() % 7
+REGIONS = ["de", "fr", "us", "jp", "br", "uk", "it"]
+events = job.source("events", JsonLinesSource("input", key="user"))
+for region in REGIONS[shift:] + REGIONS[:shift]:
+    selected = events.filter(f"only-{region}", lambda event, region=region: event["region"] == region)
+    selected.process(f"count-{region}", count_event, state=int).sink(f"out-{region}")
+"""
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -27,3 +40,21 @@ def test_hash_of_a_string_is_the_same_after_a_restart(cluster):
     cluster.wait_for_output(2, timeout_s=90)
     first, second = cluster.read_output()
     assert first == second
+
+
+def test_operators_get_their_own_records_if_each_load_defines_them_in_another_order(cluster):
+    regions = ["de", "fr", "us"]
+    cluster.submit_job(ROTATED_JOB, "--policy", "static", "--bounds", "count-de=4:4")
+    cluster.append_records({"region": region, "user": user} for region in regions for user in range(40))
+    for region in regions:
+        cluster.wait_for_output(40, "--sink", f"out-{region}", timeout_s=90)
+        assert cluster.read_output("--sink", f"out-{region}") == [{"region": region, "count": 1}] * 40
+
+
+def test_job_fails_if_workers_lack_a_connector_that_was_submitted(cluster):
+    cluster.environment["OUTPUT"] = "published"
+    cluster.submit_job("""
+        directory = os.environ.get("OUTPUT")
+        job.source("events", JsonLinesSource("input")).sink("out", directory and JsonLinesSink(directory))
+    """)
+    assert cluster.wait_until(lambda: cluster.has_failure("was a sink operator with a connector"), 90)

@@ -12,10 +12,11 @@ import msgspec
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.records import JobSummary, ProgramRef
 from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand, WorkerEvent
+from streamscale.graph.outline import GraphOutline
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
 HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.
@@ -51,7 +52,7 @@ class SetWorkers(JobCommand):
     """Make workers (by slot index) the job's complete set of workers and reservations on this node.
 
     Starts missing workers, stops unlisted ones and deletes their local state, and replaces those that run
-    another program. Commands of one job take effect in order. The agent refuses, and changes nothing, if
+    another program or graph. Commands of one job take effect in order. The agent refuses, and changes nothing, if
     a resource that the command increases would exceed the node's total, or if a released node would gain a worker.
     """
 
@@ -62,6 +63,7 @@ class SetWorkers(JobCommand):
     request_id: int = 0
     # True in recovery: running slowly on a full node is better than not running.
     allow_cpu_overcommit: bool = False
+    outline: GraphOutline | None = None  # of the graph that was submitted with program
 
 
 class Relay(JobCommand):

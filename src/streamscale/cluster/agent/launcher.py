@@ -15,6 +15,7 @@ from streamscale.cluster.records import ProgramRef, build_node_capacity, decode_
 from streamscale.engine.protocol import JobProgram, WorkerEvent
 from streamscale.engine.worker.config import WorkerConfig
 from streamscale.graph.assignment import Slot
+from streamscale.graph.outline import GraphOutline
 from streamscale.storage.base import ObjectStore
 from streamscale.transport.credentials import Credentials
 
@@ -50,7 +51,9 @@ class WorkerLauncher:
         # A replacement must not share a directory with its predecessor, which may still be exiting.
         return WorkerProcess(self._directory / f"{job}.{secrets.token_hex(6)}", on_event)
 
-    async def run_process(self, process: WorkerProcess, job: str, slot_index: int, program: ProgramRef) -> WorkerExit:
+    async def run_process(
+        self, process: WorkerProcess, job: str, slot_index: int, program: ProgramRef, outline: GraphOutline | None
+    ) -> WorkerExit:
         async def build_config() -> WorkerConfig:
             return WorkerConfig(
                 job_name=job,
@@ -68,6 +71,7 @@ class WorkerLauncher:
                 slot_memory_bytes=(self._config.size.memory_mb << 20) // self._config.size.slot_count,
                 ports=self._config.worker_ports,
                 agent_pid=os.getpid(),
+                outline=outline,
             )
 
         return await process.run(self._fork_client, build_config())

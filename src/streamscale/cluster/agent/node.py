@@ -37,6 +37,7 @@ from streamscale.engine.protocol import (
     StartEpoch,
     WorkerEvent,
 )
+from streamscale.graph.outline import GraphOutline
 from streamscale.scheduler.admission import find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
@@ -50,6 +51,7 @@ class Worker:
     program: ProgramRef
     process: WorkerProcess
     attempt: int  # of the latest Deploy or, without one, of the command that started the worker
+    outline: GraphOutline | None = None
     is_deployed: bool = False
     # The failure may have left the job's modules or connections broken, so the next attempt gets a new process.
     has_failed: bool = False
@@ -180,7 +182,7 @@ class Node:
         for slot_index, spec in command.workers.items():
             if is_request and slot_index not in job.workers:
                 assert command.program is not None
-                self._add_worker(job, slot_index, command.program, command.attempt)
+                self._add_worker(job, slot_index, command.program, command.attempt, command.outline)
             if slot_index in job.workers:
                 job.workers[slot_index].account.set_reservation(spec.reservation, is_request)
         if is_request:
@@ -194,9 +196,11 @@ class Node:
         attempts = {worker.slot_index: worker.attempt for worker in workers if worker.is_deployed}
         link.send_event(WorkersSet(command.job, command.attempt, command.request_id, addresses, refusal, attempts))
 
-    def _add_worker(self, job: _Job, slot_index: int, program: ProgramRef, attempt: int) -> None:
+    def _add_worker(
+        self, job: _Job, slot_index: int, program: ProgramRef, attempt: int, outline: GraphOutline | None
+    ) -> None:
         process = self._launcher.create_process(job.name, lambda event: self._handle_event(job, worker, event))
-        worker = job.workers[slot_index] = Worker(slot_index, program, process, attempt)
+        worker = job.workers[slot_index] = Worker(slot_index, program, process, attempt, outline)
         self._jobs[job.name] = job
         self._tasks.create_task(self._run_worker(job, worker))
 
@@ -209,7 +213,9 @@ class Node:
             del self._jobs[job.name]
 
     async def _run_worker(self, job: _Job, worker: Worker) -> None:
-        worker_exit = await self._launcher.run_process(worker.process, job.name, worker.slot_index, worker.program)
+        worker_exit = await self._launcher.run_process(
+            worker.process, job.name, worker.slot_index, worker.program, worker.outline
+        )
         if job.workers.get(worker.slot_index) is worker:
             failure = Failed(
                 self._latest_attempts[job.name],
@@ -270,4 +276,5 @@ class Node:
 def _is_reusable(worker: Worker, command: SetWorkers, min_attempt: int) -> bool:
     # A failure can be reported after the next attempt has adopted the worker. Replacing it would end that attempt.
     is_healthy = not worker.process.is_killed and (not worker.has_failed or worker.is_in_attempt(command.attempt))
-    return is_healthy and worker.program == command.program and worker.attempt >= min_attempt
+    has_same_job = (worker.program, worker.outline) == (command.program, command.outline)
+    return is_healthy and has_same_job and worker.attempt >= min_attempt

@@ -36,8 +36,7 @@ class Launch:
         if not self._has_requested_workers and context.is_confirmed(self._commit_number):
             self._has_requested_workers, self.deadline_s = True, now_s + LAUNCH_TIMEOUT_S
             min_attempts = {slot: self._get_min_attempt(slot) for slot in context.deployment.assignment.get_slots()}
-            program = context.record.program
-            context.workers.start_workers(context.attempt, program, self._reservations, min_attempts, True)
+            context.workers.start_workers(context.attempt, context.record, self._reservations, min_attempts, True)
             context.workers.retain_workers(context.attempt, self._reservations)
         return self._has_requested_workers and not context.workers.unanswered_nodes
 

@@ -188,8 +188,9 @@ class Rescale:
                 new = node.get(index, Reservation())
                 node[index] = Reservation(new.cpu, old.memory_bytes, max(old.disk_bytes, new.disk_bytes))
         min_attempts = {slot: context.attempt for slot in self.target.get_slots() if slot not in context.workers}
-        program = context.record.program
-        context.workers.start_workers(context.attempt, program, reservations, min_attempts, self._allow_cpu_overcommit)
+        context.workers.start_workers(
+            context.attempt, context.record, reservations, min_attempts, self._allow_cpu_overcommit
+        )
         self._has_requested_workers = True
 
     def _update_record(self, **changes: Any) -> None:

@@ -15,9 +15,10 @@ from streamscale.cluster.node_protocol import (
     WorkersSet,
     compress_command,
 )
-from streamscale.cluster.records import ProgramRef
+from streamscale.cluster.records import JobRecord
 from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand
 from streamscale.graph.assignment import Assignment, Slot, get_slot_shares
+from streamscale.graph.outline import build_graph_outline
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 
@@ -67,7 +68,7 @@ class WorkerSet:
     def start_workers(
         self,
         attempt: int,
-        program: ProgramRef,
+        record: JobRecord,
         reservations: Reservations,
         min_attempts: Mapping[Slot, int],
         allow_cpu_overcommit: bool,
@@ -76,10 +77,12 @@ class WorkerSet:
         self._request_id += 1
         self.unanswered_nodes, self.refusals, self.deployed_attempts = set(reservations), {}, {}
         self.reservations = self.reservations | reservations
+        outline = build_graph_outline(record.graph)
         for node_id, node in reservations.items():
             specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
             self._send_command(
-                node_id, SetWorkers(self._job, attempt, specs, program, self._request_id, allow_cpu_overcommit)
+                node_id,
+                SetWorkers(self._job, attempt, specs, record.program, self._request_id, allow_cpu_overcommit, outline),
             )
 
     def retain_workers(self, attempt: int, reservations: Reservations) -> None:

@@ -4,6 +4,7 @@ import msgspec
 
 from streamscale.engine.protocol import JobProgram
 from streamscale.graph.assignment import Slot
+from streamscale.graph.outline import GraphOutline
 from streamscale.transport.credentials import Credentials
 
 
@@ -26,6 +27,7 @@ class WorkerConfig(msgspec.Struct, frozen=True):
     slot_memory_bytes: int
     ports: tuple[int, int] | None = None  # the first and the last that it may listen on
     agent_pid: int = 0
+    outline: GraphOutline | None = None  # of the submitted graph
 
 
 class WorkerHello(msgspec.Struct, frozen=True):

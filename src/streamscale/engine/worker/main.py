@@ -25,6 +25,7 @@ from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.graph_alignment import align_job
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
@@ -80,6 +81,8 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         capture_output()
         job = load_job(config.program, state_directory.parent / "program")
         job.name = config.job_name
+        if config.outline:
+            align_job(job, config.outline)
         graph = job.build_topology()
     except InvalidInputError as error:
         reason = f"the worker cannot load the job: {get_error_message(error)}"
