@@ -266,7 +266,8 @@ class EpochDone(Message):
     # At the switch: the bytes handed over to this worker, and how long its input waited for them.
     handover_bytes: int = 0
     handover_wait_s: float = 0.0
-    loads: dict[str, KeyGroupLoad] = {}  # by forward group, if StartEpoch.reports_loads
+    # By forward group, if StartEpoch.reports_loads. Another checkpoint has only changed sizes, without record_counts.
+    loads: dict[str, KeyGroupLoad] = {}
 
 
 class SourceBacklog(Message):
@@ -374,6 +375,7 @@ class Failed(Message):
     unreachable_address: str = ""  # of the worker to which a connection failed
     is_node_fault: bool = False  # the worker was stopped from outside
     is_exhausted: bool = False  # of memory or time, which smaller epochs may prevent
+    is_user_space_kill: bool = False  # a process other than the agent killed the worker; the OOM killer did not
 
 
 WorkerEvent = (

@@ -13,7 +13,8 @@ import pytest
 
 from streamscale.cluster import node_protocol as protocol
 from streamscale.cluster import records
-from streamscale.cluster.agent import bundler
+from streamscale.cluster.agent import bundler, oom_kills
+from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.release import cancel_release, request_release
 from streamscale.cluster.agent.service import run_agent
 from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize
@@ -285,3 +286,25 @@ async def test_failure_on_a_full_disk_is_a_fault_of_the_node(start_agent, monkey
         await coordinator.set_workers("job", action="exit")
         coordinator.start_checkpoint("job")
         assert (await coordinator.wait_for_event("job", Failed)).is_node_fault
+
+
+@pytest.mark.parametrize(
+    ("initial_vmstat", "final_vmstat", "expected"),
+    [("oom_kill 3", "oom_kill 3", True), ("oom_kill 3", "oom_kill 4", False), ("", "", False)],
+)
+async def test_kill_is_from_user_space_if_the_oom_kill_count_is_unchanged(
+    start_agent, tmp_path, monkeypatch, initial_vmstat, final_vmstat, expected
+):
+    async def record_process(*arguments):
+        processes.append(await fork_process(*arguments))
+        return processes[-1]
+
+    processes, fork_process = [], ForkClient.fork_process
+    monkeypatch.setattr(ForkClient, "fork_process", record_process)
+    monkeypatch.setattr(oom_kills, "_VMSTAT_PATH", path := tmp_path / "vmstat")
+    path.write_text(f"pgfault 1\n{initial_vmstat}\n")
+    async with start_agent() as coordinator:
+        await coordinator.set_workers("job")
+        path.write_text(f"pgfault 2\n{final_vmstat}\n")
+        processes[-1].send_signal(signal.SIGKILL)
+        assert (await coordinator.wait_for_event("job", Failed)).is_user_space_kill == expected

@@ -1,6 +1,7 @@
 import pytest
 
 from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.states import WithAttempt
 from streamscale.engine.protocol import Failed
 from tests.cluster.coordinator.pipeline_model import PipelineModel, build_report
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
@@ -93,3 +94,27 @@ def test_resumed_job_has_no_bounds_of_earlier_retries():
     cluster.change_record(desired_state="running")
     cluster.run_rescale(parse_placement("a0", "b0"))
     assert get_record_limit(cluster) > 1000
+
+
+def test_epochs_grow_within_a_minute_of_the_last_unrelated_kill():
+    pacer = create_pacer()
+    for _ in range(3):  # the fourth to the sixth kill in a row
+        pacer.shrink_epochs(slows_growth=False)
+    for _ in range(60):
+        limit = pacer.get_record_limits(2)["events"]
+        pacer.record_epoch(build_report(limit, work_s=1e-6 * limit, is_limited=True), span_s=1.0)
+    assert limit > 1000
+
+
+@pytest.mark.parametrize("is_user_space_kill", [False, True])
+def test_only_possible_oom_kills_keep_epochs_small(is_user_space_kill):
+    cluster = next(run_checked_job(parse_placement("a0", "b0")))
+    for _ in range(8):
+        attempt = cluster.summary.attempt
+        cluster.agents["b"]._send_event(0, Failed(attempt, "killed", is_user_space_kill=is_user_space_kill))
+        cluster.scheduler.run_for(1)
+        cluster.run_until(lambda: isinstance(cluster.list_coordinators()[0].core.jobs[JOB].state, WithAttempt))
+        cluster.scheduler.run_for(1)
+    assert get_record_limit(cluster) < 100
+    cluster.scheduler.run_for(30)
+    assert (get_record_limit(cluster) > 1000) == is_user_space_kill

@@ -223,6 +223,7 @@ class Node:
                 worker_exit.is_persistent,
                 is_node_fault=worker_exit.is_node_fault,
                 is_exhausted=worker_exit.is_exhausted,
+                is_user_space_kill=worker_exit.is_user_space_kill,
             )
             logger.warning("worker failed", job=job.name, reason=failure.reason)
             self._send_event(RelayedEvent(job.name, worker.slot_index, failure))

@@ -13,6 +13,7 @@ import msgspec
 
 from streamscale.cluster.agent.fork_server import TRACEBACK_FILE_NAME, TRACEBACK_SIGNAL
 from streamscale.cluster.agent.forking import ForkClient, ForkedProcess
+from streamscale.cluster.agent.oom_kills import read_oom_kill_count
 from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.progress import read_current_operator
@@ -32,6 +33,7 @@ class WorkerExit(msgspec.Struct, frozen=True):
     is_persistent: bool
     is_node_fault: bool = False
     is_exhausted: bool = False
+    is_user_space_kill: bool = False
 
 
 class WorkerProcess:
@@ -50,6 +52,7 @@ class WorkerProcess:
         self._connection: Connection | None = None
         self._queued_frames: list[bytes] = []
         self._kill_reason = ""
+        self._initial_oom_kill_count = read_oom_kill_count()
 
     @property
     def pid(self) -> int | None:
@@ -131,8 +134,11 @@ class WorkerProcess:
         with suppress(OSError):
             stacks = (self._directory / TRACEBACK_FILE_NAME).read_text(errors="replace")[-_MAX_TRACEBACK_CHARACTERS:]
         is_external_kill = not self.is_killed and -exit_code in (signal.SIGKILL, signal.SIGTERM)
+        oom_kill_count = read_oom_kill_count()
+        may_be_oom_kill = oom_kill_count is None or oom_kill_count != self._initial_oom_kill_count
         return WorkerExit(
             f"{self._kill_reason or cause}{location}\n{mark_private(stacks.strip())}".strip(),
             is_persistent=not is_external_kill,
             is_exhausted=self.is_killed,
+            is_user_space_kill=is_external_kill and not may_be_oom_kill,
         )

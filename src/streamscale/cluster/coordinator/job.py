@@ -281,9 +281,9 @@ class JobMachine:
         if self._handle_lost_workers({slot}, failure.reason, now_s) or was_placing:
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)
             is_external_kill = not (failure.is_persistent or failure.unreachable_address or failure.is_node_fault)
-            # A kill by the kernel for lack of memory looks like any other from outside, except that it recurs.
+            # A kill that recurs may be for lack of memory, by the kernel or by a daemon such as earlyoom.
             if failure.is_exhausted or (is_external_kill and self._retries.reason):
-                self.context.pacer.shrink_epochs()
+                self.context.pacer.shrink_epochs(slows_growth=not failure.is_user_space_kill)
             if (peer := self.context.workers.find_slot(failure.unreachable_address)) and peer.node_id != slot.node_id:
                 self._retries.node_faults.record_closed_connection(slot.node_id, peer.node_id, now_s)
             elif failure.is_node_fault:

@@ -167,9 +167,9 @@ class EpochPacer:
         self._is_first_epoch = True
         self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() else ()
 
-    def shrink_epochs(self) -> None:
+    def shrink_epochs(self, slows_growth: bool = True) -> None:
         """Measure the costs again from a few records, because an epoch may have been too large."""
-        self.bounds.record_failure()
+        self.bounds.record_failure(slows_growth)
         self._costs.clear()
         self._is_replaying = True
 

@@ -58,10 +58,13 @@ class SizeBounds:
     def record_checkpoint_start(self) -> None:
         self._output_load = 0.0
 
-    def record_failure(self) -> None:
-        """An epoch may have been too large."""
-        self._repeat_count = min(_MAX_REPEAT_COUNT, self._repeat_count + 1) if self.is_retrying else 0
-        self._slow_growth_limit = self._retry_limit / 2
+    def record_failure(self, slows_growth: bool = True) -> None:
+        """An epoch may have been too large. slows_growth is False if only the failure's recurrence suggests that."""
+        if not self.is_retrying:
+            self._repeat_count = 0
+        elif slows_growth:
+            self._repeat_count = min(_MAX_REPEAT_COUNT, self._repeat_count + 1)
+            self._slow_growth_limit = self._retry_limit / 2
         self._retry_limit = max(1.0, min(_RETRY_RECORD_LIMIT, self._retry_limit / _RETRY_RECORD_LIMIT))
 
     def forget_failures(self) -> None:
