@@ -54,14 +54,7 @@ class JobContext:
         self.timer_waits = TimerWaits()
         self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
         self._restore_state_bytes()
-        covered_until_s = (
-            self.committed.covered_until_s
-            or self.committed.checkpoint_time_s
-            or min(now_s, record.submitted_at_s or now_s)
-        )
-        # A checkpoint from the future shows that the previous coordinator's clock is ahead by at least this much.
-        clock_skew_s = max(0.0, (self.committed.checkpoint_time_s or 0.0) - now_s)
-        self.freshness = FreshnessTracker(covered_until_s - clock_skew_s)
+        self._restore_freshness(now_s)
         self.events = RecentEvents()
         self._shard = shard
         self._inherited_attempt = self.attempt
@@ -111,10 +104,12 @@ class JobContext:
         self._submitted_count += 1
         return self._submitted_count
 
-    def confirm_commit(self) -> None:
+    def confirm_commit(self, now_s: float) -> None:
         self._confirmed_count += 1
         if self._get_committed_version() != self._measured_version:  # it can reset state, or restore a savepoint
             self._restore_state_bytes()
+        if self._get_restore_id() not in ("", self._tracked_restore_id):
+            self._restore_freshness(now_s)
 
     def is_confirmed(self, commit_number: int) -> bool:
         return commit_number <= self._confirmed_count
@@ -150,6 +145,20 @@ class JobContext:
 
     def _get_committed_version(self) -> int:
         return self.committed.definition.version if self.committed.definition else 0
+
+    def _get_restore_id(self) -> str:
+        return self.committed.definition.restore_request_id if self.committed.definition else ""
+
+    def _restore_freshness(self, now_s: float) -> None:
+        self._tracked_restore_id = self._get_restore_id()
+        covered_until_s = (
+            self.committed.covered_until_s
+            or self.committed.checkpoint_time_s
+            or min(now_s, self.record.submitted_at_s or now_s)
+        )
+        # A checkpoint from the future shows that the previous coordinator's clock is ahead by at least this much.
+        clock_skew_s = max(0.0, (self.committed.checkpoint_time_s or 0.0) - now_s)
+        self.freshness = FreshnessTracker(covered_until_s - clock_skew_s)
 
     def _restore_state_bytes(self) -> None:
         self._measured_version = self._get_committed_version()

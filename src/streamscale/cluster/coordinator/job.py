@@ -97,7 +97,7 @@ class JobMachine:
     def handle_commit(self, commit: JobCommit) -> None:
         """The log has confirmed the job's next commit."""
         context = self.context
-        context.confirm_commit()
+        context.confirm_commit(commit.time_s)
         if commit.deployment is not None:
             context.instructions.changed_jobs.add(context.name)
             if not commit.deployment.assignment.placement:
