@@ -152,6 +152,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     address: str  # the agent's own port, on which a controller asks for the node's release
     capacity: NodeCapacity
     is_terminating: bool = False  # the agent received SIGTERM, and exits once the node is drained
+    instance_id: str = ""  # differs for each agent process
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):

@@ -293,3 +293,17 @@ async def test_slot_limit_of_a_pool_counts_each_agent_at_its_own_size(tmp_path, 
     autoscaler = loop.jobs["job"].autoscaler = Mock(wraps=loop.jobs["job"].autoscaler)
     loop.evaluate_job("job", None, 0)
     assert autoscaler.make_decision.call_args.args[-1] == expected_limit
+
+
+@pytest.mark.parametrize(("instance_id", "expected_ids"), [("", "byz"), ("restarted", "abyz")])
+async def test_drained_agent_rejoins_at_its_address_only_after_a_restart(start_pool, instance_id, expected_ids):
+    async with start_pool() as manager:
+        await manager.drain_node("a")
+        manager.release_nodes(["a"])
+        await wait_until_async(lambda: not get_states(manager))
+        record = NodeRecord("a", "", NodeCapacity(2, 1, 1), instance_id=instance_id)
+        await manager._provider.metadata.put(NODE_PREFIX + "a", encode_record(record))
+        await register_agent(manager._provider, "b")
+        await wait_until_async(lambda: NODE_PREFIX + "b" in manager.mirror.entries)
+        manager.request_nodes(4, (), time.time())
+        assert sorted(manager.nodes) == list(expected_ids)

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import secrets
 import shutil
 import signal
 from collections.abc import Iterator
@@ -58,7 +59,8 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
             credentials, access.bind_host, config.node_id, node.set_released, config.port
         )
         stack.callback(listener.close)
-        record = NodeRecord(config.node_id, format_address(access.advertise_host, listener.port), capacity)
+        address = format_address(access.advertise_host, listener.port)
+        record = NodeRecord(config.node_id, address, capacity, instance_id=secrets.token_hex(8))
         links = CoordinatorLinks(
             credentials, lambda: AgentHello(config.node_id, node.get_status(), record.address), node.handle_command
         )

@@ -68,7 +68,7 @@ class NodeManager:
         self._startup_delay_s = (
             config.provider.startup_delay_s if isinstance(config.provider, PoolProviderConfig) else 0.0
         )
-        self._drained_addresses: dict[str, str] = {}  # of the agents that a user has taken out of the pool
+        self._drained_addresses: dict[str, tuple[str, str]] = {}  # with instance IDs; of agents that a user has drained
         self._idle_releases: dict[str, asyncio.Task[None]] = {}  # by agent, since its latest registration
 
     async def load_allocations(self) -> None:
@@ -312,7 +312,7 @@ class NodeManager:
             if not self._provider.is_pool:
                 self._stopped_at_s[node.allocation.node_id] = time.time()
             elif agent:
-                self._drained_addresses[agent.node_id] = agent.address
+                self._drained_addresses[agent.node_id] = agent.address, agent.instance_id
 
     def _accept_registration(self, key: str, entry: Entry | None) -> None:
         node_id = key.removeprefix(NODE_PREFIX)
@@ -322,5 +322,7 @@ class NodeManager:
             self._agents.pop(node_id, None)
             self._drained_addresses.pop(node_id, None)
             self.health.remove_agent(node_id)
-        elif (agent := decode_record(entry.value, NodeRecord)).address != self._drained_addresses.get(node_id):
+            return
+        agent = decode_record(entry.value, NodeRecord)
+        if (agent.address, agent.instance_id) != self._drained_addresses.get(node_id):
             self._agents[node_id] = agent
