@@ -17,6 +17,7 @@ import uvloop
 from streamscale.engine.operators.stateless import REJECTED, ResultKind, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
+from streamscale.engine.result_copies import copy_result
 
 DEFAULT_CONCURRENCY = 200
 DEFAULT_TIMEOUT_S = 60.0
@@ -164,8 +165,10 @@ class AsyncMapOperator:
         try:
             async with asyncio.timeout(None if self._timeout_s == math.inf else self._timeout_s) as timeout:
                 pending = self._function(record)
-                if self._result_kind != "flat_map":
+                if self._result_kind == "filter":
                     return await pending
+                if self._result_kind == "map":
+                    return copy_result(await pending)
                 if inspect.isasyncgen(pending):
                     return await self._collect_yielded(pending, batch, timeout)
                 return batch.step.copy_emitted(await pending)

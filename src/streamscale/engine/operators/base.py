@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 class Operator(ABC):
     on_error: ErrorPolicy = "fail"
+    has_batch_function = False  # Its output is copied on the edge, and not by the operator.
 
     @abstractmethod
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch | None:

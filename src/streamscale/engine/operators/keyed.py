@@ -44,6 +44,8 @@ class _TimerCalls:
 
 
 class BatchKeyedOperator(StatefulOperator):
+    has_batch_function = True
+
     def __init__(
         self,
         function: Callable[[Batch, BatchState], Batch | None],

@@ -13,6 +13,7 @@ from streamscale.engine.nesting import find_nesting_errors
 from streamscale.engine.operators.base import Operator
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.ordering import OrderedBatch
+from streamscale.engine.result_copies import copy_result
 
 # What a per-record function returns: the new record, whether to keep the record, or any number of records.
 ResultKind = Literal["map", "filter", "flat_map"]
@@ -21,6 +22,8 @@ REJECTED: Any = object()
 
 
 class BatchMapOperator(Operator):
+    has_batch_function = True
+
     def __init__(self, function: Callable[[Batch], Batch]) -> None:
         self._function = function
 
@@ -36,9 +39,13 @@ class RecordMapOperator(Operator):
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         function, copy_emitted = self._function, step.copy_emitted
-        call = (lambda record: copy_emitted(function(record))) if self._result_kind == "flat_map" else function
+        calls: dict[ResultKind, Callable[[Any], Any]] = {
+            "map": lambda record: copy_result(function(record)),
+            "flat_map": lambda record: copy_emitted(function(record)),
+            "filter": function,
+        }
         step.save_input(records, self.on_error)
-        results = call_per_record(call, records, step, self.on_error)
+        results = call_per_record(calls[self._result_kind], records, step, self.on_error)
         if inspect.iscoroutine(results[0]):
             raise TypeError("the function returned a coroutine; define it with `async def`")
         if self._result_kind == "filter" and inspect.isgenerator(results[0]):

@@ -16,6 +16,7 @@ from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.ordering import OrderedBatch, order_fired_records
+from streamscale.engine.result_copies import copy_result
 from streamscale.engine.state.due_index import DueCounts
 
 AddBatchFunction = Callable[[Batch, BatchState], None]
@@ -105,6 +106,8 @@ class WindowOperator(TimedOperator):
 
 
 class BatchWindowOperator(WindowOperator):
+    has_batch_function = True
+
     def __init__(self, size_ms: int, schema: dict[str, str], add: AddBatchFunction, result: ResultBatchFunction):
         super().__init__(size_ms, schema)
         self._add = add
@@ -162,7 +165,7 @@ class RecordWindowOperator(WindowOperator):
         for index, (key, end_ms, value) in step.track_progress(closed):
             window = Window(key, end_ms - self.size_ms, end_ms)
             try:
-                results.append(self._result(window, value))
+                results.append(copy_result(self._result(window, value)))
             except Exception as error:
                 step.reject_record(error, self.on_error, windows, index, {**window._asdict(), "state": value})
                 results.append(REJECTED)

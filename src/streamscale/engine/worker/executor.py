@@ -34,6 +34,7 @@ from streamscale.engine.ordering import (
     count_source_records,
 )
 from streamscale.engine.protocol import EpochWatermark, PartitionNames
+from streamscale.engine.result_copies import copy_result_batch
 from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
 from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.environment import WorkerEnvironment
@@ -339,6 +340,9 @@ class Executor:
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1
                 if records:
+                    operator = vertices[step.operator_index].implementation
+                    if isinstance(operator, Operator) and operator.has_batch_function:
+                        records = OrderedBatch(copy_result_batch(records.batch), records.positions, records.paths)
                     inbox.local_batches.append(records)
                 continue
             messages += edge.shuffle.build_messages(epoch.command.attempt, epoch.command.epoch, records)

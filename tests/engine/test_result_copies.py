@@ -1,0 +1,133 @@
+"""A function's result is independent of the objects that the function keeps, on every edge."""
+
+import dataclasses
+import re
+
+import msgspec
+import numpy as np
+import pytest
+
+from streamscale.engine.batch import Batch
+from streamscale.engine.result_copies import copy_result, copy_result_batch
+from tests.engine.operators.test_operators import define_job
+
+EVENTS = [("a", amount * 1000, amount) for amount in (1, 2, 3)]
+
+
+@pytest.fixture(params=["forward", "rebalance"])
+def compute_output(request, start_workers):
+    def run_job(add_producer, add_consumer=lambda stream: stream):
+        build_job = define_job(EVENTS, lambda stream: add_consumer(getattr(add_producer(stream), request.param)()))
+        harness = start_workers(build_job)
+        harness.checkpoint(watermark_ms=10_000)
+        return harness.output["output"]["a"]
+
+    return run_job
+
+
+@dataclasses.dataclass
+class Profile:
+    amount: int
+
+
+class Price(msgspec.Struct, dict=True):
+    cents: int
+    tags: list[str]
+
+    def __post_init__(self):
+        self.original = [self.cents]
+        self.cents *= 100
+
+
+@pytest.mark.parametrize("kind", ["map", "async", "window"])
+@pytest.mark.parametrize("record_type", [dict, Profile])
+def test_reused_result_keeps_the_values_of_each_call(compute_output, kind, record_type):
+    profile = record_type(amount=0)
+
+    def update_profile(amount):
+        (profile if record_type is dict else vars(profile))["amount"] = amount
+        return profile
+
+    async def update_asynchronously(amount):
+        return update_profile(amount)
+
+    def add_producer(stream):
+        if kind == "window":
+            return stream.window("enrich", size_s=1, state=int, add=max, result=lambda _, total: update_profile(total))
+        return stream.map("enrich", update_profile if kind == "map" else update_asynchronously)
+
+    assert compute_output(add_producer) == [{"amount": 1}, {"amount": 2}, {"amount": 3}]
+
+
+@pytest.mark.parametrize(
+    "add_join",
+    [
+        lambda stream, plan: stream.map("join", lambda amount: {"record": amount, "plan": plan}),
+        lambda stream, plan: stream.map_batches("join", lambda batch: batch.with_columns(plan=[plan] * len(batch))),
+    ],
+)
+def test_next_function_does_not_change_a_lookup_table(compute_output, add_join):
+    plan = {"price": 100}
+
+    def apply_discount(order):
+        order["plan"]["price"] -= order["record"]
+        return order["plan"]["price"]
+
+    output = compute_output(lambda stream: add_join(stream, plan), lambda stream: stream.map("price", apply_discount))
+    assert (output, plan) == ([99, 98, 97], {"price": 100})
+
+
+def duplicate_times(batch, _state=None):
+    return batch.select().with_columns(gross=batch.times_ms, net=batch.times_ms)
+
+
+@pytest.mark.parametrize(
+    "add_producer",
+    [
+        lambda stream: stream.map_batches("columns", duplicate_times),
+        lambda stream: stream.process_batches("columns", duplicate_times, state={"count": "int64"}),
+        lambda stream: stream.window_batches(
+            "columns",
+            size_s=1,
+            state={"count": "int64"},
+            add=lambda *_: None,
+            result=lambda _, ends_ms: dict.fromkeys(["gross", "net"], ends_ms - 1000),
+        ),
+    ],
+)
+def test_columns_from_one_array_are_independent(compute_output, add_producer):
+    def subtract_fee(batch):
+        batch["net"][:] -= 1
+        return batch
+
+    output = compute_output(add_producer, lambda stream: stream.map_batches("fee", subtract_fee))
+    assert output == [{"gross": time_ms, "net": time_ms - 1} for _, time_ms, _ in EVENTS]
+
+
+@pytest.mark.parametrize("value", [object(), re.match("a", "a"), ValueError("a"), lambda: None])
+def test_sentinel_or_unpicklable_object_is_kept_in_a_copied_record(value):
+    record = {"value": value, "items": [[]]}
+    copied = copy_result(record)
+    record["items"][0].append(1)
+    assert copied == {"value": value, "items": [[]]}
+
+
+def test_struct_is_not_initialized_again():
+    copied = copy_result(price := Price(1, []))
+    price.tags.append("a")
+    price.original.clear()
+    assert (copied.cents, copied.tags, copied.original) == (100, [], [1])
+
+
+def test_cycle_is_kept():
+    root = {}
+    root["children"] = [root, root]
+    copied = copy_result(root)
+    assert copied["children"][1] is copied is not root
+
+
+def test_copied_columns_keep_their_types_and_are_writable():
+    batch = Batch.from_columns([0, 1], 0, mixed=[np.int64(1), 2.25], constant=np.broadcast_to(7, 2))
+    copied = copy_result_batch(batch)
+    copied["constant"][0] = 8
+    assert (np.sqrt(copied["mixed"]).tolist(), copied["constant"].tolist()) == ([1, 1.5], [8, 7])
