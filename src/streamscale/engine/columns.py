@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from streamscale.engine.nullable_columns import split_null_rows
 from streamscale.redaction import mark_private
 
 Array = NDArray[Any]
@@ -112,6 +113,11 @@ def build_column(values: ArrayLike) -> Array:
     """Return a fixed-width array if all values have one numeric type and shape, and otherwise an object array."""
     if not isinstance(values, list | tuple) or not values:
         column = np.asanyarray(values)
+        if column is not values and column.ndim and column.dtype.kind not in "mM":  # NaT becomes None.
+            other_rows, null_rows = split_null_rows(values)
+            if null_rows:
+                rows = iter(list_values(np.asarray(other_rows)))
+                return build_column([null_rows[row] if row in null_rows else next(rows) for row in range(len(column))])
         if type(column) is not np.ndarray and not is_mixed_column(column):
             if np.ma.is_masked(column):
                 return build_column(list_values(column))
