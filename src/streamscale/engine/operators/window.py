@@ -2,6 +2,7 @@
 
 from abc import abstractmethod
 from collections.abc import Callable, Mapping
+from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -161,12 +162,14 @@ class RecordWindowOperator(WindowOperator):
         self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep
     ) -> OrderedBatch:
         results = []
+        read_original_values = cache(lambda: self._codec.read_values(state))  # result may change its value
         closed = zip(state.keys.tolist(), ends_ms.tolist(), self._codec.read_values(state), strict=True)
         for index, (key, end_ms, value) in step.track_progress(closed):
             window = Window(key, end_ms - self.size_ms, end_ms)
             try:
                 results.append(copy_result(self._result(window, value)))
             except Exception as error:
-                step.reject_record(error, self.on_error, windows, index, {**window._asdict(), "state": value})
+                record = {**window._asdict(), "state": read_original_values()[index]}
+                step.reject_record(error, self.on_error, windows, index, record)
                 results.append(REJECTED)
         return build_output(windows, results, "map", step, self.on_error)
