@@ -192,14 +192,13 @@ def concatenate_batches(batches: Sequence[Batch]) -> Batch:
     first = batches[0]
     if len(batches) == 1:
         return first
-    for batch in batches:
-        if batch.columns.keys() != first.columns.keys():
-            names = [
-                sorted(name.replace(RECORD_COLUMN, "(records)") for name in each.columns) for each in (first, batch)
-            ]
-            raise ValueError(f"cannot merge batches with columns {names[0]} and {names[1]}")
-    return Batch(
-        np.concatenate([batch.keys for batch in batches]),
-        np.concatenate([batch.times_ms for batch in batches]),
-        {name: concatenate_columns([batch.columns[name] for batch in batches]) for name in first.columns},
-    )
+    columns = {
+        name: concatenate_columns([batch[name] for batch in batches])
+        for name in first.lazy_columns
+        if all(name in batch.lazy_columns for batch in batches)
+    }
+    if any(len(batch.lazy_columns) > len(columns) for batch in batches):
+        # The other columns become fields of the records. The common ones also stay columns, which keeps their dtypes.
+        columns[RECORD_COLUMN] = build_object_array([record for batch in batches for record in batch.to_records()])
+    keys, times_ms = [batch.keys for batch in batches], [batch.times_ms for batch in batches]
+    return Batch(np.concatenate(keys), np.concatenate(times_ms), columns)
