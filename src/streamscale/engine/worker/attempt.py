@@ -31,6 +31,7 @@ from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.publisher import Publisher
+from streamscale.engine.worker.publisher_group import PublisherGroup
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
     ConfirmCutTask,
@@ -91,20 +92,24 @@ class Attempt:
                 segments = [segment for segment in deploy.segments if segment.info.operator == name]
                 environment.open_store(index).restore(deploy.epoch, owned, segments, deploy.lazy_restore)
         self._uploader = Uploader(job.name, environment.object_store, environment.emit, report_progress)
-        self._publisher = Publisher(
-            job.name,
-            graph.key_group_count,
-            sinks,
-            environment.object_store,
-            deploy.lineage,
-            lambda: environment.emit(CheckpointRequest(deploy.attempt)),
-            environment.repetitions,
-            report_progress,
-        )
+        publishers = {
+            name: Publisher(
+                job.name,
+                graph.key_group_count,
+                {name: sink},
+                environment.object_store,
+                deploy.lineage,
+                lambda: environment.emit(CheckpointRequest(deploy.attempt)),
+                environment.repetitions,
+                report_progress,
+            )
+            for name, sink in sinks.items()
+        }
+        self._publisher = PublisherGroup(publishers)
         for part in deploy.unpublished:
             if part.info.sink not in sinks:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
-            self._publisher.add_inherited_part(part)
+            publishers[part.info.sink].add_inherited_part(part)
         self._executor = Executor(
             environment,
             self.readers,
@@ -164,9 +169,8 @@ class Attempt:
             self.tasks.add_task(ProcessTask(index, epoch))
 
     def apply_commit(self, command: Commit) -> None:
-        self.committed_epoch = self._publisher.committed_epoch = command.epoch
-        self._publisher.publish_epoch = max(self._publisher.publish_epoch, command.publish_epoch)
-        self._publisher.receipts = command.receipts
+        self.committed_epoch = command.epoch
+        self._publisher.apply_commit(command)
         for store in self._environment.stores.values():
             store.commit(command.epoch)
         if command.generation != self._committed_generation:
@@ -202,10 +206,10 @@ class Attempt:
         if not self._environment.setups.are_finished(self.plan.operators):
             return background_due_s
         blocked_indexes = list_blocked_operators(self._environment, self.tasks)
-        if start_s >= self._publisher.get_due_time_s():
+        if start_s >= self._publisher.due_time_s:
             self._publish_next(start_s)
         elif (task := self.tasks.pop_ready(start_s, blocked_indexes)) is None:
-            return min(background_due_s, self._publisher.get_due_time_s())
+            return min(background_due_s, self._publisher.due_time_s)
         elif isinstance(task, SendHandoverTask):
             self._executor.send_handover(task)
         elif isinstance(task, AcceptHandoverTask):
@@ -317,21 +321,22 @@ class Attempt:
             self._environment.emit(OutputLost(self.number, self._publisher.lost_since_s))
 
     def _publish_next(self, start_s: float) -> None:
-        info = self._publisher.get_next_part_info()
+        publisher = self._publisher.select_publisher()
+        info = publisher.get_next_part_info()
         index = list(self._environment.graph.operators_by_name).index(info.sink)
         counters, operator = (
             self.meter.counters.get(index, OperatorMetrics()),
             self._environment.job.vertices[index].implementation,
         )
         self._start_task(info.sink, counters, start_s)
-        completed_epoch = self._publisher.publish_next()
+        completed_epoch = self._publisher.publish_next(publisher)
         self._report_lost_output()
-        if self._publisher.new_receipt:
-            self._environment.emit(PartPublished(self.number, *self._publisher.new_receipt))
+        if publisher.new_receipt:
+            self._environment.emit(PartPublished(self.number, *publisher.new_receipt))
         if completed_epoch is not None:
             self._environment.emit(Published(self.number, completed_epoch))
         self._environment.marker.set_operator("")
-        if not self._publisher.stall_reason:
+        if not publisher.stall_reason:
             self._publishing_s[info.sink] = self._publishing_s.get(info.sink, 0.0) + self._timer.finish_task()
             if isinstance(operator, SinkOperator) and operator.counts_published_records:
                 counters.records_in += info.record_count

@@ -42,7 +42,7 @@ from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
-from streamscale.engine.worker.publisher import Publisher
+from streamscale.engine.worker.publisher_group import PublisherGroup
 from streamscale.engine.worker.size_changes import SizeChangeFilter
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
@@ -67,7 +67,7 @@ class Executor:
         partitions: PartitionNames,
         tasks: TaskQueue,
         uploader: Uploader,
-        publisher: Publisher,
+        publisher: PublisherGroup,
         timer: WorkTimer,
         report_progress: Callable[[], None],
     ) -> None:

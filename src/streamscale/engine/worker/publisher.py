@@ -124,7 +124,7 @@ class Publisher:
         self._call_histories: dict[OutputInfo, CallHistory] = {}  # of the queued parts that a custom sink has had
         self._dead_letters: list[DeadLetter] = []
         self._dead_letter_epoch = 0
-        self._retry_at_s = 0.0
+        self.retry_at_s = 0.0
         self._failure_count = 0
 
     @cached_property
@@ -176,10 +176,14 @@ class Publisher:
 
     def get_due_time_s(self) -> float:
         """Return the monotonic time from which publish_next may be called."""
-        return self._retry_at_s if self._parts and self._parts[0].info.epoch <= self.publish_epoch else math.inf
+        return self.retry_at_s if self._parts and self._parts[0].info.epoch <= self.publish_epoch else math.inf
 
     def get_next_part_info(self) -> OutputInfo:
         return self._parts[0].info
+
+    def allows_dead_letters(self) -> bool:
+        """Return whether the user has allowed the rejected records of the next part to become dead letters."""
+        return _allows_dead_letters(self._parts[0].info.sink, self._parts[0].info.epoch)
 
     def publish_next(self) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
@@ -200,12 +204,12 @@ class Publisher:
                 self.stall_reason = f"sink {info.sink!r} cannot publish: {details}"
             self._failure_count += 1
             delay_s = compute_backoff_s(self._failure_count, _FIRST_RETRY_DELAY_S, _MAX_RETRY_DELAY_S)
-            self._retry_at_s = time.monotonic() + delay_s
+            self.retry_at_s = time.monotonic() + delay_s
             return None
         self._failure_count = 0
         if not is_published:
             self.stall_reason = f"sink {info.sink!r} is committing its rejected records as dead letters"
-            self._retry_at_s = time.monotonic() + _FIRST_RETRY_DELAY_S
+            self.retry_at_s = time.monotonic() + _FIRST_RETRY_DELAY_S
             self._request_checkpoint()
             return None
         self.stall_reason = ""

@@ -1,0 +1,81 @@
+"""Schedules the publishers of a worker's sinks. See journal/foreign-key-between-sinks.md."""
+
+import math
+from collections.abc import Mapping
+
+from streamscale.checkpoint.references import OutputRef
+from streamscale.engine.connectors.base import DeadLetter
+from streamscale.engine.protocol import Commit
+from streamscale.engine.worker.publisher import Publisher
+
+
+class PublisherGroup:
+    """Each sink has its own queue, because a failing sink may need another's output, as for a foreign key."""
+
+    def __init__(self, publishers: Mapping[str, Publisher]) -> None:
+        self._publishers = publishers  # by sink
+        self._order = list(publishers.values())  # A failure moves a publisher to the end.
+        self._failed_publishers: set[Publisher] = set()  # since any part was last published
+        self._unreported_epochs: set[int] = set()  # that some sinks have completed
+        # Stalled publishers share it, so that their slow failures leave time for the worker's other tasks.
+        self._retry_at_s = 0.0
+        self.due_time_s = math.inf  # the monotonic time from which publish_next may be called
+        self.stall_reason = ""
+
+    @property
+    def lost_since_s(self) -> float:
+        return min((publisher.lost_since_s for publisher in self._order), default=math.inf)
+
+    def add_part(self, part: OutputRef) -> None:
+        """Queue a part that is not committed yet."""
+        if publisher := self._publishers.get(part.info.sink):
+            publisher.add_part(part)
+
+    def apply_commit(self, command: Commit) -> None:
+        for sink, publisher in self._publishers.items():
+            publisher.committed_epoch = command.epoch
+            publisher.publish_epoch = max(publisher.publish_epoch, command.publish_epoch)
+            publisher.receipts = {sink: command.receipts[sink]} if sink in command.receipts else {}
+        self._update_due_time()
+
+    def verify_idle_sinks(self) -> None:
+        for publisher in self._order:
+            publisher.verify_idle_sinks()
+        self._update_due_time()
+
+    def take_dead_letters(self, checkpoint_epoch: int) -> list[DeadLetter]:
+        return [letter for each in self._publishers.values() for letter in each.take_dead_letters(checkpoint_epoch)]
+
+    def select_publisher(self) -> Publisher:
+        """A sink that may reject records as dead letters follows the others, whose output may make them valid."""
+        pending = self._list_pending_publishers()
+        return min(
+            (publisher for publisher in pending if publisher not in self._failed_publishers),
+            key=lambda each: (each.allows_dead_letters(), bool(each.stall_reason), each.get_next_part_info().epoch),
+            default=pending[0],
+        )
+
+    def publish_next(self, publisher: Publisher) -> int | None:
+        """Try to publish the oldest part of publisher. Return an epoch that is now complete for all sinks, if any."""
+        if (epoch := publisher.publish_next()) is not None:
+            self._unreported_epochs.add(epoch)
+        if publisher.stall_reason:
+            self._retry_at_s = publisher.retry_at_s
+            self._order.remove(publisher)
+            self._order.append(publisher)
+            self._failed_publishers.add(publisher)
+        else:
+            self._failed_publishers.clear()
+        self.stall_reason = next((each.stall_reason for each in self._publishers.values() if each.stall_reason), "")
+        self._update_due_time()
+        pending_epochs = [each.get_next_part_info().epoch for each in self._list_pending_publishers()]
+        completed_epochs = {each for each in self._unreported_epochs if each < min(pending_epochs, default=math.inf)}
+        self._unreported_epochs -= completed_epochs
+        return max(completed_epochs, default=None)
+
+    def _list_pending_publishers(self) -> list[Publisher]:
+        return [publisher for publisher in self._order if publisher.get_due_time_s() < math.inf]
+
+    def _update_due_time(self) -> None:
+        due_times_s = [self._retry_at_s if each.stall_reason else 0.0 for each in self._list_pending_publishers()]
+        self.due_time_s = min(due_times_s, default=math.inf)
