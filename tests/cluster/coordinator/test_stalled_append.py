@@ -5,6 +5,9 @@ import pytest
 from tests.support.watermark_job import SeriesSource, WatermarkJob
 
 SEPARATORS = ["none", "epoch", "roll_back", "hand_over"]
+COUNTS_AS_FLUSH = pytest.mark.xfail(
+    reason="A timer cannot tell a stalled partition from a silent one", strict=True, raises=AssertionError
+)
 
 
 def measure_timer_lag_s(monkeypatch, stall_s):
@@ -50,6 +53,9 @@ def separate_reads(job, separator):
 
 
 @pytest.mark.parametrize("separator", SEPARATORS)
+@pytest.mark.parametrize(
+    "append_time_s", [10, pytest.param(10.2, marks=COUNTS_AS_FLUSH)], ids=["second part", "whole append"]
+)
 def test_records_after_a_stalled_append_fire_timers_up_to_their_times(stalled_job, separator):
     separate_reads(stalled_job, separator)
     for _ in range(3):

@@ -311,8 +311,9 @@ class EventTimeTracker:
         if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
             due_ms, first_ms = round(partition.covered_at_s * 1000) - previous_delay_ms, int(times_ms[0])
             if due_ms > deadline_ms + _MIN_OUTAGE_MS:
-                # An append that was in progress when all input stopped does not show that records were created since.
-                if first_ms - _MIN_OUTAGE_MS < self._merged_until_ms <= deadline_ms and not activity.lagging_since_ms:
+                # The rest of an append that began before all input stopped does not show records created since.
+                is_continuation = first_ms == series.latest_time_ms and not activity.lagging_since_ms
+                if is_continuation and first_ms - _MIN_OUTAGE_MS < self._merged_until_ms <= deadline_ms:
                     activity.stall_times_ms = activity.stall_times_ms or (first_ms, due_ms)
                 else:
                     self.ends_outage = True
