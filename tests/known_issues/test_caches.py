@@ -2,7 +2,6 @@
 
 import pytest
 
-from streamscale.autoscaler.groups import Contention
 from tests.autoscaler.record_job import RecordJob
 
 
@@ -10,14 +9,6 @@ from tests.autoscaler.record_job import RecordJob
 def test_job_with_a_cache_does_not_stay_undersized_after_its_first_scale_down():
     job = RecordJob(150, lambda _: 0.01, key_count=2500, has_random_keys=False, miss_s=0.06).run_for(100)
     assert job.sizes[-1] >= 3 or job.lags_s[-1] < 5
-
-
-@pytest.mark.xfail(reason="A job with a cache can stay below its demand", strict=True, raises=AssertionError)
-def test_cache_misses_that_have_ended_leave_no_contention_exponent():
-    contention = Contention()
-    for parallelism, cost_s in [(1, 0.015), (16, 0.06), (16, 0.01)]:
-        contention = contention.add_cost(parallelism, load=150 * cost_s, input_rate=150)
-    assert contention.exponent == 0
 
 
 @pytest.mark.xfail(

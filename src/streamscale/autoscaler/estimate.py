@@ -11,7 +11,7 @@ from streamscale.autoscaler.costs import OperatorCost
 from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION, LimitDetector, Throughput
 from streamscale.autoscaler.firings import Cycle, Firings
-from streamscale.autoscaler.groups import Gauges, GroupEstimate, LargeKeyGroups, Saturation
+from streamscale.autoscaler.groups import Contention, Gauges, GroupEstimate, LargeKeyGroups, Saturation
 from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.samples import MIN_INTERVAL_S, Interval, Observation
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
@@ -247,10 +247,13 @@ def _update_groups(
             continue
         count, duration_s, busiest = observation.parallelism[name], interval.duration_s, gauges[name].busiest
         measured_s = duration_s + previous.measured_s * (count == previous.parallelism)
+        costs = [estimate.operators[operator] for operator in config.graph.groups[name].operators]
+        # With caches, the costs at two sizes differ by their share of misses, which says nothing about contention.
+        contention = Contention() if any(cost.known_warm_up.is_expected for cost in costs) else previous.contention
         if estimate.is_warming_up():
             # Cold subtasks resemble skew, and they lower the throughput of every group as an external limit does.
             skew = replace(previous.skew, overloaded_s=0.0)
-            groups[name] = replace(previous, parallelism=count, measured_s=measured_s, skew=skew)
+            groups[name] = replace(previous, parallelism=count, measured_s=measured_s, contention=contention, skew=skew)
             continue
         mean = min(gauges[name].mean, 1.0)
         throughput = Throughput(count, interval.records_in / duration_s, max(busiest, mean), gauges[name].mean)
@@ -260,8 +263,7 @@ def _update_groups(
             # The subtasks that wait for the external system show neither contention nor skew.
             groups[name] = GroupEstimate(count, measured_s, detector=detector)
             continue
-        contention, saturation = previous.contention, previous.saturation
-        costs = [estimate.operators[operator] for operator in config.graph.groups[name].operators]
+        saturation = previous.saturation
         if measured_s >= MIN_MEASURED_S and all(cost.warm_up is None for cost in costs):
             load = sum([cost.cost_s * cost.input_rate for cost in costs])
             contention = contention.add_cost(count, load, costs[0].input_rate)

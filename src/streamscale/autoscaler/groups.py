@@ -46,15 +46,17 @@ class Contention(msgspec.Struct, frozen=True, gc=False):
     previous: tuple[float, int, float] | None = None
 
     def add_cost(self, parallelism: int, load: float, input_rate: float) -> "Contention":
-        if load <= COST_STEP_BUSY_FRACTION * parallelism or input_rate <= 0:
+        if load <= 0 or input_rate <= 0:
             return Contention(self.exponent)
         exponent, cost_s, previous = self.exponent, load / input_rate, self.previous
+        if previous and self.parallelism == parallelism:
+            # A cost that falls again after a scale-up was that of cold caches, also if it leaves the group nearly idle.
+            exponent = min(exponent, _fit_exponent(previous, parallelism, cost_s))
+        if load <= COST_STEP_BUSY_FRACTION * parallelism:
+            return Contention(exponent)
         if self.parallelism not in (0, parallelism):
             previous = (exponent, self.parallelism, self.cost_s)
             exponent = _fit_exponent(previous, parallelism, cost_s)
-        elif previous:
-            # A cost that falls again after a scale-up was that of cold caches.
-            exponent = min(exponent, _fit_exponent(previous, parallelism, cost_s))
         return Contention(exponent, parallelism, cost_s, previous)
 
 
