@@ -1,6 +1,7 @@
 """Cache misses leave no false finding in the estimate."""
 
 from streamscale.autoscaler.groups import Contention
+from tests.autoscaler.record_job import RecordJob
 
 
 def test_cache_misses_that_have_ended_leave_no_contention_exponent():
@@ -8,3 +9,15 @@ def test_cache_misses_that_have_ended_leave_no_contention_exponent():
     for parallelism, cost_s in [(1, 0.015), (16, 0.06), (16, 0.01)]:
         contention = contention.add_cost(parallelism, load=150 * cost_s, input_rate=150)
     assert contention.exponent == 0
+
+
+def test_cost_step_with_a_cache_is_not_confirmed_as_an_external_limit():
+    job = RecordJob(150, lambda _: 0.0102, key_count=1500, miss_s=0.05).run_for(130)
+    job.draw_cost_s = lambda _: 0.0202
+    assert job.run_for(110).decision.groups["work"].constraint != "external_limit"
+
+
+def test_external_limit_of_a_job_with_a_cache_is_confirmed():
+    job = RecordJob(150, lambda _: 0.0102, key_count=1500, miss_s=0.05).run_for(130)
+    job.draw_cost_s = lambda _: job.sizes[-1] / 120
+    assert (job.run_for(130).decision.groups["work"].constraint, job.sizes[-1]) == ("external_limit", 3)

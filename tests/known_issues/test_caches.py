@@ -9,12 +9,3 @@ from tests.autoscaler.record_job import RecordJob
 def test_job_with_a_cache_does_not_stay_undersized_after_its_first_scale_down():
     job = RecordJob(150, lambda _: 0.01, key_count=2500, has_random_keys=False, miss_s=0.06).run_for(100)
     assert job.sizes[-1] >= 3 or job.lags_s[-1] < 5
-
-
-@pytest.mark.xfail(
-    reason="A cost step with cold caches can count as an external limit", strict=True, raises=AssertionError
-)
-def test_cost_step_with_a_cache_is_not_confirmed_as_an_external_limit():
-    job = RecordJob(150, lambda _: 0.0102, key_count=1500, miss_s=0.05).run_for(130)
-    job.draw_cost_s = lambda _: 0.0202
-    assert job.run_for(110).decision.groups["work"].constraint != "external_limit"

@@ -258,7 +258,8 @@ def _update_groups(
         mean = min(gauges[name].mean, 1.0)
         throughput = Throughput(count, interval.records_in / duration_s, max(busiest, mean), gauges[name].mean)
         detector = previous.detector.add_throughput(duration_s, throughput, name == limits.bottleneck)
-        detector = detector.conclude_comparison(time_s, lead_s, config.timing)
+        may_be_cold = any(cost.known_warm_up.may_be_cold(config) for cost in costs)
+        detector = detector.conclude_comparison(time_s, lead_s, config.timing, may_be_cold)
         if detector.limit:
             # The subtasks that wait for the external system show neither contention nor skew.
             groups[name] = GroupEstimate(count, measured_s, detector=detector)

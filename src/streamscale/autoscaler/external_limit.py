@@ -117,7 +117,10 @@ class LimitDetector(msgspec.Struct, frozen=True):
             limit = None
         return LimitDetector(limit, current, bottleneck_s, reference)
 
-    def conclude_comparison(self, time_s: float, lead_s: float, timing: Timing) -> "LimitDetector":
+    def conclude_comparison(
+        self, time_s: float, lead_s: float, timing: Timing, may_be_cold: bool = False
+    ) -> "LimitDetector":
+        """may_be_cold is whether cache misses can explain a missing gain. No limit is confirmed while it is true."""
         limit, current, reference = self.limit, self.current, self.reference
         if reference is None or self.bottleneck_s < CONFIRMATION_S:
             return self
@@ -139,6 +142,8 @@ class LimitDetector(msgspec.Struct, frozen=True):
         elif limit and not limit.probe_interval_s and self.is_comparing and has_fallen:
             limit = replace(limit, probe_parallelism=next_parallelism, probe_time_s=deadline_s)
         elif limit and (self.is_comparing or (not limit.probe_interval_s and time_s >= limit.probe_time_s)):
+            if may_be_cold:
+                return self
             interval_s = min(max(2 * limit.probe_interval_s, timing.probe_interval_s), timing.memory_s)
             probe_parallelism = math.ceil(PROBE_RATIO * limit.parallelism)
             limit = ExternalLimit(limit.rate, limit.parallelism, probe_parallelism, time_s + interval_s, interval_s)

@@ -59,6 +59,11 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
         drain_s = DRAIN_WARM_UP_COUNT * self.cold_s
         return drain_s if self.age_s < self.cold_s + 2 * drain_s else 0.0
 
+    def may_be_cold(self, config: JobConfig) -> bool:
+        """Return whether a known warm-up can explain all work since the last move, even if no misses were detected."""
+        max_busy_s = MAX_WORK_RATIO * self.max_work.total if self.is_expected and self.max_work else 0.0
+        return 0 < self.initial_busy_s + self.later_busy_s < max_busy_s and not self._is_overdue(config)
+
     def begin_execution(self, config: JobConfig, is_resized: bool, is_cost_rising: bool) -> "WarmUp":
         """A cost that was rising before a move needs no misses to exceed its estimate afterwards, so it is measured."""
         if not (self.is_expected or is_resized or self._is_overdue(config)):
