@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 RECORDS_PER_S = 2000
 CODE = """
 def postpone_timer(event, context):
@@ -20,7 +18,6 @@ def enrich_record(record):
 """
 
 
-@pytest.mark.xfail(reason="A stalled input can scale up the stages below timers", strict=False)
 def test_stage_below_postponed_timers_keeps_its_size_after_a_stall(cluster):
     """Only 10 of 8,000 sessions end per second, so `enrich` is 5% busy. The producer buffers 15 s of records."""
     cluster.submit_job(CODE)

@@ -13,6 +13,7 @@ from streamscale.engine.batch import Array
 from streamscale.engine.operators.source import SourceReader
 from streamscale.engine.protocol import KeyGroupLoad
 from streamscale.engine.state.store import StateStore
+from streamscale.engine.worker.firing_rate import FiringRate
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.graph.assignment import Slot
 from streamscale.graph.key_groups import get_key_groups, get_partition_key_group, hash_keys
@@ -28,6 +29,7 @@ _MIN_LARGE_KEY_GROUP_RECORD_COUNT = 4  # fewer slow records share a key group by
 class Meter:
     def __init__(self, plan: WorkerPlan, key_group_count: int) -> None:
         self.counters = {index: OperatorMetrics(len(each.subtask_indexes)) for index, each in plan.operators.items()}
+        self.firing_rates = {index: FiringRate() for index in plan.operators}
         self._plans = plan.operators
         self._key_group_count = key_group_count
         self._started_at_s = time.monotonic()

@@ -39,14 +39,20 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
     step.firing_s += fired_at_s - start_s - step.search_s
     step.count_calls = None
     count_fired(0)
-    due_times_ms, _, counts = due_counts = operator.count_by_due_time(input_ms, step.watermark.lookahead_ms)
+    due_times_ms, last_times_ms, counts = due_counts = operator.count_by_due_time(input_ms, step.watermark.lookahead_ms)
     epoch.done.due_ranges[name] = build_due_ranges(due_counts)
     step.search_s += time.monotonic() - fired_at_s
     next_index = int(due_times_ms.searchsorted(input_ms, "right"))
     origin = epoch.get_origin_report(name)
     origin.record_count = origin.total_count = step.fired_count
-    origin.backlog_count = int(counts[:next_index].sum())
-    counters.due_count = int(counts[due_times_ms <= max(input_ms, step.read_ahead_ms or input_ms)].sum())
+    origin.backlog_count = due_count = int(counts[:next_index].sum())
+    if step.read_ahead_ms:
+        firing_rate = epoch.meter.firing_rates[step.operator_index]
+        firing_rate.add_epoch(step.fired_count, step.watermark.current.time_ms - step.watermark.previous_ms)
+        if (end_index := int(due_times_ms.searchsorted(step.read_ahead_ms, "right"))) > next_index:
+            timer_count, span_ms = int(counts[next_index:end_index].sum()), int(last_times_ms[end_index - 1]) - input_ms
+            due_count += firing_rate.estimate_fired_count(timer_count, span_ms)
+    counters.due_count = due_count
     if isinstance(operator, WindowOperator):
         epoch.done.window_inputs[name] = step.window_record_count, step.late_count
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
