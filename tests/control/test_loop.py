@@ -492,6 +492,27 @@ def test_shortage_of_a_removed_job_does_not_deny_a_backlog_its_subtasks():
     assert len(cluster.get_slots("lagging")) == 6
 
 
+def test_ended_shortage_does_not_deny_a_backlog_its_subtasks():
+    cluster = start_cluster({"lagging": (2, 1.8), "large": (2, 1.8)}, max_nodes=4)
+    for count in (20, 2):
+        cluster.set_decision("large", count, 0.9 * count)
+        cluster.run_cycles(120)
+    cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
+    cluster.run_cycles(2 * STARTUP_S)
+    assert len(cluster.get_slots("lagging")) == 6
+
+
+def test_reclaimed_subtasks_return_only_once_the_cluster_has_capacity_for_them():
+    cluster = start_cluster({"lagging": (6, 6.0), "fresh": (2, 1.8)}, max_nodes=4)
+    cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
+    cluster.set_decision("fresh", 3, 2.7)
+    cluster.run_cycles(200)
+    assert (len(cluster.get_slots("lagging")), len(cluster.get_slots("fresh"))) == (2, 3)
+    cluster.loop.settings = replace(cluster.loop.settings, max_nodes=6)
+    cluster.run_cycles(2 * STARTUP_S)
+    assert len(cluster.get_slots("lagging")) == 6
+
+
 def test_only_changes_that_a_user_requires_may_overcommit_agents():
     cluster = start_cluster({"job": (2, 1.8), "other": (1, 0.9)}, max_nodes=2)
     cluster.set_decision("job", 3, 2.7)

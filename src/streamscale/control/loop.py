@@ -17,6 +17,7 @@ from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.overloads import OverloadObserver
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
+from streamscale.control.shortages import Shortages
 from streamscale.control.transfers import TransferringNodes
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint, get_total_slots
@@ -55,7 +56,7 @@ class ControlLoop:
         self._planned_growth_slots: dict[str, float] = {}  # by job
         self._outcomes: dict[str, Outcome] = {}  # by job: that of the latest decision that did not fit
         self._recorded_outcomes: dict[str, object] = {}
-        self._shortage_ends_s: dict[str, float] = {}  # by the name of the underprovisioned job
+        self._shortages = Shortages()
 
     @property
     def has_pending_resizes(self) -> bool:
@@ -100,7 +101,7 @@ class ControlLoop:
         self._outcomes.pop(name, None)
         self._planned_growth_slots.pop(name, None)
         self._recorded_outcomes.pop(name, None)
-        self._shortage_ends_s.pop(name, None)
+        self._shortages.remove_job(name)
         self._overloads.remove_job(name)
         self._jobs_on_suspect_nodes.discard(name)
         self.provisioner.remove_job(name)
@@ -248,7 +249,7 @@ class ControlLoop:
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
         """Give out capacity by priority: staying fresh comes before draining a backlog."""
-        shortages = {name: end_s for name, end_s in self._shortage_ends_s.items() if cycle.now_s < end_s}
+        shortages = self._shortages.get_job_names()
         self._resizing_jobs = {name for name in self._resizing_jobs if needs_resizing(self.jobs[name])}
         names = set(self._resizing_jobs)
         if shortages:
@@ -260,7 +261,7 @@ class ControlLoop:
         def resize_jobs(is_catching_up: bool) -> None:
             for job in jobs:
                 with isolate_errors(job.view.name, cycle.errors):
-                    allow_catch_up = shortages.keys() <= {job.view.name}
+                    allow_catch_up = shortages <= {job.view.name}
                     is_selected = (
                         allow_catch_up and has_catch_up_subtasks(job) and not job.needs_growth
                     ) == is_catching_up
@@ -280,8 +281,7 @@ class ControlLoop:
         self._slow_nodes.leave_suspect_nodes(cycle, self._jobs_on_suspect_nodes)
         resize_jobs(is_catching_up=True)
         self._lost_workers.replace_workers(cycle)
-        end_s = cycle.now_s + self.settings.policy_timing.reversal_window_s
-        self._shortage_ends_s = shortages | dict.fromkeys(cycle.underprovisioned_jobs, end_s)
+        self._shortages.add_cycle(cycle, jobs)
         return refusals
 
     def _reclaim_unused_slots(self, waiting_jobs: set[str]) -> bool:

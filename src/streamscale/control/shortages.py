@@ -1,0 +1,42 @@
+"""Remembers the jobs that recently lacked capacity to stay fresh, since other jobs' backlogs must leave it to them."""
+
+from collections.abc import Sequence
+
+from streamscale.control.cycle import Cycle
+from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
+from streamscale.control.job import ManagedJob
+
+
+class Shortages:
+    """One counts for the reversal window. Otherwise a backlog would gain and lose subtasks as another job grows."""
+
+    def __init__(self) -> None:
+        self._times_s: dict[str, float] = {}  # by job: when it was last underprovisioned
+
+    def get_job_names(self) -> set[str]:
+        return set(self._times_s)
+
+    def remove_job(self, name: str) -> None:
+        self._times_s.pop(name, None)
+
+    def add_cycle(self, cycle: Cycle, resizing_jobs: Sequence[ManagedJob]) -> None:
+        """Call it after all moves of cycle have been planned."""
+        times_s = self._times_s | dict.fromkeys(cycle.underprovisioned_jobs, cycle.now_s)
+        max_age_s = cycle.settings.policy_timing.reversal_window_s
+        if times_s and _has_unused_capacity(cycle, resizing_jobs):
+            max_age_s = min(max_age_s, MAX_RETRY_INTERVAL_S)  # a lasting shortage is found again within this time
+        self._times_s = {name: time_s for name, time_s in times_s.items() if cycle.now_s - time_s < max_age_s}
+
+
+def _has_unused_capacity(cycle: Cycle, resizing_jobs: Sequence[ManagedJob]) -> bool:
+    """Return whether the empty and unrequested nodes hold all subtasks that jobs ask for, or are half the cluster."""
+    requested_count = sum(
+        max(group.parallelism - job.demand[name].parallelism, 0)
+        for job in resizing_jobs
+        if job.decision
+        for name, group in job.decision.groups.items()
+    )
+    nodes, settings = cycle.ledger.nodes.values(), cycle.settings
+    unused_count = max(settings.max_nodes - len(nodes), 0) * settings.node_capacity.slot_count
+    unused_count += sum(node.spare_slots for node in nodes if not node.footprints)
+    return 0 < min(requested_count, sum(node.capacity.slot_count for node in nodes if node.footprints)) <= unused_count
