@@ -11,6 +11,7 @@ from streamscale.control.reconciler import reconcile_moves
 from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
+from streamscale.scheduler.shares import MIN_RELATIVE_SHARE
 
 
 class OverloadObserver:
@@ -113,6 +114,8 @@ class OverloadObserver:
 def _leave_slow_nodes(cycle: Cycle, job: ManagedJob, reason: str, slow_ids: list[str], horizon_s: float) -> bool:
     """A job that hardly needs them leaves them in one move, since the first estimate of a speed is often too high."""
     max_count = MAX_REPLACED_NODE_FRACTION * len(cycle.ledger.get_footprints(job.view.name))
+    if max(cycle.ledger.speeds[node_id] for node_id in slow_ids) < MIN_RELATIVE_SHARE:
+        max_count = len(slow_ids)  # even the smallest share would saturate their workers
     move = Move(job, "overload", reason, job.demand, slow_ids, max_load=job.saturation_limit)
     may_leave = len(slow_ids) <= max_count and cycle.settings.can_replace_nodes and job.can_rescale(cycle.now_s)
     return may_leave and not job.lacks_metrics and reconcile_moves(cycle, [move], horizon_s, may_wait=False)
