@@ -12,5 +12,4 @@
 
 **Cost.** The surplus subtasks had drained the batches. The job now has 6 to 12, and was up to 16 s of its mean rate behind, instead of 4.
 
-**Still open.** Such batches count only as backlog, so the rate is underestimated. Samples that last from batch to batch would include them,
-but would delay the detection of a step. That was not tried.
+[Recurring batches](batches-beside-steady-input.md) now count with their mean rate.

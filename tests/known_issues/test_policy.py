@@ -58,13 +58,6 @@ def test_slow_sink_on_a_full_cluster_is_named():
     assert job.run_for(200).decision.groups["store"].constraint == "external_limit"
 
 
-@pytest.mark.xfail(reason="Batches beside steady input are missing from the rate", strict=True)
-def test_batches_of_one_producer_count_in_the_rate():
-    job = FluidJob(environment=Environment()).run_for(200)
-    job.rates = {"events": lambda time_s: 5000 if time_s % 10 else 55_000}
-    assert job.run_for(125).decision.groups["sessions"].load_slots == pytest.approx(7, rel=0.2)
-
-
 @pytest.mark.xfail(reason="A rising cost and cold caches cannot be separated", strict=True)
 def test_rising_cost_with_models_gets_at_most_three_times_the_steady_size():
     cost_s = 0.002

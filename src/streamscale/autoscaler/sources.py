@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from streamscale.autoscaler.batches import BatchFilter
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.daily_pattern import DailyPattern
 from streamscale.autoscaler.metrics import OperatorMetrics
@@ -21,6 +22,7 @@ class SourceEstimate(msgspec.Struct, frozen=True):
     trend: Trend = Trend()
     pattern: DailyPattern = DailyPattern()
     stall_filter: StallFilter = StallFilter()
+    batch_filter: BatchFilter = BatchFilter()
     unsampled: tuple[float, float] = (0.0, 0.0)  # (duration_s, record count) of the arrivals since the last sample
     backlog: int = 0  # without that of lagging_partition
     lag_s: float = 0.0  # backlog in seconds of arrivals
@@ -42,12 +44,17 @@ class SourceEstimate(msgspec.Struct, frozen=True):
         # A first batch is too short to raise the trend.
         previous_rate = trend.rate or (trend.samples[0][2] if trend.samples else 0.0)
         stall_filter, samples = self.stall_filter.filter_sample(
-            (time_s, duration_s, count / duration_s), previous_rate, timing.smoothing_s
+            (time_s, duration_s, count / duration_s),
+            self.batch_filter.get_steady_rate(previous_rate),
+            timing.smoothing_s,
         )
+        batch_filter = self.batch_filter
         for sample in samples:
-            trend = trend.add_sample(sample, timing.trend_s)
+            batch_filter, demand_samples = batch_filter.filter_sample(sample, timing.reversal_window_s)
+            for each in demand_samples:
+                trend = trend.add_sample(each, timing.trend_s)
         pattern = self.pattern.add_rate(time_s / timing.day_s, duration_s / timing.day_s, trend.rate)
-        return SourceEstimate(trend, pattern, stall_filter)
+        return SourceEstimate(trend, pattern, stall_filter, batch_filter)
 
     def add_backlog(self, sample: OperatorMetrics, interval: Interval, slack_s: float) -> "SourceEstimate":
         # Without arrivals, a backlog is as long as it takes to read.
