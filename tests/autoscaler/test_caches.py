@@ -1,6 +1,9 @@
 """Cache misses leave no false finding in the estimate."""
 
+import pytest
+
 from streamscale.autoscaler.groups import Contention
+from streamscale.autoscaler.saved_state import decode_state
 from tests.autoscaler.record_job import RecordJob
 
 
@@ -9,6 +12,14 @@ def test_cache_misses_that_have_ended_leave_no_contention_exponent():
     for parallelism, cost_s in [(1, 0.015), (16, 0.06), (16, 0.01)]:
         contention = contention.add_cost(parallelism, load=150 * cost_s, input_rate=150)
     assert contention.exponent == 0
+
+
+def test_warm_up_after_a_scale_down_makes_no_key_group_hot():
+    job = RecordJob(150, lambda _: 0.01, key_count=2500, has_random_keys=False, miss_s=0.06)
+    while not job.count_reversals():
+        job.run_for(1)
+    before, after = (decode_state(job.run_for(duration_s).autoscaler.export_state()).estimate for duration_s in (0, 10))
+    assert after.groups["work"].hot_share == pytest.approx(before.groups["work"].hot_share)
 
 
 def test_cost_step_with_a_cache_is_not_confirmed_as_an_external_limit():

@@ -252,7 +252,8 @@ def _update_groups(
         contention = Contention() if any(cost.known_warm_up.is_expected for cost in costs) else previous.contention
         if estimate.is_warming_up():
             # Cold subtasks resemble skew, and they lower the throughput of every group as an external limit does.
-            skew = replace(previous.skew, overloaded_s=0.0)
+            warm_gauges = previous.skew.gauges.scale_subtask_loads(previous.parallelism / count)
+            skew = replace(previous.skew, gauges=warm_gauges, overloaded_s=0.0)
             groups[name] = replace(previous, parallelism=count, measured_s=measured_s, contention=contention, skew=skew)
             continue
         mean = min(gauges[name].mean, 1.0)

@@ -29,6 +29,10 @@ class Gauges(NamedTuple):
     busiest: float
     hottest: float
 
+    def scale_subtask_loads(self, ratio: float) -> "Gauges":
+        """Return the gauges after the parallelism is divided by ratio. That changes no key group's load."""
+        return Gauges(ratio * self.mean, ratio * self.busiest, self.hottest)
+
     def remove_noise(self, tail_work_s: float, parallelism: int) -> "Gauges":
         """Lower busiest by the expected maximum of the subtasks' random slow calls, which no rebalance evens out."""
         noise = math.sqrt(2 * math.log(parallelism) * tail_work_s / parallelism / CONFIRMATION_S)
