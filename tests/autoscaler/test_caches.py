@@ -2,9 +2,26 @@
 
 import pytest
 
+from streamscale.autoscaler.config import build_config
+from streamscale.autoscaler.costs import OperatorCost
+from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.groups import Contention
+from streamscale.autoscaler.samples import Interval
 from streamscale.autoscaler.saved_state import decode_state
-from tests.autoscaler.record_job import RecordJob
+from streamscale.autoscaler.settings import JobSettings
+from tests.autoscaler.record_job import GRAPH, RecordJob
+
+
+def test_cache_misses_that_have_ended_leave_no_fixed_cost():
+    """The record counts and busy seconds are those of a real job, whose caches filled while it caught up."""
+    config, cost = build_config(GRAPH, JobSettings(), Environment()), OperatorCost()
+    for _ in range(10):
+        cost = cost.add_interval(config, Interval(1.0, 1.0, 15), 1)
+    cost = cost.begin_execution(config, 16)
+    cold_samples = [(56, 3.9), (60, 4.0), (62, 4.1), (60, 4.0), (167, 10.27), (139, 8.88), (203, 12.34), (190, 11.5)]
+    for record_count, busy_s in [*cold_samples, (399, 6.38), (917, 9.94), (744, 7.87), *[(150, 1.65)] * 10]:
+        cost = cost.add_interval(config, Interval(1.0, busy_s, record_count), 16)
+    assert (cost.cost_s, cost.fixed_load) == (pytest.approx(0.011, rel=0.15), 0)
 
 
 def test_cache_misses_that_have_ended_leave_no_contention_exponent():

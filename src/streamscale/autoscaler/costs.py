@@ -84,6 +84,12 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
         cost = self._filter_interval(config, interval, parallelism, excess_s)
         if excess_s <= COST_PRECISION * busy_s:  # otherwise cost_s can be low only because it is outdated
             known = known.compare_cost(config, cost.cost_s, cost.cost_steps)
+        if known.is_expected and not known.is_overdue(config):
+            # Caches that fill raise the rate more than the load, so a line through two loads has a false intercept.
+            cost = replace(cost, anchor=None)
+            if not self.known_warm_up.is_expected and cost.input_rate:  # such a line can have been fitted already
+                fixed_cost_s = cost.fixed_load * cost.parallelism / cost.input_rate
+                cost = replace(cost, cost_s=cost.cost_s + fixed_cost_s, fixed_load=0.0)
         rise = self.rise.add_interval(config, interval, cost.cost_s, busy_s, excess_s)
         return replace(cost, known_warm_up=known, rise=rise)
 

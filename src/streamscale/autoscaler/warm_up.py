@@ -62,15 +62,15 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
     def may_be_cold(self, config: JobConfig) -> bool:
         """Return whether a known warm-up can explain all work since the last move, even if no misses were detected."""
         max_busy_s = MAX_WORK_RATIO * self.max_work.total if self.is_expected and self.max_work else 0.0
-        return 0 < self.initial_busy_s + self.later_busy_s < max_busy_s and not self._is_overdue(config)
+        return 0 < self.initial_busy_s + self.later_busy_s < max_busy_s and not self.is_overdue(config)
 
     def begin_execution(self, config: JobConfig, is_resized: bool, is_cost_rising: bool) -> "WarmUp":
         """A cost that was rising before a move needs no misses to exceed its estimate afterwards, so it is measured."""
-        if not (self.is_expected or is_resized or self._is_overdue(config)):
+        if not (self.is_expected or is_resized or self.is_overdue(config)):
             return self  # a migration can coincide with the end of the first warm-up
         warm_s = 0.0 if self.is_expected and not is_cost_rising else MIN_WARM_S
         state = WarmUp(self.is_expected, self.max_work, warm_s=warm_s)
-        if self._is_overdue(config):
+        if self.is_overdue(config):
             return state
         return replace(state, series_busy=self.series_busy, series_records=self.series_records)
 
@@ -87,14 +87,14 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
         if self.age_s < MIN_WARM_S or self.initial_record_count < MIN_COST_RECORD_COUNT:
             record_count = self.initial_record_count + interval.records_in
             state = replace(state, initial_busy_s=self.initial_busy_s + busy_s, initial_record_count=record_count)
-        elif not self._is_overdue(config):
+        elif not self.is_overdue(config):
             record_count = self.later_record_count + interval.records_in
             state = replace(state, later_busy_s=self.later_busy_s + busy_s, later_record_count=record_count)
         if not self.is_active:
             return state
         if not miss_s:
             return replace(state, warm_s=self.warm_s + min(interval.duration_s, MIN_MEASURED_S))
-        if state._is_overdue(config):
+        if state.is_overdue(config):
             return WarmUp(age_s=state.age_s)
         state = replace(state, ignored_work=self.ignored_work.add_amount(miss_s, parallelism))
         if state._exceeds_max_work():
@@ -109,7 +109,7 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
         tolerance_s = steps.get_tolerance((warm_busy_s + self.initial_busy_s) / 2)
         min_busy_s = max(MIN_COLD_COST_RATIO * warm_busy_s, warm_busy_s + max(tolerance_s, MIN_MEASURED_S))
         has_fallen = cost_s > 0 and self.initial_busy_s > min_busy_s
-        if not has_fallen or self._is_overdue(config):
+        if not has_fallen or self.is_overdue(config):
             return self
         known, busy, records = self.max_work or Work(), self.series_busy, self.series_records
         max_work = Work(
@@ -125,5 +125,5 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
             and self.ignored_work.per_subtask > MAX_WORK_RATIO * self.max_work.per_subtask
         )
 
-    def _is_overdue(self, config: JobConfig) -> bool:
+    def is_overdue(self, config: JobConfig) -> bool:
         return self.age_s > MAX_WARM_UP_RATIO * config.timing.smoothing_s
