@@ -2,6 +2,8 @@
 
 import time
 
+from tests.known_issues.conftest import cluster  # noqa: F401
+
 RECORDS_PER_S = 2000
 CODE = """
 def postpone_timer(event, context):
@@ -18,7 +20,7 @@ def enrich_record(record):
 """
 
 
-def test_stage_below_postponed_timers_keeps_its_size_after_a_stall(cluster):
+def test_stage_below_postponed_timers_keeps_its_size_after_a_stall(cluster):  # noqa: F811
     """Only 10 of 8,000 sessions end per second, so `enrich` is 5% busy. The producer buffers 15 s of records."""
     cluster.submit_job(CODE)
     assert cluster.wait_until(lambda: cluster.get_status()["state"] == "running")
