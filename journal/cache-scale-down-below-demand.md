@@ -12,7 +12,7 @@ Two other findings could lower the load too, but did not in those traces: a cont
 **Fix.** The first warm-up that is found moves the fixed load into the cost per record. Such an operator gets no line within 2 minutes of a move, and its group no exponent.
 Gauges that are kept through a warm-up are scaled to the new size.
 
-**Tests.** `tests/autoscaler/test_caches.py`.
+**Tests.** `tests/autoscaler/test_caches.py`. In 24 real runs, the first scale-down went to 3 or 4 subtasks. Five were undone within 65 s of the start, which is a known issue.
 
 **Cost.** A group with both caches and contention can need one more step to reach its size.
 
