@@ -3,7 +3,7 @@
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
 from streamscale.engine.batch import Batch, Key
@@ -35,6 +35,16 @@ RecordFunction = Callable[[Any, KeyContext[State]], Iterable[Any] | None]
 TimerFunction = Callable[[KeyContext[State]], Iterable[Any] | None]
 # The function, the index of its record or None for a timer, the event time, and the emitted records.
 _Call = tuple[RecordFunction[Any], int | None, int, list[Any]]
+
+
+class TimerChangedError(BaseException):
+    """A repeated call has set another time for a timer that had fired. It is no Exception, and so no dead letter.
+
+    Nothing has been stored. The operator must process records again, now with a snapshot before each timer.
+    """
+
+    def __init__(self, records: OrderedBatch | None) -> None:
+        self.records = records
 
 
 class KeyCalls:
@@ -93,6 +103,8 @@ class UndoableKeyCalls(KeyCalls):
     ) -> None:
         super().__init__(contexts, records, step)
         self._codec = codec
+        self._state = state
+        self._previous_dead_letter_count = len(step.dead_letters)
         # By key index: the snapshot, the calls since then, and their duration.
         self._contents = list(read_patched_values(state, VALUE_COLUMN))
         self._timers_ms = [context.timer_ms for context in contexts]
@@ -117,9 +129,12 @@ class UndoableKeyCalls(KeyCalls):
         return outputs
 
     def call_timer(self, on_timer: TimerFunction[Any], key_index: int) -> list[Any]:
-        # The call that set the timer must not run again: it might set another time.
-        self._take_snapshot(key_index)
-        self._timers_ms[key_index] = self._contexts[key_index].timer_ms = None
+        if self._step.snapshots_timers:
+            self._take_snapshot(key_index)
+        if calls := self._calls.get(key_index):
+            calls.append((self._clear_fired_timer, None, self._contexts[key_index].time_ms, []))
+        else:
+            self._timers_ms[key_index] = self._contexts[key_index].timer_ms = None
         return super().call_timer(on_timer, key_index)
 
     def write_state(self, write_contexts: Callable[[], None]) -> None:
@@ -129,6 +144,18 @@ class UndoableKeyCalls(KeyCalls):
             for key_index in list(self._calls):
                 self._take_snapshot(key_index)
             write_contexts()
+        self._calls.clear()  # They refer to self.
+
+    def _clear_fired_timer(self, _record: None, context: KeyContext[Any]) -> None:
+        """Among repeated calls, it precedes each timer."""
+        if context.timer_ms is not None and int(context.timer_ms) == context.time_ms:
+            context.timer_ms = None
+            return
+        self._state.delete(self._state.is_new)
+        del self._step.dead_letters[self._previous_dead_letter_count :]
+        self._step.snapshots_timers, self._step.timer_run = True, None
+        records, snapshot = self._records, self._record_snapshot
+        raise TimerChangedError(replace(records, batch=snapshot.copy_batch()) if records and snapshot else None)
 
     def _take_snapshot(self, key_index: int) -> None:
         if calls := self._calls.pop(key_index, None):

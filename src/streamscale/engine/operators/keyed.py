@@ -10,7 +10,14 @@ import numpy as np
 from streamscale.engine.batch import Array, Batch, Key, build_keys
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
-from streamscale.engine.operators.key_calls import KeyCalls, KeyContext, RecordFunction, TimerFunction, create_key_calls
+from streamscale.engine.operators.key_calls import (
+    KeyCalls,
+    KeyContext,
+    RecordFunction,
+    TimerChangedError,
+    TimerFunction,
+    create_key_calls,
+)
 from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, TimerRun
 from streamscale.engine.operators.timed import TimedOperator
@@ -81,7 +88,7 @@ class RecordKeyedOperator(StatefulOperator):
         self.on_error = on_error
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
-        batch, function = records.batch, self._function
+        batch, functions = records.batch, self._list_functions(records, step)
         delay_ms = step.timer_delay_ms
         pending_from_ms = [] if delay_ms is None else (records.get_watermarks_ms(delay_ms) + 1).tolist()
         in_band_ms: list[int] = []  # the in-band watermark at each record
@@ -121,15 +128,13 @@ class RecordKeyedOperator(StatefulOperator):
         with open_state(self, batch.keys) as state:
             contexts = self._read_contexts(state)
             calls = create_key_calls(self.on_error, self._codec, state, contexts, records, step)
-            inputs = zip(
-                self._list_inputs(records, step), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True
-            )
+            inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
             for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
                 if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
                     fire_timers(key_index, index, follows_record=False)
                 context.time_ms = time_ms
-                outputs.append(calls.call_function(function, key_index, index, record))
+                outputs.append(calls.call_function(functions[index], key_index, index, record))
                 indexes.append(index)
                 if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
                     fire_timers(key_index, index, follows_record=True)
@@ -147,8 +152,8 @@ class RecordKeyedOperator(StatefulOperator):
             return concatenate_ordered([output, fired]) or output
         return output
 
-    def _list_inputs(self, records: OrderedBatch, step: OperatorStep) -> list[Any]:
-        return records.batch.to_records()
+    def _list_functions(self, records: OrderedBatch, step: OperatorStep) -> list[RecordFunction[Any]]:
+        return [self._function] * len(records)
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
         raise ValueError(_NO_TIMER_FUNCTION)
@@ -177,7 +182,20 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         super().__init__(function, codec, on_error)
         self.on_timer = on_timer
 
+    def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        try:
+            return super().process_records(records, step)
+        except TimerChangedError as error:
+            assert error.records is not None
+            return super().process_records(error.records, step)
+
     def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
+        try:
+            return self._fire_timers(state, step)
+        except TimerChangedError:
+            return self._fire_timers(state, step)
+
+    def _fire_timers(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
         watermark, fired = step.watermark.current, _TimerCalls()
         is_covered = watermark.select_covered(np.array(watermark.time_ms), hash_keys(state.keys)[0])
         with state:

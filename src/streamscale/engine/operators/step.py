@@ -65,6 +65,7 @@ class OperatorStep:
     read_ahead_ms: int = 0  # the autoscaler counts the timers up to it as due: see estimate_read_ahead_ms
     marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
     timer_run: TimerRun | None = None  # set from its second timer
+    snapshots_timers: bool = False  # see TimerChangedError
     window_record_count: int = 0
     late_count: int = 0  # of those
     fired_count: int = 0

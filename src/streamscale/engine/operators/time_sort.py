@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from streamscale.engine.operators.held_records import encode_held_record
-from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.key_calls import KeyContext, RecordFunction
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.ordering import OrderedBatch
@@ -26,13 +26,16 @@ _ORIGIN = struct.Struct(">HQx")
 class TimeSortOperator(TimerOperator):
     """Gives hold_record each record's origin, if the order in which results arrive depends on timing."""
 
-    def _list_inputs(self, records: OrderedBatch, step: OperatorStep) -> list[Any]:
-        origins = [b""] * len(records)
+    def _list_functions(self, records: OrderedBatch, step: OperatorStep) -> list[RecordFunction[Any]]:
+        functions = [self._bind_origin(b"")] * len(records)
         if step.timer_delay_ms is None:
             operator_indexes, firing_orders = records.get_result_origins()
             for index in np.flatnonzero(operator_indexes):
-                origins[index] = _ORIGIN.pack(operator_indexes[index], firing_orders[index])
-        return list(zip(records.batch.to_records(), origins, strict=True))
+                functions[index] = self._bind_origin(_ORIGIN.pack(operator_indexes[index], firing_orders[index]))
+        return functions
+
+    def _bind_origin(self, origin: bytes) -> RecordFunction[Any]:
+        return lambda record, context: self._function((record, origin), context)
 
 
 def hold_record(record_and_origin: tuple[Any, bytes], context: KeyContext[WaitingRecords]) -> None:
