@@ -71,3 +71,8 @@ def test_deep_record_with_a_null_is_printed():
     for _ in range(600):
         record = {"child": record}
     assert encode_json_lines([commit_record(record)]).count(b"child") == 600
+
+
+def test_dictionary_keys_with_the_same_json_text_keep_both_values():
+    content = encode_json_lines([{None: 1, "null": 2, True: 3, "true": 4, 5: 5, "5": 6}])
+    assert content == b'{"null":1,"null":2,"true":3,"true":4,"5":5,"5":6}\n'

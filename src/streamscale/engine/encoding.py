@@ -25,7 +25,22 @@ from streamscale.engine.value_copies import pickle_records
 OUTPUT_FORMAT_VERSION = 3
 _OBJECT_DTYPE = np.dtype(object).str
 _MIXED_NUMBERS_DTYPE = "numbers"
-_JSON_ENCODER = msgspec.json.Encoder()
+
+
+class _JsonKey:
+    """The text of a converted dictionary key. Unlike a str, it cannot replace another key with the same text."""
+
+    def __init__(self, text: str) -> None:
+        self.text = text
+
+
+def _get_key_text(key: Any) -> str:
+    if not isinstance(key, _JsonKey):
+        raise TypeError(f"Encoding objects of type {type(key).__name__} is unsupported")
+    return key.text
+
+
+_JSON_ENCODER = msgspec.json.Encoder(enc_hook=_get_key_text)
 
 
 class ColumnType(msgspec.Struct, frozen=True, array_like=True):
@@ -151,5 +166,5 @@ def _convert_for_json(value: Any) -> Any:
 
 def _convert_json_key(key: Any) -> Any:
     if key is None or isinstance(key, bool | tuple | frozenset):
-        return _JSON_ENCODER.encode(_convert_for_json(key)).decode()
+        return _JsonKey(_JSON_ENCODER.encode(_convert_for_json(key)).decode())
     return key
