@@ -1,6 +1,7 @@
 """A sink stores a value as it was committed, or rejects it."""
 
 import math
+from datetime import time
 from uuid import UUID
 
 import pandas
@@ -57,3 +58,9 @@ def test_parquet_does_not_parse_a_unix_time_as_a_date(tmp_path):
     with pytest.raises(RejectedRecordsError) as caught:
         publish_values(ParquetSink(tmp_path, {"value": pyarrow.timestamp("us")}), 1, ["20270127T0053", "1801011200000"])
     assert list(caught.value.reasons) == [1]
+
+
+def test_parquet_stores_a_time_with_an_offset_in_utc(tmp_path):
+    values = [time.fromisoformat("01:30+02:00"), "23:30-02:00", time(12)]
+    publish_values(ParquetSink(tmp_path, {"value": pyarrow.time64("us")}), 1, values)
+    assert pyarrow.parquet.read_table(tmp_path)["value"].to_pylist() == [time(23, 30), time(1, 30), time(12)]

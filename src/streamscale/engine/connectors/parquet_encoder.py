@@ -4,7 +4,7 @@ import math
 import re
 import struct
 from collections.abc import Callable, Iterator, Mapping
-from datetime import UTC, date, datetime, time
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -111,7 +111,7 @@ def _select_conversion(column_type: pyarrow.DataType) -> tuple[type | None, Conv
         (types.is_decimal, Decimal, lambda value: Decimal(str(value))),
         (types.is_timestamp, None, partial(_convert_timestamp, column_type)),
         (types.is_date, date, cast),
-        (types.is_time, time, time.fromisoformat),
+        (types.is_time, None, _convert_time),
     ]
     return next(((native, convert) for matches, native, convert in conversions if matches(column_type)), (None, cast))
 
@@ -148,6 +148,12 @@ def _convert_boolean(value: Any) -> Any:
     if not isinstance(value, str) and value not in (0, 1):
         raise ValueError(f"{value!r} is neither 0 nor 1")
     return _cast_scalar(pyarrow.bool_(), value)
+
+
+def _convert_time(value: Any) -> time:
+    """Return the time in UTC. PyArrow would drop its offset."""
+    parsed = value if isinstance(value, time) else time.fromisoformat(value)
+    return (datetime.combine(date(2000, 1, 1), parsed) - (parsed.utcoffset() or timedelta())).time()
 
 
 def _convert_timestamp(column_type: pyarrow.TimestampType, value: Any) -> Any:
