@@ -1,10 +1,13 @@
 """Batch methods treat every field name alike, and return records that are independent of each other."""
 
+from enum import Enum, StrEnum
+from http import HTTPStatus
+
 import msgspec
 import pytest
 
 from streamscale.engine import repeated_objects
-from streamscale.engine.batch import Batch
+from streamscale.engine.batch import Batch, build_keys
 from streamscale.engine.encoding import decode_batch, encode_batch
 
 
@@ -51,3 +54,10 @@ def test_field_of_a_repeated_record_is_copied():
 def test_record_names_the_records_themselves_if_they_have_no_fields():
     batch = Batch.from_records([0], 0, [2**40])
     assert batch.with_columns(record=batch["record"] ** 2).select("record").to_records() == [2**80]
+
+
+def test_key_of_a_str_or_int_subclass_becomes_its_base_value():
+    keys = [StrEnum("Region", ["EU"]).EU, Enum("Plan", {"FREE": "free"}, type=str).FREE, HTTPStatus.OK]
+    assert repr(build_keys(keys).tolist()) == "['eu', 'free', 200]"
+    with pytest.raises(TypeError, match="type bool"):
+        build_keys([*keys, True])

@@ -7,6 +7,7 @@ from typing import Any, cast
 import numpy as np
 from numpy.typing import ArrayLike
 
+from streamscale.engine.base_values import convert_subclass
 from streamscale.engine.columns import Array as Array
 from streamscale.engine.columns import build_column, concatenate_columns, convert_exactly, list_values
 from streamscale.engine.columns import build_object_array as build_object_array
@@ -39,8 +40,10 @@ def build_keys(keys: Iterable[Key] | Array) -> Array:
     if any(issubclass(key_type, np.integer | np.str_) for key_type in key_types):
         return build_keys([key.item() if isinstance(key, np.generic) else key for key in values])
     if not key_types <= {int, str}:
-        invalid_key = next(key for key in values if type(key) not in (int, str))
-        raise TypeError(f"key {invalid_key!r} has type {type(invalid_key).__name__}; expected int or str")
+        for key in values:
+            if type(key) is bool or not isinstance(key, int | str):
+                raise TypeError(f"key {key!r} has type {type(key).__name__}; expected int or str")
+        return build_keys(map(convert_subclass, values))
     if str in key_types:
         try:
             "".join(values if len(key_types) == 1 else [key for key in values if type(key) is str]).encode()
