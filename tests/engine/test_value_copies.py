@@ -2,6 +2,7 @@
 
 import threading
 
+import msgspec
 import pytest
 
 from streamscale.engine.columns import build_object_array
@@ -31,3 +32,19 @@ def test_cycle_is_kept_and_records_still_share_no_object():
 def test_value_that_pickle_refuses_is_named():
     with pytest.raises(TypeError, match=r"cannot pass a record.*lock"):
         exchange_records([1, {"lock": threading.Lock()}])
+
+
+class Price(msgspec.Struct, dict=True, kw_only=True):
+    cents: int
+    tags: list[str]
+
+    def __post_init__(self):
+        self.original = self.cents
+        self.cents *= 100
+        self.tags.append("converted")
+
+
+@pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
+def test_post_init_does_not_change_a_struct_again(copy_records):
+    (price,) = copy_records([Price(cents=1, tags=[])])
+    assert (price.cents, price.tags, price.original) == (100, ["converted"], 1)

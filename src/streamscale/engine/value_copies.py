@@ -7,10 +7,30 @@ import io
 import pickle
 from typing import Any
 
+import msgspec
+
 from streamscale.engine.tagged_values import SCALAR_TYPES
 
 # Without the memo, a cycle raises ValueError or RecursionError, and CPython raises KeyError from the 48th frozenset.
 _PICKLING_ERRORS = (pickle.PicklingError, AttributeError, KeyError, TypeError, ValueError, RecursionError)
+
+
+class _RecordPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """Unpickling a Struct calls __post_init__ again, so its fields are restored afterwards."""
+        if not (isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__")):
+            return NotImplemented
+        if type(value).__reduce__ is not msgspec.Struct.__reduce__:
+            return NotImplemented
+        return _restore_struct, (type(value), msgspec.structs.asdict(value), getattr(value, "__dict__", {}))
+
+
+def _restore_struct(struct_type: type, fields: dict[str, Any], attributes: dict[str, Any]) -> Any:
+    containers = {name: value.copy() for name, value in fields.items() if type(value) in (dict, list, set)}
+    struct = struct_type(**fields | containers)
+    for name, value in (fields | attributes).items():
+        msgspec.structs.force_setattr(struct, name, value)
+    return struct
 
 
 def copy_value(value: Any) -> Any:
@@ -31,17 +51,21 @@ def pickle_records(records: list[Any]) -> bytes:
 
 def _pickle_value(value: Any) -> bytes:
     try:
-        return _pickle_without_memo(value) or pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+        return _pickle_without_memo(value) or _dump_value(value, uses_memo=True)
     except _PICKLING_ERRORS as error:
         raise TypeError(f"cannot pass a record to the next operator: {error}") from error
 
 
 def _pickle_without_memo(value: Any) -> bytes | None:
-    stream = io.BytesIO()
-    pickler = pickle.Pickler(stream, pickle.HIGHEST_PROTOCOL)
-    pickler.fast = True
     try:
-        pickler.dump(value)
+        return _dump_value(value, uses_memo=False)
     except _PICKLING_ERRORS:
         return None
+
+
+def _dump_value(value: Any, uses_memo: bool) -> bytes:
+    stream = io.BytesIO()
+    pickler = _RecordPickler(stream, pickle.HIGHEST_PROTOCOL)
+    pickler.fast = not uses_memo
+    pickler.dump(value)
     return stream.getvalue()
