@@ -9,13 +9,13 @@ from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.history import remove_segments
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.references import ObjectRange, list_bundle_paths
-from streamscale.checkpoint.shard_state import ShardState, decode_segment_ranges
+from streamscale.checkpoint.shard_state import ShardState, decode_referenced_ranges
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.storage.base import ObjectNotFoundError
 
 
 class ShardRoots:
-    """The roots are the bundles with a segment that is in the latest snapshot, or was committed after it.
+    """The roots are the bundles with the latest snapshot's segments and unpublished output, or with later segments.
 
     The state after each entry since the snapshot therefore stays restorable, which the repair of a log needs.
     """
@@ -56,7 +56,7 @@ class ShardRoots:
             self.state, tail = reader.read_snapshot_and_tail()
             self._snapshot_sequence = self.state.sequence
             self._record_deletions(previous_sequence)
-            self._ranges = {self.state.sequence: decode_segment_ranges(self.state.encode_snapshot())}
+            self._ranges = {self.state.sequence: decode_referenced_ranges(self.state.encode_snapshot())}
             state_paths.update(self.iterate_paths())
         for entry, checksum in reader.select_final_entries(tail):
             checkpoints = [commit.checkpoint for commit in entry.commits if commit.checkpoint]
@@ -79,4 +79,4 @@ class ShardRoots:
             with suppress(ObjectNotFoundError, StoredFormatError):
                 data = self._objects.store.get(self._objects.get_path("snapshots", sequence))
                 later = {each: ranges for each, ranges in self._ranges.items() if each > sequence}
-                self._snapshot_sequence, self._ranges = sequence, {sequence: decode_segment_ranges(data)} | later
+                self._snapshot_sequence, self._ranges = sequence, {sequence: decode_referenced_ranges(data)} | later

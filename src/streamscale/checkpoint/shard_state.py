@@ -246,11 +246,15 @@ class _Snapshot(msgspec.Struct):
     checksum: int = UNKNOWN_CHECKSUM
 
 
-def decode_segment_ranges(snapshot_data: bytes) -> list[tuple[str, ObjectRange]]:
-    """Return the job and location of a snapshot's live segments, and of those of its savepoints."""
+def decode_referenced_ranges(snapshot_data: bytes) -> list[tuple[str, ObjectRange]]:
+    """Return the job and location of the live segments and unpublished output of a snapshot and its savepoints."""
     snapshot = decode_versioned(snapshot_data, _Snapshot, FORMAT_VERSION)
     saved = ((name, savepoint.segments) for name, job in snapshot.jobs.items() for savepoint in job.savepoints)
-    return [(name, each.location) for name, segments in (*snapshot.segments.items(), *saved) for each in segments]
+    ranges = [(name, each.location) for name, segments in (*snapshot.segments.items(), *saved) for each in segments]
+    for name, job in snapshot.jobs.items():
+        for outputs in (job.unpublished, job.removed_sink_outputs, *(each.unpublished for each in job.savepoints)):
+            ranges += [(name, output.content) for output in outputs if isinstance(output.content, ObjectRange)]
+    return ranges
 
 
 class ShardState:
