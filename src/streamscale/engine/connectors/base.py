@@ -142,6 +142,10 @@ class Source(ABC):
         """
         return None
 
+    def select_aliases(self, candidates: Sequence[str], partitions: Sequence[str]) -> set[str]:
+        """Return the candidates that are another name for one of partitions, which are acquired and polled."""
+        return set()
+
     def set_min_time_ms(self, time_ms: int) -> None:
         """Date no record before time_ms, if records are dated when read. Another node's clock may have been ahead."""
         return None

@@ -1,5 +1,6 @@
 """A source that follows a directory of growing JSON Lines files."""
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from functools import cache, partial
 from pathlib import Path
@@ -9,7 +10,7 @@ import msgspec
 
 from streamscale.engine.connectors.base import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.engine.connectors.directory_listing import escape_name
-from streamscale.engine.connectors.file_copies import may_be_refilled
+from streamscale.engine.connectors.file_copies import matches_proof, may_be_refilled
 from streamscale.engine.connectors.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.initial_files import read_birth_time_s
@@ -102,6 +103,22 @@ class JsonLinesSource(JsonSource):
             if (file := directory.files.get(partition)) and file.update_process_path():
                 directory.changed_partitions.add(partition)
         return end_offsets
+
+    def select_aliases(self, candidates: Sequence[str], partitions: Sequence[str]) -> set[str]:
+        """A name includes the inode at the discovery, which copytruncate changes."""
+        files, originals = self._directory.files, defaultdict[tuple[str, str], list[FollowedFile]](list)
+        for original in filter(None, map(files.get, partitions)):
+            originals[original.partition.file_name, original.partition.fingerprint].append(original)
+
+        def is_alias(candidate: str) -> bool:
+            name, file = parse_partition_name(candidate), files.get(candidate)
+            return any(
+                original.partition.inode != original.proof.inode == name.inode
+                or (file and file.entry and matches_proof(original, file.entry))
+                for original in originals[name.file_name, name.fingerprint]
+            )
+
+        return set(filter(is_alias, candidates))
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
         builder = SourceBatchBuilder()

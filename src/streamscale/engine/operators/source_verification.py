@@ -28,12 +28,18 @@ def verify_positions(
 ) -> None:
     """Raise if input after these positions is no longer available. That includes all of the later partitions."""
     source.skips_deleted_input = False
+    if names and later_names:
+        # The replay after an earlier rollback can have discovered the savepoint's own input under other names.
+        with _open_reader(source, names, offsets, states):
+            aliases = source.select_aliases(later_names, names)
+        later_names = [name for name in later_names if name not in aliases]
     with _open_reader(source, [*names, *later_names], offsets, states) as reader:
         for name in later_names if names else ():
             if offset := source.get_start_offset(name):
                 raise InputDeletedError(f"partition {source.describe_partition(name)!r} starts at offset {offset}")
         first_records = _read_first_records(source, reader, excluded_names=())
-    if expected := {name: first_records[name] for name in later_names if name in first_records}:
+        aliases = source.select_aliases(later_names, names)  # Those of finished partitions show only once acquired.
+    if expected := {name: first_records[name] for name in later_names if name in first_records and name not in aliases}:
         with _open_reader(source, names, offsets, states) as reader:
             _verify_discovery(source, reader, set(names), expected)
 
