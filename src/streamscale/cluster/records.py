@@ -79,6 +79,7 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     # Increases with each request of the job, which identifies one that a restored metadata store repeats. 0 is unknown.
     request_number: int = 0
     allow_cpu_overcommit: bool = False  # agents grant the reservations even if they lack free slots
+    may_restart: bool = False  # the job was stalled or failing; unless it has recovered, it restarts on placement
 
 
 class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -103,9 +103,13 @@ class Cycle:
     def list_jobs(self, node: LedgerNode) -> list[ManagedJob]:
         return [self.jobs[name] for name in node.footprints]
 
-    def is_movable(self, job: ManagedJob) -> bool:
+    def is_draining(self, job: ManagedJob) -> bool:
+        nodes = (self.ledger.nodes.get(node_id) for node_id in get_node_ids(job.current.placement))
+        return any(node and node.is_cordoned for node in nodes)
+
+    def is_movable(self, job: ManagedJob, is_drain: bool = False) -> bool:
         name = job.view.name
-        return job.can_rescale(self.now_s) and name not in self.pending and name not in self.accepted
+        return job.can_rescale(self.now_s, is_drain) and name not in self.pending and name not in self.accepted
 
     def is_ready(self, weighted: WeightedPlacement) -> bool:
         nodes = [self.ledger.nodes.get(node_id) for node_id in get_node_ids(weighted.placement)]

@@ -69,9 +69,9 @@ def _drain_node(cycle: Cycle, node: LedgerNode, is_terminating: bool) -> None:
     """A terminating node may stop before its replacement is ready, so its load moves at once if others can carry it."""
     reason = f"Node {node.node_id} is being drained."
     for job in cycle.list_jobs(node):
-        if cycle.is_movable(job):
+        if cycle.is_movable(job, is_drain=True):
             _require_move(cycle, Move(job, "drain", reason, job.demand, max_load=job.overload_limit))
-        if is_terminating and job.can_rescale(cycle.now_s) and job.view.name not in cycle.accepted:
+        if is_terminating and job.can_rescale(cycle.now_s, is_drain=True) and job.view.name not in cycle.accepted:
             move = Move(job, "drain", reason, job.demand, max_load=1 / job.target_utilization)
             reconcile_moves(cycle, [move], may_wait=False)
 

@@ -118,9 +118,15 @@ class ManagedJob:
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 
-    def can_rescale(self, now_s: float) -> bool:
+    @property
+    def violates_bounds(self) -> bool:
+        bounds = get_group_bounds(self.view.graph, self.view.settings)
+        return not all(bounds[name][0] <= count <= bounds[name][1] for name, count in self.parallelism.items())
+
+    def can_rescale(self, now_s: float, is_drain: bool = False) -> bool:
         view = self.view
-        return bool(view.placement) and view.is_running and not view.pending_placement and now_s >= self._retry_at_s
+        is_movable = view.is_running or (view.is_failing and (is_drain or self.violates_bounds))
+        return bool(view.placement) and is_movable and not view.pending_placement and now_s >= self._retry_at_s
 
     def get_planned_demand(self) -> JobDemand:
         """Return demand with the load that the policy expects while a new placement lasts."""

@@ -55,3 +55,4 @@ class JobView(msgspec.Struct, frozen=True):
     pending_shares: Shares = {}  # of pending_placement
     version: int = 0  # of the job's code
     large_key_group_bytes: dict[str, list[int]] = {}  # see JobSummary
+    is_failing: bool = False  # True while it is stalled or failing: only a drain or new bounds move it, by a restart

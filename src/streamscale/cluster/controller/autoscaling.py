@@ -260,6 +260,7 @@ class AutoscalingDriver:
             request_number=job.last_request_number + 1,
             new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
             allow_cpu_overcommit=action.allow_cpu_overcommit,
+            may_restart=self.loop.jobs[job.name].view.is_failing,
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
         record = replace(record, rescale=request, manual_parallelism=manual_parallelism)

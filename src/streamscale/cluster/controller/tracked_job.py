@@ -220,7 +220,7 @@ class TrackedJob:
         # A job whose lost subtasks fit on no node is placed like a new one, which requests the nodes that it needs.
         placement = None if summary.lost_nodes else self._filter_placement(summary.placement)
         requested = self._filter_placement(self.request.placement) if self.request else None
-        is_running = self._get_state(now_s)[0] in ("running", "rescaling")
+        state = self._get_state(now_s)[0]
         return JobView(
             name=self.name,
             graph=self.graph,
@@ -229,7 +229,8 @@ class TrackedJob:
             # The loop takes a request for failed if it ends without a change of generation.
             generation=self.request.expected_generation if self.request else summary.generation,
             pending_placement=requested if placement else None,
-            is_running=is_running and placement is not None,
+            is_running=state in ("running", "rescaling") and placement is not None,
+            is_failing=state in ("stalled", "failing") and placement is not None,
             restarts_to_rescale=self.record.rescale_mode == "restart",
             manual_parallelism=self.record.manual_parallelism,
             initial_demand=archived_demand or self.record.initial_demand,

@@ -333,6 +333,8 @@ class JobMachine:
             deployment = msgspec.structs.replace(context.deployment, assignment=unplaced)
             context.submit_commit(now_s, starts_attempt=True, deployment=deployment)
             self._retries.clear_lost_nodes()
+        elif (request := context.get_new_request()) and request.may_restart:
+            return None  # _plan_rescale starts the next attempt, or refuses the request.
         elif assignment := self._retries.plan_attempt(now_s):
             return RecoveryPlanned(build_deployment(graph, assignment, context.loads))
         return None
@@ -345,6 +347,10 @@ class JobMachine:
         if error := find_request_error(request, context.record, context.deployment.assignment.generation):
             self._outcomes.close_lag_window(now_s)
             refuse_request(context, request, error, now_s)
+            return None
+        if request.may_restart and isinstance(self.state, Running) and self.state.attempt.describe_stall(now_s):
+            # A rescale of a running attempt needs further epochs.
+            self._drain_attempt("the job is stalled, and must move", now_s)
             return None
         state = self.state
         if not (isinstance(state, Waiting) or (isinstance(state, Running) and state.attempt.is_ready_for_rescale())):
