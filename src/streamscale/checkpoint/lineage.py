@@ -9,14 +9,28 @@ from bisect import bisect_right
 from typing import NamedTuple, Self
 
 import msgspec
+import numpy as np
 
 # The term of every epoch that was committed in format version 1.
 LEGACY_TERM_ID = ""
+# The IDs of earlier releases are hexadecimal, and have no time.
+_TIMED_ID_PREFIX = "t"
+_ID_BASE, _RANDOM_BIT_COUNT = 32, 23
 
 
 def generate_id() -> str:
-    """Return a new term ID."""
     return secrets.token_hex(6)
+
+
+def generate_term_id(time_s: float) -> str:
+    """Return an ID of 12 characters. It includes time_s, because after a restore only sinks have a lost term's ID."""
+    number = int(time_s) << _RANDOM_BIT_COUNT | secrets.randbits(_RANDOM_BIT_COUNT)
+    return _TIMED_ID_PREFIX + np.base_repr(number, _ID_BASE).lower()
+
+
+def parse_term_time_s(term_id: str) -> int:
+    """Return the Unix time at which the term began, or 0 if its ID has none."""
+    return int(term_id[1:], _ID_BASE) >> _RANDOM_BIT_COUNT if term_id.startswith(_TIMED_ID_PREFIX) else 0
 
 
 class TermStart(NamedTuple):
@@ -27,11 +41,26 @@ class TermStart(NamedTuple):
 class Lineage(msgspec.Struct, frozen=True):
     job_id: str = ""  # empty for a job that was first submitted in format version 1
     terms: tuple[TermStart, ...] = ()  # oldest first; earlier epochs belong to LEGACY_TERM_ID
+    # By sink: the last epoch that earlier versions of the code committed without the sink, or published themselves.
+    previous_version_epochs: dict[str, int] = {}
 
     def get_term_id(self, epoch: int) -> str:
         """Return the term that committed epoch. Epochs that are not committed yet belong to the latest term."""
         index = bisect_right(self.terms, epoch, key=lambda term: term.first_epoch)
         return self.terms[index - 1].term_id if index else LEGACY_TERM_ID
+
+    def find_last_common_epoch(self, lost_term_id: str) -> int:
+        """Return the epoch to which the restore or repair that discarded commits of lost_term_id returned."""
+        term_ids, lost_time_s = [term.term_id for term in self.terms], parse_term_time_s(lost_term_id)
+        if lost_term_id in term_ids[:-1]:
+            return self.terms[term_ids.index(lost_term_id) + 1].first_epoch - 1
+        index = len(term_ids) - 1  # The latest term follows the restore, whatever the clocks show.
+        while index > 0 and parse_term_time_s(term_ids[index - 1]) > lost_time_s:
+            index -= 1
+        return self.terms[index].first_epoch - 1 if self.terms else 0
+
+    def record_previous_version_epochs(self, epochs: dict[str, int]) -> Self:
+        return msgspec.structs.replace(self, previous_version_epochs=self.previous_version_epochs | epochs)
 
     def enter_term(self, term_id: str, head_epoch: int) -> Self:
         """Return the lineage in which term_id commits the epochs after head_epoch."""

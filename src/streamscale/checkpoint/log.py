@@ -8,6 +8,7 @@ successor's claim, or the successor sees the entry. See journal/term-keyed-log.m
 At fixed sequence numbers the writer folds the preceding entries into a history object and a snapshot.
 """
 
+import time
 from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
@@ -17,7 +18,7 @@ from streamscale.checkpoint.deletions import write_deletions
 from streamscale.checkpoint.history import History, encode_history, fold_entries
 from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, EntryKey, ShardObjects
 from streamscale.checkpoint.legacy_entries import SEAL
-from streamscale.checkpoint.lineage import generate_id
+from streamscale.checkpoint.lineage import generate_term_id
 from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import (
     FORMAT_VERSION,
@@ -67,7 +68,7 @@ class ManifestLog:
         for entry in tail.entries[len(replica.applied_entries) :]:
             self._advance_state(*entry)
         self._last_position = state.position  # of the latest entry that was created
-        self._term = Term(term_number, generate_id(), state.sequence + 1, state.position.term_number)
+        self._term = Term(term_number, generate_term_id(time.time()), state.sequence + 1, state.position.term_number)
 
     @classmethod
     def claim_term(

@@ -182,6 +182,8 @@ class CommittedJob(msgspec.Struct):
         if commit.deployment is not None:
             slots = commit.deployment.assignment.get_slots()
             self.cold_slots = slots - (self.deployment.assignment.get_slots() - self.cold_slots)
+            added = sorted(set(commit.deployment.publishing_sinks) - set(self.deployment.publishing_sinks))
+            self.lineage = self.lineage.record_previous_version_epochs(dict.fromkeys(added, self.epoch))
             self.deployment = commit.deployment
             self.max_generation = max(self.max_generation, commit.deployment.assignment.generation)
             if slots:
@@ -321,6 +323,10 @@ class ShardState:
             restored = next((each for each in job.savepoints if each.version == definition.restore_version), None)
         if restored or definition.version != previous.version:
             job.add_savepoint(previous.version, self.catalogs[name].list_segments(), time_s)
+            epochs = job.lineage.previous_version_epochs
+            job.lineage = job.lineage.record_previous_version_epochs(
+                {sink: max(receipt.epoch, epochs.get(sink, 0)) for sink, receipt in job.receipts.items()}
+            )
         if restored:
             job.restore_savepoint(restored)
             self.catalogs[name] = SegmentCatalog(restored.segments)

@@ -4,7 +4,7 @@ import argparse
 
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_client_parser, create_client
-from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
 from streamscale.errors import InvalidInputError
 
 
@@ -34,6 +34,10 @@ def run_repair_sink(arguments: argparse.Namespace) -> None:
     if arguments.rewind is not None:
         change = {get_rewind_variable(sink): arguments.rewind}
         message = f"Sink {sink} will publish everything after the restored checkpoint again."
+        if KEEP_PREFIX in arguments.rewind:
+            message = f"Sink {sink} will continue, and keep the output of the terms with {KEEP_PREFIX!r}."
+        elif WITHDRAW_PREFIX in arguments.rewind:
+            message = f"Sink {sink} will withdraw the output of those terms, even if the job does not compute it again."
     elif arguments.dead_letter >= 0:
         change = {get_dead_letter_variable(sink): str(arguments.dead_letter)}
         message = f"Records up to epoch {arguments.dead_letter} that sink {sink} rejects will go to dead letters."

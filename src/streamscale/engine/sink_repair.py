@@ -1,5 +1,9 @@
 """The job variables through which `streamscale repair-sink` instructs the workers of a stalled sink."""
 
+# Before a term's name in the rewind variable. Without either, only output that the job computes again is withdrawn.
+KEEP_PREFIX = "keep_"
+WITHDRAW_PREFIX = "withdraw_"
+
 
 def get_dead_letter_variable(sink: str) -> str:
     """Return the name of the variable with the last epoch whose rejected records go to dead letters."""

@@ -135,6 +135,10 @@ class Source(ABC):
         """Return where a job first reads the partition."""
         return 0
 
+    def describe_omitted_input(self, earlier_time_s: float) -> str:
+        """Name input that the job does not read, but may have if it had been submitted at earlier_time_s."""
+        return ""
+
     def get_append_watermark_ms(self) -> int | None:
         """Return an event time that no record appended from now on precedes, if the source knows one.
 

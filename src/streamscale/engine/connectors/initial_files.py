@@ -7,7 +7,10 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable
 
+from streamscale.engine.connectors import file_names
 from streamscale.engine.connectors.compressed_files import Entry, get_decompressed_name
+from streamscale.engine.connectors.directory_listing import list_directory
+from streamscale.engine.context import get_context
 
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("=I76xqI164x")  # stx_mask and stx_btime; see statx(2)
@@ -28,6 +31,17 @@ def list_initial_files(
         if _bound_rotation_time_s(members, index, input_name, submitted_at_s) > submitted_at_s:
             initial.append(members[index])
     return initial
+
+
+def find_omitted_file(directory: str, pattern: str | None, earlier_time_s: float) -> str | None:
+    """Return the name of a file that may have been rotated between earlier_time_s and the job's submission."""
+    for entry in list_directory(directory)[0] if os.path.isdir(directory) else ():
+        input_name = file_names.find_input_name(get_decompressed_name(entry.name) or entry.name, pattern)
+        is_rotated = input_name and file_names.find_input_name(entry.name, pattern) != entry.name
+        status = entry.stat()
+        if is_rotated and status.st_mtime <= get_context().submitted_at_s and status.st_ctime >= earlier_time_s:
+            return entry.name
+    return None
 
 
 def _bound_rotation_time_s(generations: list[Entry], index: int, input_name: str, submitted_at_s: float) -> float:

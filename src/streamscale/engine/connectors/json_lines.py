@@ -13,7 +13,7 @@ from streamscale.engine.connectors.directory_listing import escape_name
 from streamscale.engine.connectors.file_copies import matches_proof, may_be_refilled
 from streamscale.engine.connectors.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
-from streamscale.engine.connectors.initial_files import read_birth_time_s
+from streamscale.engine.connectors.initial_files import find_omitted_file, read_birth_time_s
 from streamscale.engine.connectors.input_directory import InputDirectory
 from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
@@ -48,6 +48,10 @@ class JsonLinesSource(JsonSource):
     def list_submitted_files(self, max_count: int) -> tuple[str, list[SubmittedFile]]:
         """Return this source's item of SubmittedFiles."""
         return escape_name(self._directory.path), list_submitted_files(self._directory.path, self._pattern, max_count)
+
+    def describe_omitted_input(self, earlier_time_s: float) -> str:
+        name = find_omitted_file(self._directory.path, self._pattern, earlier_time_s)
+        return f"the rotated file {name!r}" if name else ""
 
     def start_attempt(self) -> None:
         self._directory = InputDirectory(self._directory.path, self._pattern, self._warnings)

@@ -154,6 +154,9 @@ class KafkaSource(JsonSource):
             self._monitor.release_partitions(numbers)
             self._owned = {number: name for number, name in self._owned.items() if number not in numbers}
 
+    def describe_omitted_input(self, earlier_time_s: float) -> str:
+        return "the messages before its start, 'latest'" if self._start == "latest" else ""
+
     def get_start_offset(self, partition: str) -> int:
         """Every record of a partition that is added to the topic later is read, whatever start is."""
         start = self._start if partition in self._initial_partitions else "earliest"

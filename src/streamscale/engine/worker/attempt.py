@@ -77,10 +77,11 @@ class Attempt:
         environment.setups.start_setups(self.plan.operators)
 
         self.readers: dict[int, SourceReader] = {}
-        sinks = {}
+        sources, sinks = {}, {}
         for index, vertex in enumerate(job.vertices):
             name, operator, owned = vertex.spec.name, vertex.implementation, self.plan.get_owned_key_groups(index)
             if isinstance(operator, Source):
+                sources[name] = operator
                 names, offsets = deploy.partitions.get(name, []), deploy.offsets.get(name, {})
                 states = deploy.partition_states.get(name, {})
                 self.readers[index] = SourceReader(operator, graph.sources.index(name), names, offsets, owned, states)
@@ -102,6 +103,7 @@ class Attempt:
                 lambda: environment.emit(CheckpointRequest(deploy.attempt)),
                 environment.repetitions,
                 report_progress,
+                sources,
             )
             for name, sink in sinks.items()
         }

@@ -31,6 +31,7 @@ from streamscale.engine.connectors.base import (
     RestorePendingError,
     Sink,
     SinkBehindError,
+    Source,
 )
 from streamscale.engine.connectors.call_history import CallHistory
 from streamscale.engine.connectors.file_sinks import FileSink
@@ -39,10 +40,11 @@ from streamscale.engine.connectors.record_indexes import RecordIndexes, attach_r
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
-from streamscale.engine.sink_repair import get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
 from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.destination_monitor import DestinationMonitor, start_thread
 from streamscale.engine.worker.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
+from streamscale.engine.worker.rewind_plan import find_unrepeated_terms
 from streamscale.error_messages import get_error_message
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.redaction import mark_private, reveal_text
@@ -88,6 +90,7 @@ class Publisher:
         request_checkpoint: Callable[[], None],
         repetitions: dict[str, Repetition],
         report_progress: Callable[[], None] = lambda: None,
+        sources: Mapping[str, Source] = {},
     ) -> None:
         """repetitions has the worker's unfinished ones, by sink."""
         self.stall_reason = ""
@@ -98,6 +101,7 @@ class Publisher:
         self._job_name = job_name
         self._key_group_count = key_group_count
         self._sinks = sinks
+        self._sources = sources
         self._store = store
         self._lineage = lineage
         self._request_checkpoint = request_checkpoint
@@ -390,7 +394,7 @@ class Publisher:
 
     def _start_search(self, part: OutputPart, error: SinkBehindError) -> None:
         sink, receipt = self._sinks[part.sink], self._get_receipt(part.sink, part.epoch)
-        cursors = sink.list_cursors(part).values()
+        cursors = self._list_cursors(part).values()
         rewound_epoch = max(cursors, default=error.first_epoch) or receipt.first_epoch
         if not any(cursors) and rewound_epoch <= receipt.first_epoch:
             rewound_epoch = receipt.find_earliest_epoch()
@@ -470,12 +474,22 @@ class Publisher:
         if time.monotonic() >= first_report_s:
             self._report_progress()
 
+    @cached_property
+    def _last_epochs(self) -> dict[str, int]:
+        """By term ID."""
+        term_ends = [*(term.first_epoch - 1 for term in self._lineage.terms), sys.maxsize]
+        return {self._lineage.get_term_id(epoch): epoch for epoch in term_ends}
+
+    def _list_cursors(self, part: OutputPart) -> dict[str, int]:
+        """Return the sink's cursors, without the lost commits whose output the user keeps."""
+        cursors, names = dict(self._sinks[part.sink].list_cursors(part)), _list_rewind_names(part.sink)
+        kept_terms = [term for term in cursors if KEEP_PREFIX + (term or _LEGACY_TERM_NAME) in names]
+        return cursors | {term: min(cursors[term], self._last_epochs.get(term, 0)) for term in kept_terms}
+
     def _verify_cursors(self, part: OutputPart) -> None:
         """Raise if the sink has output that the job's log does not have, unless the user asked to rewind it."""
-        sink, lineage = self._sinks[part.sink], self._lineage
-        term_ends = [*(term.first_epoch - 1 for term in lineage.terms), sys.maxsize]
-        last_epochs = {lineage.get_term_id(epoch): epoch for epoch in term_ends}
-        cursors = sink.list_cursors(part)
+        sink, last_epochs = self._sinks[part.sink], self._last_epochs
+        cursors = self._list_cursors(part)
         first_epoch = max(1, part.previous.first_epoch if part.previous else 0)
         stored_epoch = max((epoch for epoch in cursors.values() if epoch < part.epoch), default=0)
         self._stored_epochs[part.sink] = stored_epoch
@@ -488,12 +502,30 @@ class Publisher:
         sink.restore_withdrawn_output(part, {term: min(epoch, part.epoch) for term, epoch in last_epochs.items()})
 
     def _rewind_sink(self, part: OutputPart, ahead: Mapping[str, int], last_epochs: Mapping[str, int]) -> None:
-        names = {term or _LEGACY_TERM_NAME for term in ahead}
-        if not names.issubset(_list_rewind_names(part.sink)):
+        given_names = _list_rewind_names(part.sink)
+        names = {term: term or _LEGACY_TERM_NAME for term in ahead}
+        names |= {term: forced for term, name in names.items() if (forced := WITHDRAW_PREFIX + name) in given_names}
+        unforced_terms = [term for term, name in names.items() if not name.startswith(WITHDRAW_PREFIX)]
+        reasons = find_unrepeated_terms(unforced_terms, part.sink, self._lineage, self._sources)
+
+        def format_command(prefix: str) -> str:
+            arguments = [prefix + name if term in reasons else name for term, name in names.items()]
+            arguments += [name for name in given_names if name.startswith(KEEP_PREFIX)]
+            return f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(arguments))}`"
+
+        description = (
+            "is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
+            f"epoch {max(ahead.values())} from commits that the store lacks"
+        )
+        if reasons:
             raise _RepairRequiredError(
-                f"is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
-                f"epoch {max(ahead.values())} from commits that the store lacks. To publish that input again, run "
-                f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(names))}`. "
+                f"{description}. The job may not compute all of it again: {min(reasons.values())}. To keep that "
+                f"output, run {format_command(KEEP_PREFIX)}; what the job does compute again is then repeated. To "
+                f"withdraw it and lose the rest, run {format_command(WITHDRAW_PREFIX)}"
+            )
+        if not set(names.values()).issubset(given_names):
+            raise _RepairRequiredError(
+                f"{description}. To publish that input again, run {format_command('')}. "
                 "That withdraws the output of those commits, so copy it first if its input is gone. Output that the "
                 "sink cannot identify is repeated, as in some PostgreSQL tables without upsert_on or a "
                 "streamscale_commit column"

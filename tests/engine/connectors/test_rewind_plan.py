@@ -1,0 +1,92 @@
+"""A rewind withdraws only output that the job computes again."""
+
+import json
+import os
+import re
+
+import pytest
+
+from streamscale import get_context
+from streamscale.checkpoint.lineage import Lineage, generate_term_id
+from streamscale.checkpoint.receipts import SinkReceipt
+from streamscale.checkpoint.shard_state import ShardState
+from streamscale.connectors import JsonLinesSink, JsonLinesSource, KafkaSource, PostgresSink
+from streamscale.engine.sink_repair import get_rewind_variable
+from streamscale.engine.worker.rewind_plan import find_unrepeated_terms
+from tests.checkpoint.test_garbage import JobLog
+from tests.checkpoint.test_removed_sink_output import deploy_version
+from tests.engine.connectors.test_publisher import create_publisher, publish_ids, variables  # noqa: F401
+from tests.support.services import run_sql
+
+FIRST, BACKED_UP, LOST, RESTORED, LATEST = map(generate_term_id, range(1000, 6000, 1000))
+
+
+@pytest.fixture(params=["files", "postgres"])
+def destination(request, tmp_path):
+    """Return a sink, and a function that returns its sorted IDs."""
+    if request.param == "files":
+        return JsonLinesSink(tmp_path), lambda: sorted(
+            json.loads(path.read_text())["id"] for path in tmp_path.glob("*.jsonl")
+        )
+    dsn = request.getfixturevalue("postgres_dsn")
+    run_sql(dsn, "CREATE TABLE events (id int)")
+    return PostgresSink(dsn, "events"), lambda: sorted(row[0] for row in run_sql(dsn, "TABLE events"))
+
+
+def build_restored_lineage(previous_version_epoch):
+    """The backup has epoch 2, and the coordinator has restarted since the restore."""
+    lineage = Lineage("id").enter_term(FIRST, 0).enter_term(BACKED_UP, 1).enter_term(RESTORED, 2).enter_term(LATEST, 3)
+    return lineage.record_previous_version_epochs({"output": previous_version_epoch})
+
+
+def request_rewind(argument):
+    get_context().variables[get_rewind_variable("output")] = argument
+
+
+@pytest.mark.parametrize(("command_index", "expected"), [(0, [1, 2, 3]), (1, [2, 3])])
+def test_rewind_keeps_output_whose_input_was_read_without_the_sink(destination, command_index, expected):
+    sink, read_ids = destination
+    publish_ids(create_publisher(sink, Lineage("id").enter_term(LOST, 2)), 9, 1)
+    request_rewind(LOST)
+    publisher = create_publisher(sink, build_restored_lineage(3))
+    assert (publish_ids(publisher, 4, 2), read_ids()) == (None, [1])
+    request_rewind(re.findall(r"--rewind (\S+)`", publisher.stall_reason)[command_index])
+    assert publisher.publish_next() == 4
+    assert publish_ids(create_publisher(sink, build_restored_lineage(3)), 5, 3) == 5
+    assert read_ids() == expected
+
+
+@pytest.mark.parametrize("term_id", [BACKED_UP, LOST])
+@pytest.mark.parametrize("epoch", [0, 2, 3])
+def test_only_epochs_after_the_backup_prevent_a_withdrawal(term_id, epoch):
+    assert bool(find_unrepeated_terms([term_id], "output", build_restored_lineage(epoch), {})) == (epoch > 2)
+
+
+def test_log_records_what_previous_versions_omitted_or_published(object_store):
+    job = JobLog(object_store)
+    deploy_version(job, 1, "moved", "stalled")
+    job.commit_checkpoint(1)
+    job.commit_checkpoint(2, receipts={"moved": SinkReceipt(1, (0,))})
+    deploy_version(job, 2, "moved", "stalled", "added")
+    lineage = ShardState(job.log.state.encode_snapshot()).get_job("job").lineage
+    assert lineage.previous_version_epochs == {"moved": 1, "stalled": 0, "added": 2}
+
+
+def list_kept_terms(monkeypatch, source, submitted_at_s):
+    monkeypatch.setattr(get_context(), "submitted_at_s", submitted_at_s)
+    return list(find_unrepeated_terms([LOST], "output", Lineage("id").enter_term(RESTORED, 0), {"events": source}))
+
+
+@pytest.mark.parametrize(
+    ("name", "submitted_at_s", "expected"),
+    [("a.jsonl", 4500, []), ("a.jsonl.1", 4500, [LOST]), ("a.jsonl.1.gz", 4500, [LOST]), ("a.jsonl.1", 2500, [])],
+)
+def test_rewind_keeps_output_of_a_file_that_a_submission_omits(tmp_path, monkeypatch, name, submitted_at_s, expected):
+    (tmp_path / name).write_text("{}\n")
+    os.utime(tmp_path / name, (2000, 2000))
+    assert list_kept_terms(monkeypatch, JsonLinesSource(tmp_path), submitted_at_s) == expected
+
+
+@pytest.mark.parametrize(("start", "expected"), [("earliest", []), ("latest", [LOST])])
+def test_rewind_keeps_output_of_messages_that_a_new_submission_omits(monkeypatch, start, expected):
+    assert list_kept_terms(monkeypatch, KafkaSource("unused", "events", start=start), 4500) == expected
