@@ -413,3 +413,23 @@ def test_file_of_which_only_the_header_was_read_continues_in_its_copy(tmp_path, 
     log.rotate_file(copies=True, suffix=suffix)
     log.append_ids(*header, 2)
     log.assert_remaining_ids([0, 1, *header, 2])
+
+
+def test_listed_temporary_file_with_a_process_id_is_continued_by_a_later_replacement(tmp_path):
+    log, temporary = start_log(tmp_path, range(3)), tmp_path / "events.jsonl.48213"
+    log.append_ids(*range(4), name=temporary.name)
+    assert read_all_ids(log) == [3]
+    temporary.rename(log.path)
+    log.replace_file(log.path.name, *range(5))
+    log.assert_remaining_ids([4])
+
+
+def test_replacement_beside_the_next_temporary_file_is_no_new_generation(tmp_path):
+    log, temporary = start_log(tmp_path, range(3)), tmp_path / "events.jsonl.48213"
+    log.replace_file(log.path.name, *range(4))
+    log.append_ids(*range(5), name=temporary.name)
+    os.utime(temporary, (log.path.stat().st_mtime + 0.01,) * 2)
+    assert read_all_ids(log) == [3, 4]
+    temporary.rename(log.path)
+    log.append_ids(5)
+    assert read_all_ids(log) == [5]

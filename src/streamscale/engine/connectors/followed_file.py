@@ -93,6 +93,7 @@ class FollowedFile:
         self.is_finished = position.offset == DELETED_OFFSET
         self.is_selected = False  # it is in the directory under a name that matches the pattern
         self.is_truncated = False
+        self.superseding_inode = 0  # of a longer copy in which it continued while the original still existed
         self.is_awaited = False  # it was missing during a rotation, and the reader got a provisional end offset
         self.has_left_unobserved = False  # it had been read to its end, and left while PooledFile had closed it
         self.is_final = False  # it will not grow, so a half-written last line is read

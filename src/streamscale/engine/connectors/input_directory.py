@@ -553,6 +553,11 @@ class InputDirectory:
             links.sort(key=lambda entry: (entry.name not in selected_names, entry.name != file.proof.name))
             return attach_first(file, links)
 
+        def may_have_been_temporary(file: FollowedFile) -> bool:
+            """A longer copy named like app.jsonl.PID replaces the original. A rotated one would have a successor."""
+            is_gone = 0 != file.superseding_inode == file.proof.inode and file.proof.inode not in by_inode
+            return is_gone and self.get_latest_file(file.partition.file_name) is file
+
         def attach_copy(file: FollowedFile) -> bool:
             name, first_names = file.proof.name, self._list_first_names(file)
             related = [entry for each in dict.fromkeys([name, *first_names]) for entry in by_name.get(each, ())]
@@ -563,6 +568,9 @@ class InputDirectory:
             elif not (file.is_open or file.is_finished):
                 candidates += self._select_decompressed(file)
             try:
+                if may_have_been_temporary(file):
+                    originals = (each for each in related if each.name == file.partition.file_name != name)
+                    candidates = candidates + [each for each in originals if not is_single_line(each, file.size_bytes)]
                 return attach_first(file, self._rank_copies(file, select_available(file, candidates), related))
             except FileNotFoundError:
                 self._pending_files += [(each.name, 0) for each in related]
@@ -625,6 +633,9 @@ class InputDirectory:
         if not matches:
             return []
         matches.sort(key=lambda entry: (-entry.stat().st_size, entry.name != file.proof.name))
+        original = next((each for each in matches[1:] if each.name == file.partition.file_name), None)
+        if original and not file.is_truncated and is_stale_version(original, matches[0]):
+            return [original]  # It would otherwise count as a new generation. _recognize_copy finds the longer one.
         if file.is_finished:
             equal = [entry for entry in matches if entry.stat().st_size == offset]
             return equal if equal or is_proof_ambiguous(file, matches[0], related) else matches
@@ -959,6 +970,7 @@ class InputDirectory:
         previous = file.entry.stat()
         if not file.attach_file(entry, self._is_selected(entry)):
             raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
+        file.superseding_inode = file.proof.inode
         file.record_copy(previous.st_ino, previous.st_mtime_ns, self._listed_inodes)
         self._record_change(file)
 
