@@ -70,3 +70,13 @@ def test_operator_does_not_silently_move_across_sort_by_time(project):
         project.submit_job("--keep-state=ordered", code=code)
     assert "moved across" in project.run_command("rollback", expected_status=2)
     project.submit_job("--drop-state=ordered", code=below)
+
+
+def test_branch_does_not_silently_move_across_sort_by_time(project):
+    code = JOB + "\nordered = events.sort_by_time('ordered')\nordered.sink('sorted')\n"
+    project.submit_job(code=code + "events.sink('branch')")
+    moved = code + "ordered.sink('branch')"
+    assert "operator 'branch' moved across" in project.submit_job(code=moved, expected_status=2)
+    project.submit_job("--keep-state=ordered", code=moved)
+    assert "operator 'branch' moved across" in project.run_command("rollback", expected_status=2)
+    project.submit_job(code=moved + "\nevents.sink('added')\nordered.sink('added-below')")

@@ -219,15 +219,21 @@ def _find_upstream_names(graph: JobGraph, name: str) -> set[str]:
 
 
 def _find_moved_operators(old: JobGraph, new: JobGraph, name: str) -> set[str]:
-    """Return the operators that are upstream of name in one graph, and downstream of it in the other."""
+    """Return the operators that get a source's records through name in one graph, and only otherwise in the other."""
     moved_names: set[str] = set()
     for first, second in ((old, new), (new, old)):
-        downstream_names = {name}
-        for operator in first.operators:
-            if any(edge.upstream in downstream_names for edge in operator.inputs):
-                downstream_names.add(operator.name)
-        moved_names |= downstream_names & _find_upstream_names(second, name)
-    return moved_names - {name}
+        sources = _find_upstream_names(first, name).intersection(first.sources)
+        bypassing_names = _find_downstream_names(second, sources) - _find_downstream_names(second, {name})
+        moved_names |= _find_downstream_names(first, {name}) & bypassing_names
+    return moved_names
+
+
+def _find_downstream_names(graph: JobGraph, first_names: set[str]) -> set[str]:
+    names = set(first_names)
+    for operator in graph.operators:
+        if any(edge.upstream in names for edge in operator.inputs):
+            names.add(operator.name)
+    return names
 
 
 def _select_operators_with_data(graph: JobGraph) -> set[str]:
