@@ -7,4 +7,5 @@
 - **Test:** `tests/engine/connectors/test_copied_directory.py`.
 - **Cost:** One `statx` call per block. A real lag that began during the same stop is not seen, as in a source without append times.
 
-It [stays open](copied-input-times.md) for files that are copied into an older directory, and on file systems without birth times.
+**It is undone.** An independent check, r3c 2, showed that cost: after `cp -r`, a lagging producer's records were late. Open windows lose nothing,
+so the [earlier bug](copied-input-times.md) stays, and the test is expected to fail.

@@ -7,4 +7,4 @@
   Open windows lose nothing and close with newer records, while undoing that fix would make records late.
 - **Test:** `test_files_that_were_copied_during_a_stop_do_not_hold_the_watermark` in `tests/known_issues/test_watermarks.py` is expected to fail.
 
-A copy of the whole directory is [recognized by its birth time](copied-input-directory.md).
+A [fix by the directory's birth time](copied-input-directory.md) lost records, and is undone.

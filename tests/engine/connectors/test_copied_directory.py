@@ -4,6 +4,8 @@ import os
 import shutil
 import time
 
+import pytest
+
 from streamscale.connectors import JsonLinesSource
 from streamscale.engine.connectors import json_lines
 from streamscale.engine.connectors.event_clock import EventClock
@@ -33,6 +35,7 @@ def detect_lag_after_stop(tmp_path, monkeypatch, is_copied):
     return any(reader.report_time().has_steady_lag for reader in job.readers)
 
 
+@pytest.mark.xfail(reason="Input files copied during a stop can leave windows open", strict=True, raises=AssertionError)
 def test_copy_of_the_directory_shows_no_lag(tmp_path, monkeypatch):
     assert not detect_lag_after_stop(tmp_path, monkeypatch, is_copied=True)
 

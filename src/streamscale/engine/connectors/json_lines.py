@@ -13,7 +13,7 @@ from streamscale.engine.connectors.directory_listing import escape_name
 from streamscale.engine.connectors.file_copies import matches_proof, may_be_refilled
 from streamscale.engine.connectors.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.engine.connectors.followed_file import FollowedFile
-from streamscale.engine.connectors.initial_files import find_omitted_file, read_birth_time_s
+from streamscale.engine.connectors.initial_files import find_omitted_file
 from streamscale.engine.connectors.input_directory import InputDirectory
 from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
@@ -169,17 +169,11 @@ class JsonLinesSource(JsonSource):
                 break  # The lines may be those of new content. The next poll looks for a copy of the old one.
             block = RecordBlock(name, offsets, lines, [name] * len(lines), [modified_ms] * len(lines))
             self._parse_block(block)
-            if block.times_ms and self._is_copied(block.times_ms[-1], modified_ms):
-                block.append_times_ms[-1] = block.times_ms[-1]  # The last one would show a lag of the producer.
             for letter in block.dead_letters:
                 letter.record = letter.record.strip()
             builder.add_block(block)
             offset = next_offset
         return offset
-
-    def _is_copied(self, time_ms: int, modified_ms: int) -> bool:
-        """Return whether the directory was created between a record's time_ms and its file's modification."""
-        return time_ms < modified_ms and time_ms < int(read_birth_time_s(self._directory.path) * 1000) <= modified_ms
 
     def _build_truncation_error(self, file: FollowedFile) -> InputDeletedError:
         cause = "deleted" if file.is_awaited and not file.is_truncated else "truncated"
