@@ -7,3 +7,6 @@
   A series that has had records out of order keeps the earlier rule.
 - **Test:** `tests/cluster/coordinator/test_backlog_gaps.py`.
 - **Cost:** If a series begins to lag during a stop, and the first record ever from a fast clock ends its backlog with a time in the past, the watermark follows that record.
+
+**It is undone.** An independent check, r3c 1, showed that one outlier at the end of a catch-up then moved the watermark at once, and made timely records late.
+Another order of results loses nothing, so that bug stays, and the first test is expected to fail.

@@ -20,6 +20,7 @@ def append_backlog(job, duration_s, lag_s):
             job.append_record("east", job.time_s - lag_s + index / 10)
 
 
+@pytest.mark.xfail(reason="A silent partition or a fast clock can reorder results", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("fault", [None, "roll_back", "hand_over"])
 @pytest.mark.parametrize("lag_s", [0, 40])
 def test_pause_at_the_end_of_a_backlog_is_no_jump(job, fault, lag_s):

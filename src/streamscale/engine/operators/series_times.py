@@ -59,8 +59,6 @@ class SeriesTimes:
         self._min_jump_ms = min(max_delay_s, _ARRIVAL_TOLERANCE_S) * 1000
         self._timeout_s = min(idle_timeout_s, CONFIRMATION_TIMEOUT_S)
         self._has_outliers = state.has_outliers
-        self._usual_delay_ms: int | None = None  # activity.arrival_delay_ms without the unconfirmed records
-        self._expected_time_ms = 0  # of a record with that delay that arrived at the last read; 0 within a backlog
         count, offsets_ms = state.history_count * bool(state.merge_key), state.history_offsets_ms
         self._times_ms = state.merge_time_ms - _interpolate_samples(offsets_ms, count)
         # Element i + 1 belongs to record i, and element 0 to the record before the first.
@@ -137,14 +135,6 @@ class SeriesTimes:
     def defer_jumps(self) -> None:
         """The records that were read so far may be taken before LOOKAHEAD_COUNT successors are read."""
         self._deferred_count = len(self._times_ms)
-
-    def update_expected_time(self, min_delay_ms: int, now_ms: int, is_at_end: bool) -> None:
-        """Call it before append_times. The first of those records arrived min_delay_ms or more after its time."""
-        if self._confirmed_count == len(self._times_ms) and not self._reread_count:
-            self._usual_delay_ms = self.activity.arrival_delay_ms
-        if self._usual_delay_ms is not None:
-            self._usual_delay_ms = max(self._usual_delay_ms, min_delay_ms)
-            self._expected_time_ms = now_ms - self._usual_delay_ms if is_at_end else 0
 
     def append_times(self, times_ms: Array) -> None:
         old_count, start = len(self._times_ms), max(self._history_count, len(self._times_ms) - LOOKAHEAD_COUNT)
@@ -241,8 +231,6 @@ class SeriesTimes:
             is_jump = leads_s[1:] > np.maximum.accumulate(leads_s[:-1]) + self._max_step_s
             is_jump &= (steps_ms > 2 * _find_low_median(np.append(steps_ms, 0))) & (merge_times_ms[:-1] > 0)
             is_jump &= merge_times_ms[1:] > self._find_majority_time_ms(first)
-            if self._expected_time_ms and not self._has_outliers:  # A backlog is read later than it arrived.
-                is_jump &= merge_times_ms[1:] > self._expected_time_ms + self._max_step_s * 1000
             count = next(iter((start + np.flatnonzero(is_jump[start - first :])).tolist()), count)
         self._confirmed_count = count
         return count

@@ -108,12 +108,10 @@ class EventTimeTracker:
             letter_count, latest_ms = result.dead_letter_counts[index], latest_times_ms[index]
             partition.count_records(count + letter_count, implausible_counts[index] + letter_count)
             series = self.series_times[partition.series]
-            previous_time_ms, polled_at_ms = series.latest_time_ms, round(partition.covered_at_s * 1000)
+            previous_time_ms = series.latest_time_ms
             if count and self._source.merges_by_event_time:
                 self._measure_lag(partition, times_ms[end - count : end], now_ms)
                 self._detect_flush_after_stall(series, times_ms[end - count : end])
-                is_at_end = int(result.next_offsets[index]) == partition.end_offset
-                series.update_expected_time(polled_at_ms - int(times_ms[end - count]), now_ms, is_at_end)
                 series.append_times(times_ms[end - count : end])
                 self._read_ahead[partition.series] = partition
             elif count and not self.has_append_times:
@@ -124,6 +122,7 @@ class EventTimeTracker:
                 self._raise_watermark(partition, latest_ms)
                 if result.append_times_ms is not None:
                     self._measure_unobserved_lag(series, min(now_ms, int(result.append_times_ms[end - 1])))
+                polled_at_ms = round(partition.covered_at_s * 1000)
                 series.activity.record_arrival(previous_time_ms, series.latest_time_ms, polled_at_ms, now_ms)
 
     def order_records(
