@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 
+from streamscale.checkpoint.expiry_clock import ExpiryClock
 from streamscale.cluster.config import ClusterAccess, CoordinatorConfig
 from streamscale.cluster.coordinator import service
 from streamscale.cluster.coordinator.core import CoordinatorCore
@@ -77,3 +78,10 @@ async def test_start_under_a_full_quota_stalls_jobs_and_verifies_the_store_later
             with pytest.raises(InvalidInputError, match="ignores conditional writes"):
                 await asyncio.wait_for(task, 60)
             assert object_store.list_objects("manifests") == []
+
+
+async def test_coordinator_without_a_log_watches_its_clock(tmp_path, object_store, monkeypatch):
+    """A step that is first seen at a takeover would count as downtime, and expire savepoints."""
+    monkeypatch.setattr(ExpiryClock, "get_time_s", get_time_s := mock.Mock(return_value=0.0))
+    async with run_under_full_quota(tmp_path, object_store, monkeypatch):
+        await wait_until_async(lambda: get_time_s.call_count > 1, timeout_s=30)

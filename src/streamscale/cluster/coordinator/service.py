@@ -260,6 +260,7 @@ class _Service:
                 self._tasks.create_task(self._probe_agent(node_id, self._connections.agent_addresses[node_id]))
             if tick % round(HEARTBEAT_INTERVAL_S * _TICKS_PER_S) == 0:
                 self._connections.send_keepalives()
+                self._environment.get_expiry_time_s()  # A standby must also tell a step of its clock from downtime.
                 if self._core.store_errors:  # They end with the shard's runner, even if writes still fail.
                     self._store_monitor.test_writes()
                 self._store_monitor.run_tick(is_blocked=bool(self._core.job_names))
