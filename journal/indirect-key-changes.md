@@ -6,3 +6,5 @@
 - **Fix:** None. Comparing every dictionary's order would refuse unchanged jobs whose tables are built from sets.
 - **Test:** Expected failures in `tests/known_issues/test_key_comparison.py`
 - **Cost:** None.
+
+Another independent check, r3e 2, added merged and unpacked dictionaries, and those behind a loop, an attribute or `**kwargs`.

@@ -27,3 +27,9 @@ def test_side_effect_of_a_method_in_a_filter_is_compared():
 def test_order_of_a_returned_dictionary_is_compared():
     code = "T = {0: dict.fromkeys(EDIT)}\ng = lambda r: T[r['a']]\nf = lambda r: dict(zip(g(r), r['row']))" + MAP
     assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
+
+
+@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
+def test_order_of_a_merged_dictionary_is_compared():
+    code = "T = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(T | {'x': 0}, r['row']))" + MAP
+    assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
