@@ -7,7 +7,6 @@ import time
 import pytest
 
 from streamscale.connectors import JsonLinesSource
-from streamscale.engine.connectors import json_lines
 from streamscale.engine.connectors.event_clock import EventClock
 from streamscale.engine.protocol import IdleRule
 from tests.support.source_job import SourceJob
@@ -17,7 +16,6 @@ def detect_lag_after_stop(tmp_path, monkeypatch, is_copied):
     """The job stops at 0 s and resumes at 60 s. The last record has the time 5 s, and its file the time 50 s."""
     directory, start_s = tmp_path / "input", int(time.time())
     directory.mkdir()
-    monkeypatch.setattr(json_lines, "read_birth_time_s", lambda _: start_s - 100)  # Not every file system has it.
     monkeypatch.setattr(EventClock, "get_time_ms", lambda _: start_s * 1000)
     (directory / "a.jsonl").write_text(f'{{"at": {start_s}}}\n')
     job = SourceJob(lambda: JsonLinesSource(directory, time="at", time_format="s"))
@@ -26,7 +24,6 @@ def detect_lag_after_stop(tmp_path, monkeypatch, is_copied):
         file.write(f'{{"at": {start_s + 5}}}\n')
     if is_copied:
         shutil.copytree(directory.rename(tmp_path / "original"), directory)
-        monkeypatch.setattr(json_lines, "read_birth_time_s", lambda _: start_s + 49)
     os.utime(directory / "a.jsonl", (start_s + 50,) * 2)
     monkeypatch.setattr(EventClock, "get_time_ms", lambda _: (start_s + 60) * 1000)
     job.idle_rule = IdleRule(merged_until_ms=start_s * 1000)
