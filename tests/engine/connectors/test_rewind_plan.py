@@ -56,7 +56,7 @@ def test_rewind_keeps_output_whose_input_was_read_without_the_sink(destination, 
     assert read_ids() == expected
 
 
-@pytest.mark.parametrize("term_id", [BACKED_UP, LOST])
+@pytest.mark.parametrize("term_id", [BACKED_UP, LOST], ids=["backed_up", "lost"])
 @pytest.mark.parametrize("epoch", [0, 2, 3])
 def test_only_epochs_after_the_backup_prevent_a_withdrawal(term_id, epoch):
     assert bool(find_unrepeated_terms([term_id], "output", build_restored_lineage(epoch), {})) == (epoch > 2)
