@@ -88,3 +88,10 @@ def test_first_buffered_record_of_a_lagging_series_is_no_stalled_append(monkeypa
     job.append_record("west", 11)
     job.run_epochs(1, east=0)
     assert max(job.reached_times_s) == 11
+
+
+@COUNTS_AS_FLUSH
+@pytest.mark.parametrize("append_time_s", [10])
+def test_flush_of_one_repeated_time_and_a_current_one_waits_for_the_other_series(stalled_job):
+    stalled_job.run_epochs(1, events=0)
+    assert stalled_job.reached_times_s[-1] == 10
