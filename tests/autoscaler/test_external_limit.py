@@ -81,3 +81,15 @@ def test_wait_for_a_lock_that_resembles_a_hot_key_is_an_external_limit():
     job.waiting_share, job.gauges = 0.5, {"store": {"max_busy_fraction": 0.75, "max_key_group_busy_fraction": 0.45}}
     assert job.run_for(120).parallelism == STEADY_PARALLELISM
     assert job.decision.groups["store"].constraint == "external_limit"
+
+
+@pytest.mark.parametrize("is_limited", [True, False])
+def test_first_scale_up_that_fills_the_cluster_is_compared_although_another_group_was_busier(is_limited):
+    job = FluidJob(environment=Environment(), parallelism=STEADY_PARALLELISM | {"store": 1})
+    job.slot_limit, job.costs_s["store"], job.max_rates = 30, 0.01, {"store": 100} if is_limited else {}
+    job.gauges = {"store": {"max_busy_fraction": 0.45}, "sessions": {"max_busy_fraction": 0.57}}
+    while not job.rescales:
+        job.run_for(1)
+    job.gauges = {}
+    constraints = {job.run_for(1).decision.groups["store"].constraint for _ in range(120)}
+    assert ("external_limit" in constraints, job.parallelism["store"] == 1) == (is_limited, is_limited)

@@ -261,6 +261,11 @@ def _update_groups(
         detector = previous.detector.add_throughput(duration_s, throughput, name == limits.bottleneck)
         may_be_cold = any(cost.known_warm_up.may_be_cold(config) for cost in costs)
         detector = detector.conclude_comparison(time_s, lead_s, config.timing, may_be_cold)
+        has_firings = any(operator in estimate.firings for operator in config.graph.groups[name].operators)
+        if count == 1 and not has_firings and estimate.get_lag_s() > config.slack_s:
+            # Its first scale-up can fill the cluster, which leaves no other to compare.
+            busy_fraction = sum([cost.busy_fraction for cost in costs])
+            detector = detector.add_single_subtask_rate(costs[0].input_rate, busy_fraction)
         if detector.limit:
             # The subtasks that wait for the external system show neither contention nor skew.
             groups[name] = GroupEstimate(count, measured_s, detector=detector)

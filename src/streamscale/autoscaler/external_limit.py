@@ -117,6 +117,12 @@ class LimitDetector(msgspec.Struct, frozen=True):
             limit = None
         return LimitDetector(limit, current, bottleneck_s, reference)
 
+    def add_single_subtask_rate(self, rate: float, busy_fraction: float) -> "LimitDetector":
+        """Use the true rate of a group's only subtask as the reference, unless it is measured as the bottleneck."""
+        if self.bottleneck_s > 0 or self.limit or min(rate, busy_fraction) <= 0:
+            return self
+        return replace(self, reference=Throughput(1, rate / busy_fraction, 1.0, 1.0))
+
     def conclude_comparison(
         self, time_s: float, lead_s: float, timing: Timing, may_be_cold: bool = False
     ) -> "LimitDetector":
