@@ -2,6 +2,7 @@ import pytest
 
 from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.external_limit import LimitDetector, Throughput
+from streamscale.autoscaler.settings import Schedule
 from streamscale.autoscaler.timing import Timing
 from tests.autoscaler.fluid_job import STEADY_PARALLELISM, FluidJob
 
@@ -93,3 +94,11 @@ def test_first_scale_up_that_fills_the_cluster_is_compared_although_another_grou
     job.gauges = {}
     constraints = {job.run_for(1).decision.groups["store"].constraint for _ in range(120)}
     assert ("external_limit" in constraints, job.parallelism["store"] == 1) == (is_limited, is_limited)
+
+
+def test_first_few_records_of_a_nearly_idle_sink_cause_no_scale_up():
+    job = FluidJob(environment=Environment(), parallelism=STEADY_PARALLELISM | {"store": 1})
+    job.update_settings(schedules=(Schedule(start_s=0, end_s=600, source="events", min_rate=200),))
+    job.rates, job.costs_s["store"] = {"events": 2}, 0.1
+    assert job.run_for(20).parallelism["store"] == 1
+    assert job.run_for(40).parallelism["store"] > 10

@@ -50,14 +50,16 @@ class OperatorCost(msgspec.Struct, frozen=True, gc=False):
     ratio_steps: StepDetector = StepDetector()  # of the output records
     rise: CostRise = CostRise()
 
+    def has_few_records(self, smoothing_s: float) -> bool:
+        return self.record_count < MIN_COST_RECORD_COUNT and self.measured_s < smoothing_s / 2
+
     def is_overestimated(self, smoothing_s: float) -> bool:
         """Return whether cost_s is probably too high for a scale-up to rely on it."""
-        has_few_records = self.record_count < MIN_COST_RECORD_COUNT and self.measured_s < smoothing_s / 2
         steps = self.cost_steps
         is_falling = (
             2 * steps.observed_sum < steps.predicted_sum and steps.outlier_count < 2 * CONFIRMING_INTERVAL_COUNT
         )
-        return (has_few_records and self.load > MAX_FIXED_LOAD) or is_falling
+        return (self.has_few_records(smoothing_s) and self.load > MAX_FIXED_LOAD) or is_falling
 
     def get_tail_work_s(self) -> float:
         """Return the busy slots times the duration of the call that a busy subtask is typically in."""

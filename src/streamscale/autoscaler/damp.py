@@ -69,8 +69,7 @@ def damp_sizes(
         name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s, budget_s) for name in current
     }
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
-    small_costs = [estimate.operators[key] for name in small for key in config.graph.groups[name].operators]
-    if any(cost.is_overestimated(config.timing.smoothing_s) for cost in small_costs):
+    if any(_is_overestimated(config, estimate, name) for name in small):
         is_measured = False
     if not (small and is_measured):
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
@@ -116,6 +115,15 @@ def damp_sizes(
     proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
     decay = math.exp(-max(now_s - damping.time_s, 0.0) / config.timing.memory_s)
     return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count, damping.backlogs)
+
+
+def _is_overestimated(config: JobConfig, estimate: Estimate, group: str) -> bool:
+    """A group's first records include one-time work, such as a sink's connection, even if they leave it nearly idle."""
+    costs = [estimate.operators[name] for name in config.graph.groups[group].operators]
+    smoothing_s = config.timing.smoothing_s
+    if costs[0].record_count and all(cost.has_few_records(smoothing_s) for cost in costs):
+        return True
+    return any(cost.is_overestimated(smoothing_s) for cost in costs)
 
 
 def _track_changes(
