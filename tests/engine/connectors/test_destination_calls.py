@@ -125,6 +125,22 @@ def test_dead_letters_that_move_the_chunk_boundaries_lose_no_row(postgres_dsn, m
     assert ("its index in the part is unknown" in publisher.stall_reason) == is_built
 
 
+def test_repeated_batch_needs_no_new_key_groups(destination):
+    sink, read_ids = destination
+    custom_sink = FunctionSink(lambda part: sink.publish(dataclasses.replace(part, batch=part.batch.repeat(2))))
+    for _ in range(2):
+        assert (publish_ids(create_publisher(custom_sink, LINEAGE), 1, 1, 2), read_ids()) == (1, [1, 1, 2, 2])
+
+
+def test_records_without_key_groups_are_refused(postgres_dsn):
+    def publish_without_key_groups(part):
+        PostgresSink(postgres_dsn, "events").publish(dataclasses.replace(part, key_groups=part.key_groups[:0]))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    assert publish_ids(publisher := create_publisher(FunctionSink(publish_without_key_groups), LINEAGE), 1, 1) is None
+    assert "part.key_groups is empty" in publisher.stall_reason
+
+
 def route_even_epochs(object_store, dsn, convert_part):
     """Return the rows of a second database that gets only some parts."""
 

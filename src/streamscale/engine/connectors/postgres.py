@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from functools import partial
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from streamscale.engine.batch import Batch
 from streamscale.engine.connectors.active_parts import (
     build_call_part,
@@ -51,6 +53,7 @@ class PostgresSink(Sink):
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
+        part = _extend_key_groups(part)
         if not part.call_history and (active_part := find_active_part(part)) and self._has_receipts(active_part):
             part = dataclasses.replace(part, previous=active_part.previous)
         part = restore_call_state(part)
@@ -165,3 +168,12 @@ class PostgresSink(Sink):
         session, self._session = self._session, None
         if session:
             session.close()
+
+
+def _extend_key_groups(part: OutputPart) -> OutputPart:
+    """Give each record a key group. Any of the call's suffices, because their cursors advance in one transaction."""
+    if len(part.key_groups) >= len(part.batch):
+        return part
+    if not len(part.key_groups):
+        raise ValueError(f"part.key_groups is empty, but part.batch has {len(part.batch)} records")
+    return dataclasses.replace(part, key_groups=np.resize(part.key_groups, len(part.batch)))
