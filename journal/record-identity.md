@@ -10,7 +10,7 @@ was identified as a whole, so each change of its selection, values or order lost
 A record belongs to one call for each destination. A later call that has it repeats that call, which the destination's cursor or file name recognizes,
 and writes only its other records under a new index. Nothing is skipped on the strength of memory alone.
 
-- The engine marks `part.batch.input_indexes`, so a derived batch names its records. `repeat` ends that, and so does building a batch.
+- The engine marks `part.batch.input_indexes`, so a derived batch names its records. Building a batch ends that. After `repeat`, copy indexes only show that selections are disjoint.
 - A call reserves its index before it writes. After a failure it keeps it, until a call has one of its records and the destination is shown to lack it.
 - The history lasts through the engine's retries, so their order and division may differ.
 - The same selection with other values is a retry, as in 0.4. Another selection with other values for a published record raises `ValueError`.

@@ -141,6 +141,28 @@ def test_records_without_key_groups_are_refused(postgres_dsn):
     assert "part.key_groups is empty" in publisher.stall_reason
 
 
+@pytest.mark.parametrize("chunk_count", [2, 3, 4, 8])
+@pytest.mark.parametrize("call_count", [1, 2])
+def test_chunks_can_divide_the_equal_copies_of_a_record(destination, chunk_count, call_count):
+    def publish_chunks(part):
+        for rows in np.array_split(range(8), chunk_count) * call_count:
+            sink.publish(dataclasses.replace(part, batch=part.batch.repeat(4).take(rows)))
+
+    sink, read_ids = destination
+    for _ in range(2):
+        assert publish_ids(create_publisher(FunctionSink(publish_chunks), LINEAGE), 1, 1, 2) == 1
+        assert read_ids() == [1] * 4 + [2] * 4
+
+
+def test_overlapping_chunks_of_copies_are_refused(destination):
+    def publish_chunks(part):
+        for rows in ([0, 1, 2], [2, 3]):
+            sink.publish(dataclasses.replace(part, batch=part.batch.repeat(4).take(rows)))
+
+    sink, read_ids = destination
+    assert (publish_ids(create_publisher(FunctionSink(publish_chunks), LINEAGE), 1, 1), read_ids()) == (None, [1] * 3)
+
+
 def route_even_epochs(object_store, dsn, convert_part):
     """Return the rows of a second database that gets only some parts."""
 

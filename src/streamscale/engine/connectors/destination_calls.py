@@ -8,7 +8,7 @@ import numpy as np
 import xxhash
 
 from streamscale.engine.batch import Array, Batch
-from streamscale.engine.connectors.record_indexes import UniqueRecordIndexes
+from streamscale.engine.connectors.record_indexes import RecordIndexes, UniqueRecordIndexes
 
 _AMBIGUOUS_CALL_MESSAGE = (
     "two publish calls for one part and destination have {}; only the first was written. If the second is a retry, the "
@@ -28,10 +28,16 @@ class SinkCall:
         self.is_running = True
         indexes = range(len(batch)) if batch.input_indexes is None else batch.input_indexes.tolist()
         keys = batch.keys.tolist()
-        self.selection_id = _compute_digest(part_index, sorted(indexes), sorted(map(repr, keys)))
+        self.row_ids = batch.input_indexes.list_row_ids() if isinstance(batch.input_indexes, RecordIndexes) else []
+        copy_ids = sorted(row_id for row_id in self.row_ids if row_id[1])
+        self.selection_id = _compute_digest(part_index, sorted(indexes), copy_ids, sorted(map(repr, keys)))
         self.digests = list(map(_compute_digest, keys, batch.times_ms.tolist(), batch.to_records()))
         is_identified = isinstance(batch.input_indexes, UniqueRecordIndexes)
         self.record_ids = [(part_index, index) for index in indexes] if is_identified else []
+
+    def count_row_ids(self) -> Counter[Hashable]:
+        """The rows of a batch that the sink has built count as None."""
+        return Counter(self.row_ids or [None] * len(self.batch))
 
 
 class DestinationCalls:
@@ -47,6 +53,7 @@ class DestinationCalls:
         self._failed: list[SinkCall] = []  # each keeps its index until the destination is shown to lack it
         self._index_masks = Counter[int]()  # by key group; a bit for each reserved index
         self._digest_counts = Counter[bytes]()
+        self._row_id_counts = Counter[Hashable]()
         # Since the engine's latest call of the custom sink. The digests are by record ID.
         self._selection_ids: set[bytes] = set()
         self._digests: dict[Hashable, bytes] = {}
@@ -103,7 +110,7 @@ class DestinationCalls:
         if not earlier_calls:
             is_unidentified = self.has_unidentified_records or not call.record_ids
             may_repeat = is_unidentified and len(call.batch) > self._remaining_count
-            if may_repeat and any(map(self._digest_counts.get, call.digests)):
+            if may_repeat and any(map(self._digest_counts.get, call.digests)) and not self._has_only_new_rows(call):
                 raise ValueError(_EQUAL_RECORDS_MESSAGE)
             return call
         if not all(each.record_ids for each in (call, *earlier_calls)):
@@ -116,6 +123,9 @@ class DestinationCalls:
         rows = [row for row, record_id in enumerate(call.record_ids) if record_id not in self._calls]
         return SinkCall(call.batch.take(rows), call.key_groups[rows], call.part_index) if rows else None
 
+    def _has_only_new_rows(self, call: SinkCall) -> bool:
+        return bool(call.row_ids) and not any(map(self._row_id_counts.get, [None, *call.row_ids]))
+
     def _reserve_index(self, call: SinkCall) -> None:
         """Give call the lowest index that no call with one of its key groups has."""
         mask = 0
@@ -125,6 +135,7 @@ class DestinationCalls:
         self._index_masks.update(dict.fromkeys(groups, 1 << call.index))
         self._calls.update(dict.fromkeys([call.selection_id, *call.record_ids], call))
         self._digest_counts.update(call.digests)
+        self._row_id_counts.update(call.count_row_ids())
         self._remaining_count -= len(call.batch)
         self.has_unidentified_records |= len(call.record_ids) < len(call.batch)
 
@@ -134,6 +145,7 @@ class DestinationCalls:
             self._calls.pop(key, None)
             self._digests.pop(key, None)
         self._digest_counts.subtract(call.digests)
+        self._row_id_counts.subtract(call.count_row_ids())
         self._remaining_count += len(call.batch)
 
 
