@@ -13,7 +13,7 @@ and writes only its other records under a new index. Nothing is skipped on the s
 - The engine marks `part.batch.input_indexes`, so a derived batch names its records. Building a batch ends that. After `repeat`, copy indexes only show that selections are disjoint.
 - A call reserves its index before it writes. After a failure it keeps it, until a call has one of its records and the destination is shown to lack it.
 - The history lasts through the engine's retries, so their order and division may differ.
-- The same selection with other values is a retry, as in 0.4. Another selection with other values for a published record raises `ValueError`.
+- After a call has raised, the same selection with other values is a retry. Any other call with other values for a published record raises `ValueError`.
   So does a built batch that may be either.
 
 ## Options

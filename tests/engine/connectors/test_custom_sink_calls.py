@@ -208,16 +208,6 @@ def test_retry_that_selects_every_record_repeats_none(tmp_path):
     assert consume_ids(tmp_path) == [1]
 
 
-def test_retry_with_other_values_in_every_attempt_completes_the_part(tmp_path):
-    class RetryingSink(JsonLinesSink):
-        def publish(self, part):
-            for loaded_s in (1.0, 2.0):
-                super().publish(dataclasses.replace(part, batch=part.batch.with_columns(loaded_s=[loaded_s])))
-
-    publisher = create_publisher(RetryingSink(tmp_path), LINEAGE)
-    assert publish_ids(publisher, 1, 1) or publisher.publish_next(), publisher.stall_reason
-
-
 def test_sink_that_constructs_its_part_publishes_lost_rows(object_store, postgres_dsn):
     class ConstructingSink(PostgresSink):
         def publish(self, part):

@@ -163,6 +163,33 @@ def test_overlapping_chunks_of_copies_are_refused(destination):
     assert (publish_ids(create_publisher(FunctionSink(publish_chunks), LINEAGE), 1, 1), read_ids()) == (None, [1] * 3)
 
 
+def test_other_values_for_a_completed_selection_are_refused_in_every_retry(destination):
+    def publish_alerts(part):
+        for alert_id in (8, 9):
+            sink.publish(dataclasses.replace(part, batch=part.batch.with_records([{"id": alert_id}])))
+
+    sink, read_ids = destination
+    publisher = create_publisher(FunctionSink(publish_alerts), LINEAGE)
+    assert (publish_ids(publisher, 1, 1), publisher.publish_next(), read_ids()) == (None, None, [8])
+    assert "the same keys but other values" in publisher.stall_reason
+
+
+def test_retry_of_a_call_that_failed_after_its_commit_can_have_other_values(destination):
+    def write_and_fail(part):
+        sink._publish_indexed_call = write_part
+        write_part(part)
+        raise ConnectionError("after the commit")
+
+    def publish_with_retry(part):
+        with pytest.raises(ConnectionError):
+            sink.publish(part)
+        sink.publish(dataclasses.replace(part, batch=part.batch.with_columns(version=[1])))
+
+    sink, read_ids = destination
+    write_part, sink._publish_indexed_call = sink._publish_indexed_call, write_and_fail
+    assert (publish_ids(create_publisher(FunctionSink(publish_with_retry), LINEAGE), 1, 1), read_ids()) == (1, [1])
+
+
 def route_even_epochs(object_store, dsn, convert_part):
     """Return the rows of a second database that gets only some parts."""
 

@@ -56,10 +56,11 @@ class DestinationCalls:
         self._row_id_counts = Counter[Hashable]()
         # Since the engine's latest call of the custom sink. The digests are by record ID.
         self._selection_ids: set[bytes] = set()
+        self._completed_selection_ids: set[bytes] = set()  # of the calls that did not raise
         self._digests: dict[Hashable, bytes] = {}
 
     def start_retry(self) -> None:
-        self._selection_ids, self._digests = set(), {}
+        self._selection_ids, self._completed_selection_ids, self._digests = set(), set(), {}
 
     def publish_call(
         self, call: SinkCall, write_call: Callable[[SinkCall], None], is_written: Callable[[SinkCall], bool]
@@ -78,6 +79,7 @@ class DestinationCalls:
             for each in [*earlier_calls, new_call] if new_call else earlier_calls:
                 write_call(each)
             results = self._written
+            self._completed_selection_ids.add(call.selection_id)
         finally:
             if new_call:
                 with self._condition:
@@ -118,7 +120,7 @@ class DestinationCalls:
                 raise ValueError(_OTHER_VALUES_MESSAGE)
             return None
         has_other_values = list(map(self._digests.get, call.record_ids, call.digests)) != call.digests
-        if has_other_values and call.selection_id not in self._selection_ids:
+        if has_other_values and call.selection_id not in self._selection_ids - self._completed_selection_ids:
             raise ValueError(_OTHER_VALUES_MESSAGE)
         rows = [row for row, record_id in enumerate(call.record_ids) if record_id not in self._calls]
         return SinkCall(call.batch.take(rows), call.key_groups[rows], call.part_index) if rows else None
