@@ -1,0 +1,65 @@
+import pytest
+
+from streamscale.cluster.coordinator.publication import PublicationQueue
+from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.engine.connectors import postgres
+from tests.engine.connectors.test_custom_sink_calls import LINEAGE
+from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
+from tests.engine.connectors.test_postgres_moves import move_sink, replace_sink
+from tests.engine.connectors.test_postgres_table_cursors import select_key
+from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.support.services import run_sql
+
+
+@pytest.fixture
+def job(object_store, postgres_dsn, monkeypatch):
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 0)
+    return PublishingJob(object_store, postgres_dsn)
+
+
+@pytest.mark.xfail(reason="A failover can move rows to a sink's new table", strict=True, raises=AssertionError)
+def test_new_table_gets_no_lost_rows_of_the_previous_table(job):
+    run_sql(job.dsn, "CREATE TABLE new_events (worker int, epoch int)")
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    replace_sink(job, PostgresSink(job.dsn, "new_events"))
+    job.promote_replica()
+    job.run_epochs(1)
+    assert run_sql(job.dsn, "SELECT epoch FROM new_events WHERE worker = 0") == [(3,), (4,)]
+
+
+@pytest.mark.xfail(reason="A sink that moves right after an upgrade cannot return", strict=True, raises=AssertionError)
+def test_returning_sink_publishes_the_lost_rows_of_release_0_4(job):
+    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    job.queue = PublicationQueue({})  # Release 0.4 logged no receipts.
+    move_sink(job, "_other", 1)
+    job.promote_replica()
+    move_sink(job, "", 1)
+    assert job.list_epochs() == [[1, 2, 4]] * WORKER_COUNT
+
+
+@pytest.mark.xfail(reason="A returning sink overlooks the loss of all rows", strict=True, raises=AssertionError)
+def test_returning_sink_fills_an_empty_replica(job, tmp_path):
+    job.create_replica()
+    job.run_epochs(1)
+    replace_sink(job, JsonLinesSink(tmp_path / "files"))
+    job.promote_replica()
+    move_sink(job, "", 1)
+    assert job.list_epochs() == [[1, 3]] * WORKER_COUNT
+
+
+@pytest.mark.xfail(reason="Replacing a sink that writes in chunks can lose rows", strict=True, raises=AssertionError)
+def test_builtin_sink_completes_a_partly_written_part(postgres_dsn):
+    class InterruptedSink(PostgresSink):
+        def publish(self, part):
+            super().publish(select_key(part, 1))
+            raise ConnectionError("the attempt is interrupted")
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    for sink_type in (InterruptedSink, PostgresSink):
+        publish_ids(create_publisher(sink_type(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
