@@ -37,7 +37,7 @@ class SinkCall:
 
     def count_row_ids(self) -> Counter[Hashable]:
         """The rows of a batch that the sink has built count as None."""
-        return Counter(self.row_ids or [None] * len(self.batch))
+        return Counter(self.row_ids) if self.row_ids else Counter({None: len(self.batch)})
 
 
 class DestinationCalls:
