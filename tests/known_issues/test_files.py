@@ -233,3 +233,21 @@ def test_listed_temporary_file_is_continued_after_a_restart(tmp_path):
     temporary.rename(log.path)
     log.replace_file(log.path.name, *range(5))
     assert read_all_ids(log) == [4]
+
+
+@pytest.mark.xfail(reason="A header can confuse omitted numbered files", strict=True, raises=AssertionError)
+def test_new_attempt_does_not_continue_in_an_omitted_log_with_the_same_header(tmp_path):
+    log = start_log(tmp_path, [-1], "events.jsonl")
+    log.append_ids(-1, 100, name="events-2.jsonl")
+    log.append_ids(0, 1)
+    log.restart()
+    assert read_all_ids(log) == [0, 1]
+
+
+@pytest.mark.xfail(reason="A header can confuse omitted numbered files", strict=True, raises=AssertionError)
+def test_header_does_not_hide_the_first_copytruncate_to_an_omitted_name(tmp_path):
+    log = start_log(tmp_path, [-1], "events.jsonl", "events.{}.jsonl")
+    log.append_ids(0, 1)
+    log.rotate_file(copies=True)
+    log.append_ids(-1, 2)
+    assert read_all_ids(log) == [0, 1, -1, 2]

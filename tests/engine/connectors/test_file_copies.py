@@ -433,3 +433,11 @@ def test_replacement_beside_the_next_temporary_file_is_no_new_generation(tmp_pat
     temporary.rename(log.path)
     log.append_ids(5)
     assert read_all_ids(log) == [5]
+
+
+@pytest.mark.parametrize("other_name", ["events-2.jsonl", "events.1.jsonl"])
+def test_file_does_not_continue_in_an_omitted_log_with_its_header(tmp_path, other_name):
+    log = start_log(tmp_path, [-1], "events.jsonl")
+    log.append_ids(-1, 100, name=other_name)
+    log.append_ids(0, 1)
+    log.assert_remaining_ids([0, 1])

@@ -610,6 +610,8 @@ class InputDirectory:
             attached.remove(_get_identity(entry))
             with suppress(FileNotFoundError):
                 rotated = [each for each in by_name[entry.name] if not self._is_selected(each)]
+                if file.is_open:  # A name such as app-2.jsonl may be that of another writer's log with the same header.
+                    rotated = [each for each in rotated if self._find_input_name(each.name)]
                 copies = [each for each in select_available(file, rotated) if is_proof_ambiguous(file, entry, [each])]
                 attach_first(file, [*self._sort_unread_entries(file, copies), entry])
             if file.is_open and file.proof.inode == entry.stat().st_ino:
