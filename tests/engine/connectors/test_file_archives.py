@@ -317,3 +317,20 @@ def test_generations_that_are_compressed_between_a_poll_and_its_discovery_are_re
     for index in range(len(log.readers)):
         log._discover_partitions(index)
     log.assert_remaining_ids([1, 2, 3, 4])
+
+
+@pytest.mark.parametrize("removed_lines", [slice(2, 3), slice(1000)], ids=["edited", "tail"])
+def test_edited_archive_beside_its_original_is_not_read(tmp_path, removed_lines):
+    log = start_log(tmp_path, range(2000))
+    log.rotate_file()
+    log.append_ids(-2)
+    assert read_all_ids(log) == [-2]
+    lines = log.get_path(1).read_bytes().splitlines(keepends=True)
+    del lines[removed_lines]
+    log.get_path(1, "gz").write_bytes(gzip.compress(b"".join(lines)))
+    os.utime(log.get_path(1, "gz"), (0, time.time() + 1))
+    assert read_all_ids(log) == []
+    assert "appears to be an edited copy" in get_warnings(log)
+    log.get_path(1).unlink()
+    log.restart()
+    assert read_all_ids(log) == []

@@ -434,8 +434,9 @@ class InputDirectory:
                 self._warnings.add_warning(entry.name, problem)
             return True
         originals = [file for file in originals if self._has_unique_start(file, decompressed)]
+        plain_inodes = {each.stat().st_ino for each in entries if each.name == decompressed.name}
         for file in originals + self._list_similar_files(decompressed, entries):
-            if file.entry or is_complete_copy(file, decompressed):
+            if (file.entry and file.proof.inode not in plain_inodes) or is_complete_copy(file, decompressed):
                 continue
             archives = (each for _, each in self._list_archives(entries))
             is_retained = file.proof.archive and file.proof.archive.checksum in map(compute_file_checksum, archives)
