@@ -112,3 +112,55 @@ def test_generations_before_a_submitted_file_are_not_read(tmp_path, submit_job, 
 
 def test_directory_that_the_client_lacks_has_no_submitted_files(tmp_path):
     assert JsonLinesSource(tmp_path / "missing").list_submitted_files(10) == (str(tmp_path / "missing"), [])
+
+
+@pytest.mark.parametrize("pattern", [None, "events.jsonl"])
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("copies", [False, True])
+@pytest.mark.parametrize("rotation_count", [1, 2])
+def test_submitted_file_that_gets_a_numbered_name_is_read(
+    tmp_path, submit_job, rotation_count, copies, suffix, pattern
+):
+    log = RotatedLog(tmp_path, pattern, "events.{}.jsonl")
+    log.append_ids(*range(1000))
+    submit_job(log)
+    for index in range(1, rotation_count + 1):
+        log.rotate_file(copies, suffix)
+        log.append_ids(*range(1000 * index, 1000 * (index + 1)))
+    log.assert_remaining_ids(list(range(1000 * (rotation_count + 1))))
+
+
+def test_omitted_log_with_the_header_of_a_submitted_file_is_not_read(tmp_path, submit_job):
+    log = RotatedLog(tmp_path, "events.jsonl")
+    log.append_ids(-1)
+    submit_job(log)
+    log.rotate_file()
+    log.append_ids(0)
+    log.append_ids(-1, 100, name="events-2.jsonl")
+    assert [value for value in read_all_ids(log) if value >= 0] == [0]
+
+
+def test_rotation_of_a_submitted_file_keeps_the_series_of_another_numbered_log(tmp_path, submit_job):
+    log = RotatedLog(tmp_path, None, "events.{}.jsonl")
+    log.append_ids(0)
+    log.append_ids(100, name="events-2.jsonl")
+    submit_job(log)
+    log.rotate_file()
+    log.append_ids(1)
+    assert sorted(read_all_ids(log)) == [0, 1, 100]
+    assert {name.partition("@")[0] for name in log.names} == {"events.jsonl", "events-2.jsonl"}
+
+
+@pytest.mark.parametrize(("pattern", "suffix"), [(None, "gz"), ("events.jsonl", "gz"), ("events.jsonl", None)])
+def test_numbered_generation_that_precedes_the_submission_is_not_read(tmp_path, submit_job, pattern, suffix):
+    log = RotatedLog(tmp_path, pattern, "events.{}.jsonl")
+    for value in range(3):
+        log.append_ids(value)
+        time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+        if value == 2:
+            submit_job(log)
+        log.rotate_file(suffix=suffix)
+    log.assert_remaining_ids([2])
+    log.append_ids(3)
+    log.rotate_file(suffix=suffix)
+    log.assert_remaining_ids([3])

@@ -72,7 +72,7 @@ from streamscale.engine.connectors.line_files import (
 )
 from streamscale.engine.connectors.pending_files import PendingFiles
 from streamscale.engine.connectors.rewritten_archives import find_file_with_end
-from streamscale.engine.connectors.submitted_files import find_rotated_files, get_submitted_files
+from streamscale.engine.connectors.submitted_files import find_numbered_renames, find_rotated_files, get_submitted_files
 from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
@@ -103,6 +103,7 @@ class InputDirectory:
         self._has_checked_moves = False
         # The input names and modification times of the input at the submission; None before the first discovery.
         self._initial_files: set[tuple[str | None, int]] | None = None
+        self._initial_renames: dict[str, str] = {}  # a result of find_numbered_renames
         self._directory_identity = (0, 0)  # at the latest listing
         self._owned: set[str] = set()
         self._generation_counts: Counter[tuple[str, int]] = Counter()
@@ -279,7 +280,7 @@ class InputDirectory:
 
     def _find_input_name(self, name: str) -> str | None:
         """A name such as app.1.jsonl need not match the pattern if app.jsonl is known to be rotated to such names."""
-        originals = (each for each in list_original_names(name) if each in self._input_names)
+        originals = list_original_names(name)
         rotated = (each for each in originals if (each, get_name_format(name)) in self._rotation_formats)
         return find_input_name(name, self._pattern) or next(rotated, None)
 
@@ -415,9 +416,8 @@ class InputDirectory:
         if input_name and self._recognize_rewritten_archive(entry, decompressed, originals, entries):
             self.ignored_files.add_file(entry, input_name)
             return True
-        is_input = (
-            related or head.name != input_name or any(is_generation(head.name, each) for each in self._input_names)
-        )
+        known_names = (*self._input_names, *self._list_submitted_names(head.name))
+        is_input = related or head.name != input_name or any(is_generation(head.name, each) for each in known_names)
         if input_name and is_input:
             self.decompressed_entries[_get_archive_key(entry)] = decompressed
         elif input_name:
@@ -679,6 +679,8 @@ class InputDirectory:
         self._is_primary = is_primary
         if self._initial_files is None:
             unlisted = [] if self._first_partition else entries  # An earlier listing made such files partitions.
+            self._initial_renames = find_numbered_renames(get_submitted_files(self.path), unlisted)
+            self._rotation_formats |= {(old, get_name_format(new)) for old, new in self._initial_renames.items()}
             initial = list_initial_files(unlisted, self._find_input_name, get_context().submitted_at_s)
             initial += find_rotated_files(get_submitted_files(self.path), unlisted)
             self._initial_files = set(map(self._get_generation_key, initial))
@@ -705,7 +707,8 @@ class InputDirectory:
                 continue
             matches_pattern, is_decompressed = name.file_name == entry.name, isinstance(entry, DecompressedEntry)
             if (name.fingerprint, get_series(name.file_name)) not in self._latest_partitions:
-                originals = (each for each in rotated_names if is_numbered_name(entry.name, each))
+                first_names = rotated_names + self._list_submitted_names(entry.name)
+                originals = (each for each in first_names if is_numbered_name(entry.name, each))
                 name = name._replace(file_name=next(originals, name.file_name))
             try:
                 if (is_decompressed or not matches_pattern) and self.ignored_files.contains_file(entry):
@@ -855,6 +858,11 @@ class InputDirectory:
             if partition := self._latest_partitions.get((name.fingerprint, name.inode)):
                 renames.add((parse_partition_name(partition).file_name, name.file_name))
         return sorted({old for old, new in renames if old != new and is_numbered_name(new, old)})
+
+    def _list_submitted_names(self, name: str) -> list[str]:
+        """Return the original names of name that were rotated to its format before the job's first listing."""
+        originals = (each for each in list_original_names(name) if each in self._initial_renames)
+        return [each for each in originals if get_name_format(self._initial_renames[each]) == get_name_format(name)]
 
     def _identify_entries(self, entries: list[Entry]) -> list[tuple[Entry, PartitionName]]:
         """Return the entries that have an input name and a first line, each with its name as a partition."""

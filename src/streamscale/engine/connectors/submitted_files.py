@@ -7,7 +7,7 @@ from contextlib import suppress
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, get_decompressed_name, open_entry
 from streamscale.engine.connectors.directory_listing import escape_name, list_directory
-from streamscale.engine.connectors.file_names import find_input_name, list_original_names
+from streamscale.engine.connectors.file_names import find_input_name, is_numbered_name, list_original_names
 from streamscale.engine.connectors.line_files import CHECKSUM_BYTES, compute_checksum
 from streamscale.engine.context import SubmittedFile, get_context
 
@@ -37,17 +37,35 @@ def get_submitted_files(directory: str) -> list[SubmittedFile]:
 
 def find_rotated_files(files: Iterable[SubmittedFile], entries: Iterable[Entry]) -> list[Entry]:
     """Return the newest entry that starts with each of files, unless the entry with its name still does."""
-    generations, rotated = defaultdict[str, list[Entry]](list), []
-    for entry in entries:
-        name = get_decompressed_name(entry.name) or entry.name
-        for original_name in (name, *list_original_names(name)):
-            generations[original_name].append(entry)
+    generations, rotated = _group_generations(entries), []
     for file in files:
         candidates = sorted(generations[file.name], key=lambda each: (each.name != file.name, -each.stat().st_mtime_ns))
         match = next((each for each in candidates if _starts_with_file(each, file)), None)
         if match and match.name != file.name:
             rotated.append(match)
     return rotated
+
+
+def find_numbered_renames(files: Iterable[SubmittedFile], entries: Iterable[Entry]) -> dict[str, str]:
+    """Map the names of files to their new ones, such as app.1.jsonl. A start that entries share may be a header."""
+    generations, renames = _group_generations(entries), {}
+    for file in files:
+        names = {each: get_decompressed_name(each.name) or each.name for each in generations[file.name]}
+        if any(each.name == file.name and _starts_with_file(each, file) for each in names):
+            continue
+        matches = {name for each, name in names.items() if _starts_with_file(each, file)}
+        if len(matches) == 1 and is_numbered_name(name := matches.pop(), file.name):
+            renames[file.name] = name
+    return renames
+
+
+def _group_generations(entries: Iterable[Entry]) -> defaultdict[str, list[Entry]]:
+    generations = defaultdict[str, list[Entry]](list)
+    for entry in entries:
+        name = get_decompressed_name(entry.name) or entry.name
+        for original_name in (name, *list_original_names(name)):
+            generations[original_name].append(entry)
+    return generations
 
 
 def _starts_with_file(entry: Entry, file: SubmittedFile) -> bool:
