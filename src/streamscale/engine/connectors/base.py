@@ -131,6 +131,10 @@ class Source(ABC):
         """Return a problem with the input that makes the job unhealthy without stopping it, or an empty string."""
         return ""
 
+    def sample_record_size(self, partition: str) -> float | None:
+        """Return about how many offsets a record spans, or None if that is unknown. Used only before the first read."""
+        return None
+
     def get_start_offset(self, partition: str) -> int:
         """Return where a job first reads the partition."""
         return 0

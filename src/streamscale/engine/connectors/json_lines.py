@@ -1,7 +1,9 @@
 """A source that follows a directory of growing JSON Lines files."""
 
+import os
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Unpack
@@ -22,6 +24,8 @@ from streamscale.engine.connectors.record_parsing import RecordBlock
 from streamscale.engine.connectors.submitted_files import list_submitted_files
 from streamscale.engine.context import SubmittedFile
 from streamscale.errors import InvalidInputError
+
+_SAMPLE_BYTES = 1 << 18
 
 
 class JsonLinesSource(JsonSource):
@@ -123,6 +127,13 @@ class JsonLinesSource(JsonSource):
             )
 
         return set(filter(is_alias, candidates))
+
+    def sample_record_size(self, partition: str) -> float | None:
+        if (file := self._directory.files.get(partition)) and file.is_open:
+            with suppress(OSError, InputDeletedError):  # The next read reports it.
+                sample = os.pread(file.descriptor, _SAMPLE_BYTES, file.get_read_offset())
+                return len(sample) / max(1, sample.count(b"\n"))
+        return None
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
         builder = SourceBatchBuilder()

@@ -114,6 +114,7 @@ class SourceReader:
         self._steps: tuple[Array, Array] | None = None
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
+        self._sampled_record_size: float | None = None
         source.release_partitions(names)
         source.start_attempt()
         restored = self._register_partitions(names, owned, first_epoch=0)
@@ -317,12 +318,12 @@ class SourceReader:
     def get_backlog(self, partition: Partition) -> float:
         """Return the estimated number of unread records."""
         gap_count = max(0, partition.first_end_offset - (partition.offset or 0)) * (1 - partition.density)
-        return self._estimate_records(max(0, partition.get_unread_offsets() - gap_count))
+        return self._estimate_reported_records(max(0, partition.get_unread_offsets() - gap_count), partition)
 
     def take_arrivals(self, partition: Partition) -> float:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
-        return self._estimate_records(arrived_offsets)
+        return self._estimate_reported_records(arrived_offsets, partition)
 
     def _find_max_watermark_ms(self) -> int | None:
         """A partition that this epoch cannot read holds the watermark through ReaderSteps.discovery_limit_ms."""
@@ -353,6 +354,13 @@ class SourceReader:
 
     def _list_discoveries(self) -> list[_Discovery]:
         return [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
+
+    def _estimate_reported_records(self, offset_count: float, partition: Partition) -> float:
+        """An attempt that starts during a sink's outage reports metrics for long before it reads a record."""
+        if self._recent_records >= 1 or not offset_count:
+            return self._estimate_records(offset_count)
+        self._sampled_record_size = self._sampled_record_size or self._source.sample_record_size(partition.name)
+        return offset_count / (self._sampled_record_size or 1)
 
     def _estimate_records(self, offset_count: float) -> float:
         return offset_count * self._recent_records / self._recent_offsets

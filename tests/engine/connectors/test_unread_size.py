@@ -1,0 +1,23 @@
+import json
+
+import pytest
+
+from streamscale.connectors import JsonLinesSource
+from tests.support.source_job import SourceJob
+
+
+def test_backlog_and_arrivals_count_records_before_an_attempt_has_read_any(tmp_path):
+    def append_records(count):
+        with (tmp_path / "events.jsonl").open("a") as file:
+            file.write((json.dumps({"text": "x" * 400}) + "\n") * count)
+
+    append_records(1)
+    job = SourceJob(lambda: JsonLinesSource(tmp_path))
+    assert len(job.read_records()) == 1
+    job.restart()
+    (reader,) = (each for each in job.readers if each.partitions)
+    reader.poll_end_offsets()
+    reader.take_arrivals(partition := reader.partitions[0])
+    append_records(1000)
+    reader.poll_end_offsets()
+    assert (reader.get_backlog(partition), reader.take_arrivals(partition)) == pytest.approx((1000, 1000), rel=0.02)
