@@ -22,15 +22,25 @@ class _RecordPickler(pickle.Pickler):
             return NotImplemented
         if type(value).__reduce__ is not msgspec.Struct.__reduce__:
             return NotImplemented
-        return _restore_struct, (type(value), msgspec.structs.asdict(value), getattr(value, "__dict__", {}))
+        return _restore_struct, (type(value), msgspec.structs.asdict(value))
 
 
-def _restore_struct(struct_type: type, fields: dict[str, Any], attributes: dict[str, Any]) -> Any:
+def _restore_struct(struct_type: type, fields: dict[str, Any]) -> Any:
+    """__post_init__ rebuilds the other attributes. They may refer to a field, so an unchanged one is not replaced."""
     containers = {name: value.copy() for name, value in fields.items() if type(value) in (dict, list, set)}
     struct = struct_type(**fields | containers)
-    for name, value in (fields | attributes).items():
-        msgspec.structs.force_setattr(struct, name, value)
+    for name, value in fields.items():
+        if not _is_unchanged(value, getattr(struct, name)):
+            msgspec.structs.force_setattr(struct, name, value)
     return struct
+
+
+def _is_unchanged(original: Any, current: Any) -> bool:
+    try:
+        is_container = type(original) is type(current) and type(current) in (dict, list, set)
+        return original is current or (is_container and original == current)
+    except Exception:  # from any __eq__, as for a list of arrays
+        return False
 
 
 def copy_value(value: Any) -> Any:
