@@ -2,6 +2,8 @@
 
 import dataclasses
 import re
+from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
+from types import MappingProxyType
 
 import msgspec
 import numpy as np
@@ -131,3 +133,61 @@ def test_copied_columns_keep_their_types_and_are_writable():
     copied = copy_result_batch(batch)
     copied["constant"][0] = 8
     assert (np.sqrt(copied["mixed"]).tolist(), copied["constant"].tolist()) == ([1, 1.5], [8, 7])
+
+
+class Cents(int):
+    def __new__(cls, dollars):
+        return super().__new__(cls, dollars * 100)
+
+
+class InvalidAmountError(Exception):
+    def __init__(self, amount):
+        super().__init__(f"invalid amount {amount}")
+
+
+class Amounts(set):
+    def __init__(self, dollars):
+        super().__init__(amount * 100 for amount in dollars)
+
+
+Pair = namedtuple("Pair", ["first", "second"])
+
+
+@pytest.mark.parametrize("value", [Cents(1), InvalidAmountError(1), Amounts([1]), Price(1, []), object()])
+@pytest.mark.parametrize("wrap", [lambda value: value, Profile, lambda value: Pair(1, deque([value]))])
+def test_copy_calls_no_constructor_of_the_job(value, wrap):
+    assert repr(copy_result(wrap(value))) == repr(wrap(value))
+
+
+@pytest.mark.parametrize(
+    "value", [Counter("a"), OrderedDict(a=1), defaultdict(list), deque([1]), Pair([], 1), np.ones(1), Price(1, [])]
+)
+def test_object_beside_a_shared_one_is_copied(value):
+    _, copied = copy_result(Profile([Cents(1), value])).amount
+    assert copied == value and copied is not value
+
+
+def test_cycle_through_a_struct_and_a_dataclass_is_kept():
+    price = Price(1, [])
+    price.tags += [Profile(price) for _ in range(10)]
+    copied = copy_result(price)
+    assert copied.tags[9].amount is copied and copied.cents == 100
+
+
+@pytest.mark.xfail(reason="Some constructors prevent an exact copy", strict=True)
+def test_reused_result_with_a_constructor_keeps_its_values():
+    copied = copy_result(amounts := Amounts([1]))
+    amounts.clear()
+    assert copied == {100}
+
+
+@pytest.mark.xfail(reason="A lookup table in a result is copied for each record", strict=True)
+def test_unchanged_lookup_table_is_not_copied_for_each_record():
+    catalog = {index: {"price": index} for index in range(5000)}
+    first, second = (copy_result((index, catalog)) for index in range(2))
+    assert first[1] is second[1]
+
+
+def test_mapping_proxy_is_not_copied():
+    catalog = MappingProxyType({"video": {"price": 1}})
+    assert copy_result((1, catalog))[1] is catalog

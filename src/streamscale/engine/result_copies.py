@@ -1,6 +1,7 @@
 """Copies what a function returns, which may be or contain an object that the function keeps, as in a cache."""
 
 import copy
+from contextlib import suppress
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
@@ -11,9 +12,9 @@ import msgspec
 
 from streamscale.engine.batch import Batch
 from streamscale.engine.columns import Array, build_object_array
+from streamscale.engine.instance_copies import copy_instance
 from streamscale.engine.repeated_objects import RepeatedObjects
 from streamscale.engine.tagged_values import SCALAR_TYPES
-from streamscale.engine.value_copies import copy_value
 
 # A plain object is a sentinel, which a copy would not equal.
 _IMMUTABLE_TYPES = SCALAR_TYPES | {date, datetime, time, timedelta, Decimal, UUID, object}
@@ -22,11 +23,13 @@ _MAX_DEPTH = 20
 
 
 def copy_result(value: Any) -> Any:
-    """Like copy_value, but an object that pickle refuses is not copied, because a forward edge accepts it."""
+    """Copy value, except for the objects that pickle refuses, or would pass to a constructor of the job again."""
     try:
         return _copy_nested(value, _MAX_DEPTH)
     except RecursionError:
-        return _copy_if_picklable(value)
+        with suppress(RecursionError):
+            return _copy_if_picklable(value, _MAX_DEPTH)
+    return value
 
 
 def copy_result_batch(batch: Batch) -> Batch:
@@ -69,11 +72,13 @@ def _copy_nested(value: Any, remaining_depth: int) -> Any:
         if hasattr(value, "__dict__"):
             vars(struct).update(_copy_nested(vars(value), remaining_depth - 1))
         return struct
-    return value if isinstance(value, (Enum, BaseException)) else _copy_if_picklable(value)
+    return value if isinstance(value, (Enum, BaseException)) else _copy_if_picklable(value, remaining_depth)
 
 
-def _copy_if_picklable(value: Any) -> Any:
+def _copy_if_picklable(value: Any, remaining_depth: int) -> Any:
     try:
-        return copy_value(value)
+        return copy_instance(value, lambda struct: _copy_nested(struct, remaining_depth - 1))
+    except RecursionError:
+        raise
     except Exception:  # from any __reduce__ or __setstate__
         return value
