@@ -105,3 +105,73 @@ def test_failing_sinks_are_retried_in_turn_whatever_their_epochs():
     commit_parts(group, ["first"], 1)
     commit_parts(group, ["second"], 2)
     assert (publish_parts(group, 6), [sink.call_count for sink in sinks.values()]) == ([], [3, 3])
+
+
+class CheckedSink(TableSink):
+    """Rejects negative rows."""
+
+    def publish(self, part):
+        if reasons := {index: "check violation" for index, row in enumerate(part.batch.to_records()) if row < 0}:
+            raise RejectedRecordsError(reasons)
+        super().publish(part)
+
+
+def commit_invalid_order(group, epoch):
+    for name, rows in {"orders": [-1, epoch], "items": [epoch]}.items():
+        content = encode_batch(Batch.from_records([0] * len(rows), 0, rows))
+        group.add_part(OutputRef(OutputInfo(name, epoch, 0, len(rows), xxhash.xxh3_64_intdigest(content)), content))
+    group.apply_commit(Commit(1, epoch, 1, epoch))
+
+
+@pytest.mark.parametrize(
+    ("names", "has_earlier_checkpoint"),
+    [
+        (["orders", "items"], False),
+        (["items", "orders"], True),
+        pytest.param(
+            ["items", "orders"],
+            False,
+            marks=pytest.mark.xfail(reason="Valid child rows can become dead letters", strict=True),
+        ),
+    ],
+)
+def test_child_waits_while_its_parent_commits_dead_letters(monkeypatch, names, has_earlier_checkpoint):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable(name): "2" for name in names})
+    sinks = {"orders": (orders := CheckedSink()), "items": TableSink(orders)}
+    group = create_group({name: sinks[name] for name in names})
+    if has_earlier_checkpoint:
+        commit_parts(group, sinks, 1)
+        assert publish_parts(group) == [1]
+    commit_invalid_order(group, 2)
+    assert publish_parts(group) == []
+    assert [letter.operator for letter in group.take_dead_letters(3)] == ["orders"]
+    group.apply_commit(Commit(1, 3, 1, 2))
+    assert (publish_parts(group), sinks["items"].rows[-1]) == ([2], 2)
+
+
+def test_child_waits_while_its_parent_needs_a_repair(monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "1"})
+    group = create_group({"orders": (orders := CheckedSink()), "items": TableSink(orders)})
+    commit_invalid_order(group, 1)
+    assert (publish_parts(group), group.take_dead_letters(2)) == ([], [])
+    assert "repair-sink job orders" in group.stall_reason
+
+
+@pytest.mark.parametrize("failure_count", range(1, 6))
+def test_outage_does_not_change_the_order_of_sinks(failure_count):
+    calls = []
+
+    class RestartingSink(Sink):
+        def publish(self, part):
+            calls.append(part.sink)
+            if len(calls) <= failure_count:
+                raise ConnectionError
+
+    group = create_group(sinks := {"orders": RestartingSink(), "items": RestartingSink()})
+    commit_parts(group, sinks, 1)
+    while group.due_time_s < math.inf:
+        is_delayed = group.due_time_s > 0
+        publish_parts(group, 1)
+        assert calls[-1] == "orders" or not is_delayed
+    commit_parts(group, sinks, 2)
+    assert (publish_parts(group), calls[-2:]) == ([2], ["orders", "items"])

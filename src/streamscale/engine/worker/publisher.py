@@ -94,6 +94,9 @@ class Publisher:
     ) -> None:
         """repetitions has the worker's unfinished ones, by sink."""
         self.stall_reason = ""
+        # Why the latest publish_next call did not publish its part, if the cause was rejected records.
+        self.is_rejecting = self.is_committing_dead_letters = False
+        self._defers_dead_letters = False
         self.receipts: Mapping[str, SinkReceipt] = {}  # see Commit
         # The results of the latest publish_next or verify_idle_sinks call, for PartPublished and OutputLost.
         self.new_receipt: tuple[str, SinkReceipt] | None = None
@@ -185,13 +188,11 @@ class Publisher:
     def get_next_part_info(self) -> OutputInfo:
         return self._parts[0].info
 
-    def allows_dead_letters(self) -> bool:
-        """Return whether the user has allowed the rejected records of the next part to become dead letters."""
-        return _allows_dead_letters(self._parts[0].info.sink, self._parts[0].info.epoch)
-
-    def publish_next(self) -> int | None:
+    def publish_next(self, defers_dead_letters: bool = False) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
         info, self.new_receipt = self._parts[0].info, None
+        self.is_rejecting = self.is_committing_dead_letters = False
+        self._defers_dead_letters = defers_dead_letters
         if not self._repeated_infos:
             self.lost_since_s = math.inf
         try:
@@ -212,6 +213,7 @@ class Publisher:
             return None
         self._failure_count = 0
         if not is_published:
+            self.is_committing_dead_letters = True
             self.stall_reason = f"sink {info.sink!r} is committing its rejected records as dead letters"
             self.retry_at_s = time.monotonic() + _FIRST_RETRY_DELAY_S
             self._request_checkpoint()
@@ -536,11 +538,15 @@ class Publisher:
     def _reject_records(self, part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> None:
         """indexes has the index in the committed part of each record of part."""
         if not _allows_dead_letters(part.sink, part.epoch):
+            self.is_rejecting = True
             index, reason = min(reasons.items())
             raise _RepairRequiredError(
                 f"rejects the record with key {part.batch.keys.item(index)!r:.200} in epoch {part.epoch}. Fix the "
                 f"destination, or run {self._format_dead_letter_command(part.sink)}. The cause: {mark_private(reason)}"
             )
+        if self._defers_dead_letters:
+            self.is_rejecting = True
+            raise _RepairRequiredError("waits for other sinks before it commits its rejected records as dead letters")
         records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)
         for index, reason in sorted(reasons.items()):
             self._rejected_indexes.append(offset := int(indexes[index]))

@@ -14,8 +14,11 @@ class PublisherGroup:
 
     def __init__(self, publishers: Mapping[str, Publisher]) -> None:
         self._publishers = publishers  # by sink
-        self._order = list(publishers.values())  # A failure moves a publisher to the end.
+        self._order = list(publishers.values())  # as declared, except that a sink follows one that it depends on
         self._failed_publishers: set[Publisher] = set()  # since any part was last published
+        # Each round of retries starts at the first publisher, so that an outage does not change the order.
+        self._skipped_publishers: set[Publisher] = set()  # until the next round
+        self._possible_parents: dict[Publisher, Publisher] = {}  # what has published since the key rejected records
         self._unreported_epochs: set[int] = set()  # that some sinks have completed
         # Stalled publishers share it, so that their slow failures leave time for the worker's other tasks.
         self._retry_at_s = 0.0
@@ -47,35 +50,57 @@ class PublisherGroup:
         return [letter for each in self._publishers.values() for letter in each.take_dead_letters(checkpoint_epoch)]
 
     def select_publisher(self) -> Publisher:
-        """A sink that may reject records as dead letters follows the others, whose output may make them valid."""
         pending = self._list_pending_publishers()
-        return min(
-            (publisher for publisher in pending if publisher not in self._failed_publishers),
-            key=lambda each: (each.allows_dead_letters(), bool(each.stall_reason), each.get_next_part_info().epoch),
-            default=pending[0],
-        )
+        return next((publisher for publisher in pending if publisher not in self._skipped_publishers), pending[0])
 
     def publish_next(self, publisher: Publisher) -> int | None:
         """Try to publish the oldest part of publisher. Return an epoch that is now complete for all sinks, if any."""
-        if (epoch := publisher.publish_next()) is not None:
+        if publisher in self._skipped_publishers:
+            self._skipped_publishers.clear()
+        parent = self._possible_parents.pop(publisher, None)
+        if (epoch := publisher.publish_next(self._must_defer_dead_letters(publisher))) is not None:
             self._unreported_epochs.add(epoch)
         if publisher.stall_reason:
-            self._retry_at_s = publisher.retry_at_s
-            self._order.remove(publisher)
-            self._order.append(publisher)
-            self._failed_publishers.add(publisher)
+            self._record_stall(publisher)
         else:
-            self._failed_publishers.clear()
-        self.stall_reason = next((each.stall_reason for each in self._publishers.values() if each.stall_reason), "")
+            self._record_publication(publisher, parent)
+        self.stall_reason = next(filter(None, (each.stall_reason for each in self._list_pending_publishers())), "")
         self._update_due_time()
         pending_epochs = [each.get_next_part_info().epoch for each in self._list_pending_publishers()]
         completed_epochs = {each for each in self._unreported_epochs if each < min(pending_epochs, default=math.inf)}
         self._unreported_epochs -= completed_epochs
         return max(completed_epochs, default=None)
 
+    def _must_defer_dead_letters(self, publisher: Publisher) -> bool:
+        """Another sink's part may make the records valid. A later sink that has failed may depend on publisher."""
+        first, *others = self._list_pending_publishers()
+        epoch = publisher.get_next_part_info().epoch
+        return publisher is not first or any(
+            each.get_next_part_info().epoch == epoch and each not in self._failed_publishers for each in others
+        )
+
+    def _record_stall(self, publisher: Publisher) -> None:
+        self._retry_at_s = publisher.retry_at_s
+        if publisher.is_committing_dead_letters:  # It makes progress, so later sinks wait for it.
+            self._failed_publishers.discard(publisher)
+            self._skipped_publishers.update(self._order)
+        else:
+            self._failed_publishers.add(publisher)
+            self._skipped_publishers.add(publisher)
+
+    def _record_publication(self, publisher: Publisher, parent: Publisher | None) -> None:
+        if parent and self._order.index(parent) > self._order.index(publisher):
+            self._order.remove(publisher)
+            self._order.insert(self._order.index(parent) + 1, publisher)
+        self._failed_publishers.clear()
+        self._possible_parents = {each: publisher for each in self._order if each.is_rejecting}
+        self._skipped_publishers.difference_update(self._possible_parents)
+
     def _list_pending_publishers(self) -> list[Publisher]:
-        return [publisher for publisher in self._order if publisher.get_due_time_s() < math.inf]
+        pending = [publisher for publisher in self._order if publisher.get_due_time_s() < math.inf]
+        return sorted(pending, key=lambda publisher: publisher.get_next_part_info().epoch)
 
     def _update_due_time(self) -> None:
-        due_times_s = [self._retry_at_s if each.stall_reason else 0.0 for each in self._list_pending_publishers()]
+        pending = self._list_pending_publishers()
+        due_times_s = [self._retry_at_s if each in self._skipped_publishers else 0.0 for each in pending]
         self.due_time_s = min(due_times_s, default=math.inf)
