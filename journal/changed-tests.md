@@ -49,3 +49,20 @@ Another reviewer who wrote none of the changes compared the test names, and read
 | An independent check, at most 18 nodes in `node-shortage.toml` | Yes: 18 nodes need over 60 s for its backlog of 7.2 million records, and the manual promises a size for 25 s, at up to three times the steady 14 nodes | The limit that follows is 42 nodes; the peak is 41 |
 
 The other changes follow a signature, extend a harness or add cases. Run without its mark, each expected failure shows its known issue.
+
+## After f3540be0
+
+Each change was judged by the independent check that retested its commit. No test was removed.
+
+| Test | Was the change justified? | Is the new one as strict? |
+| --- | --- | --- |
+| The tests' kubelet | Yes | Yes, but a wrong secret name now shows as a timeout |
+| The barrier of the two tests of upsert deadlocks | Yes: shared rows are now written serially | Yes. Disjoint rows must still be written in parallel |
+| `test_deadlock_of_two_jobs_does_not_block_a_third_job`, from 3 to 20 s | Yes | Yes, that is below the statement timeout of 40 s |
+| `test_repair_needs_no_job_record` | Yes: its mock raises what the client does | Stricter |
+| `test_epochs_grow_within_a_minute_of_the_last_unrelated_kill` | Partly: the bug remains where OOM kills cannot be ruled out | **Added** that case as an expected failure, with its known issue |
+| Two tests of a first generation, which now record a submission | Yes | They keep their assertions. Of the cases without that record, only `copytruncate` has an expected failure |
+| Four new cases of a stalled append that became expected failures | Yes: their fix fired a timer early | No. They are a known issue |
+| An independent check, the oracle of random graphs | Mostly: it had the orders of N8 and K6, and failed 12 of 20 seeds | Yes. Below `sort_by_time` without a delay it must use the larger of the time less 1 ms and the watermark |
+
+The other expected failures moved beside their modules with their assertions.

@@ -96,10 +96,16 @@ def test_resumed_job_has_no_bounds_of_earlier_retries():
     assert get_record_limit(cluster) > 1000
 
 
-def test_epochs_grow_within_a_minute_of_the_last_unrelated_kill():
+COUNTS_AS_OOM_KILL = pytest.mark.xfail(
+    reason="Repeated worker kills can throttle a job", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("may_be_oom_kill", [False, pytest.param(True, marks=COUNTS_AS_OOM_KILL)])
+def test_epochs_grow_within_a_minute_of_the_last_unrelated_kill(may_be_oom_kill):
     pacer = create_pacer()
     for _ in range(3):  # the fourth to the sixth kill in a row
-        pacer.shrink_epochs(slows_growth=False)
+        pacer.shrink_epochs(slows_growth=may_be_oom_kill)
     for _ in range(60):
         limit = pacer.get_record_limits(2)["events"]
         pacer.record_epoch(build_report(limit, work_s=1e-6 * limit, is_limited=True), span_s=1.0)
