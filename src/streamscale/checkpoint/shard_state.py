@@ -170,7 +170,16 @@ class CommittedJob(msgspec.Struct):
             deleted_attempt=self.attempt,
         )
 
+    def record_previous_version_receipts(self, receipts: dict[str, SinkReceipt]) -> None:
+        epochs = self.lineage.previous_version_epochs
+        self.lineage = self.lineage.record_previous_version_epochs(
+            {sink: max(receipt.epoch, epochs.get(sink, 0)) for sink, receipt in receipts.items()}
+        )
+
     def apply_commit(self, commit: JobCommit) -> None:
+        if self.savepoints and (self.savepoints[-1].epoch, self.checkpoint_attempt) == (self.epoch, self.attempt):
+            # The attempt that committed the savepoint's epoch finishes its publications after the version has changed.
+            self.record_previous_version_receipts(commit.receipts)
         self.attempt = commit.attempt
         self.record_revision = commit.record_revision
         if commit.receipts:
@@ -323,10 +332,7 @@ class ShardState:
             restored = next((each for each in job.savepoints if each.version == definition.restore_version), None)
         if restored or definition.version != previous.version:
             job.add_savepoint(previous.version, self.catalogs[name].list_segments(), time_s)
-            epochs = job.lineage.previous_version_epochs
-            job.lineage = job.lineage.record_previous_version_epochs(
-                {sink: max(receipt.epoch, epochs.get(sink, 0)) for sink, receipt in job.receipts.items()}
-            )
+            job.record_previous_version_receipts(job.receipts)
         if restored:
             job.restore_savepoint(restored)
             self.catalogs[name] = SegmentCatalog(restored.segments)

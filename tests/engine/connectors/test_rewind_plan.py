@@ -90,3 +90,12 @@ def test_rewind_keeps_output_of_a_file_that_a_submission_omits(tmp_path, monkeyp
 @pytest.mark.parametrize(("start", "expected"), [("earliest", []), ("latest", [LOST])])
 def test_rewind_keeps_output_of_messages_that_a_new_submission_omits(monkeypatch, start, expected):
     assert list_kept_terms(monkeypatch, KafkaSource("unused", "events", start=start), 4500) == expected
+
+
+def test_log_records_a_publication_that_ends_after_the_version_change(object_store):
+    job = JobLog(object_store)
+    deploy_version(job, 1, "moved")
+    job.commit_checkpoint(3)
+    job.define_job(version=2)
+    job.commit(receipts={"moved": SinkReceipt(3, (0,))})
+    assert job.log.state.get_job("job").lineage.previous_version_epochs == {"moved": 3}
