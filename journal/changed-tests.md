@@ -63,6 +63,7 @@ Each change was judged by the independent check that retested its commit. No tes
 | `test_epochs_grow_within_a_minute_of_the_last_unrelated_kill` | Partly: the bug remains where OOM kills cannot be ruled out | **Added** that case as an expected failure, with its known issue |
 | Two tests of a first generation, which now record a submission | Yes | They keep their assertions. Of the cases without that record, only `copytruncate` has an expected failure |
 | Four new cases of a stalled append that became expected failures | Yes: their fix fired a timer early | No. They are a known issue |
+| `test_job_with_a_cache_does_not_stay_undersized_after_its_first_scale_down`, which names another known issue | Yes, but that entry understated the effect, and is **corrected** | Yes, it is unchanged |
 | An independent check, the oracle of random graphs | Mostly: it had the orders of N8 and K6, and failed 12 of 20 seeds | Yes. Below `sort_by_time` without a delay it must use the larger of the time less 1 ms and the watermark |
 
 The other expected failures moved beside their modules with their assertions.
