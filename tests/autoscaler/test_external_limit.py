@@ -102,3 +102,10 @@ def test_first_few_records_of_a_nearly_idle_sink_cause_no_scale_up():
     job.rates, job.costs_s["store"] = {"events": 2}, 0.1
     assert job.run_for(20).parallelism["store"] == 1
     assert job.run_for(40).parallelism["store"] > 10
+
+
+def test_stage_with_few_records_does_not_delay_the_scale_up_of_a_bottleneck():
+    job = FluidJob(environment=Environment(), parallelism={"events": 3, "sessions": 1, "store": 1})
+    job.selectivities, job.costs_s["store"] = {"sessions": 0.001}, 0.13
+    assert job.run_for(15).parallelism["sessions"] >= 7
+    assert job.run_for(45).parallelism["store"] >= 2

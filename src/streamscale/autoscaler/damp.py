@@ -69,7 +69,10 @@ def damp_sizes(
         name: _get_blocked_direction(config, damping.changes[name], groups[name], now_s, budget_s) for name in current
     }
     small = [name for name, count in current.items() if blocked[name] <= 0 and groups[name].is_too_small(count)]
-    if any(_is_overestimated(config, estimate, name) for name in small):
+    small_costs = [estimate.operators[key] for name in small for key in config.graph.groups[name].operators]
+    unsampled = {name: current[name] for name in small if _has_few_records(config, estimate, name)}
+    small = [name for name in small if name not in unsampled]
+    if (unsampled and not small) or any(cost.is_overestimated(config.timing.smoothing_s) for cost in small_costs):
         is_measured = False
     if not (small and is_measured):
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
@@ -82,7 +85,7 @@ def damp_sizes(
     if not (small or is_measured):
         reason = "The cost per record is being measured."
     elif small:
-        pending = _plan_scale_up(size, damping.pending, current, blocked, is_measured)
+        pending = _plan_scale_up(size, damping.pending, current, blocked, is_measured) | unsampled
         pending = _retain_pending(size, damping.pending, pending)
         # While backpressure fills an edge's buffers, the edge seems to carry only a part of its input.
         min_measured_s = config.timing.smoothing_s * config.environment.has_partial_edges
@@ -117,13 +120,10 @@ def damp_sizes(
     return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count, damping.backlogs)
 
 
-def _is_overestimated(config: JobConfig, estimate: Estimate, group: str) -> bool:
+def _has_few_records(config: JobConfig, estimate: Estimate, group: str) -> bool:
     """A group's first records include one-time work, such as a sink's connection, even if they leave it nearly idle."""
     costs = [estimate.operators[name] for name in config.graph.groups[group].operators]
-    smoothing_s = config.timing.smoothing_s
-    if costs[0].record_count and all(cost.has_few_records(smoothing_s) for cost in costs):
-        return True
-    return any(cost.is_overestimated(smoothing_s) for cost in costs)
+    return bool(costs[0].record_count) and all(cost.has_few_records(config.timing.smoothing_s) for cost in costs)
 
 
 def _track_changes(
