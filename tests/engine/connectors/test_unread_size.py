@@ -21,3 +21,21 @@ def test_backlog_and_arrivals_count_records_before_an_attempt_has_read_any(tmp_p
     append_records(1000)
     reader.poll_end_offsets()
     assert (reader.get_backlog(partition), reader.take_arrivals(partition)) == pytest.approx((1000, 1000), rel=0.02)
+
+
+@pytest.mark.parametrize("first_length", [0, 1000])
+def test_backlog_before_the_first_read_uses_the_record_size_of_each_partition(tmp_path, first_length):
+    def append_records(name, length, count):
+        with (tmp_path / name).open("a") as file:
+            file.write((json.dumps({name[0]: "x" * length}) + "\n") * count)
+
+    append_records("a.jsonl", first_length, 1)
+    append_records("b.jsonl", 1000, 1)
+    job = SourceJob(lambda: JsonLinesSource(tmp_path))
+    assert len(job.read_records()) == 2
+    job.restart()
+    append_records("a.jsonl", first_length, 1)
+    append_records("b.jsonl", 1000, 999)
+    (reader,) = job.readers
+    reader.poll_end_offsets()
+    assert sum(map(reader.get_backlog, reader.partitions)) == pytest.approx(1000, rel=0.02)

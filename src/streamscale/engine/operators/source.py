@@ -114,7 +114,7 @@ class SourceReader:
         self._steps: tuple[Array, Array] | None = None
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
-        self._sampled_record_size: float | None = None
+        self._sampled_record_sizes: dict[str, float | None] = {}  # by partition
         source.release_partitions(names)
         source.start_attempt()
         restored = self._register_partitions(names, owned, first_epoch=0)
@@ -359,8 +359,9 @@ class SourceReader:
         """An attempt that starts during a sink's outage reports metrics for long before it reads a record."""
         if self._recent_records >= 1 or not offset_count:
             return self._estimate_records(offset_count)
-        self._sampled_record_size = self._sampled_record_size or self._source.sample_record_size(partition.name)
-        return offset_count / (self._sampled_record_size or 1)
+        sizes, name = self._sampled_record_sizes, partition.name
+        sizes[name] = sizes.get(name) or self._source.sample_record_size(name)
+        return offset_count / (sizes[name] or 1)
 
     def _estimate_records(self, offset_count: float) -> float:
         return offset_count * self._recent_records / self._recent_offsets
