@@ -222,9 +222,11 @@ def _find_moved_operators(old: JobGraph, new: JobGraph, name: str) -> set[str]:
     """Return the operators that get a source's records through name in one graph, and only otherwise in the other."""
     moved_names: set[str] = set()
     for first, second in ((old, new), (new, old)):
-        sources = _find_upstream_names(first, name).intersection(first.sources)
-        bypassing_names = _find_downstream_names(second, sources) - _find_downstream_names(second, {name})
-        moved_names |= _find_downstream_names(first, {name}) & bypassing_names
+        sorted_names = _find_downstream_names(first, {name})
+        for source in _find_upstream_names(first, name).intersection(first.sources):
+            bypassing_names = _find_downstream_names(second, {source})
+            bypassing_names -= _find_downstream_names(second, bypassing_names & {name})
+            moved_names |= sorted_names & bypassing_names
     return moved_names
 
 
