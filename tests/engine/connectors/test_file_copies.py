@@ -441,3 +441,12 @@ def test_file_does_not_continue_in_an_omitted_log_with_its_header(tmp_path, othe
     log.append_ids(-1, 100, name=other_name)
     log.append_ids(0, 1)
     log.assert_remaining_ids([0, 1])
+
+
+@pytest.mark.parametrize("pattern", ["events.jsonl", None])
+def test_mirrored_archive_with_an_omitted_name_is_read_to_its_end(tmp_path, pattern):
+    log = start_log(tmp_path, range(500), pattern, "events.{}.jsonl")
+    log.replace_file("events.1.jsonl", *range(1000))
+    compress_file(log.get_path(1), "gz")
+    log.replace_file("events.jsonl", 1000)
+    log.assert_remaining_ids(list(range(500, 1001)))

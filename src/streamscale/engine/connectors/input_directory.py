@@ -418,7 +418,11 @@ class InputDirectory:
             return True
         known_names = (*self._input_names, *self._list_submitted_names(head.name))
         is_input = related or head.name != input_name or any(is_generation(head.name, each) for each in known_names)
-        if input_name and is_input:
+        # A mirror's archive also has what was appended after the last transfer.
+        if (input_name and is_input) or any(
+            is_complete_copy(file, decompressed) and not is_single_line(decompressed, file.size_bytes)
+            for file in related
+        ):
             self.decompressed_entries[_get_archive_key(entry)] = decompressed
         elif input_name:
             self._warnings.add_warning(entry.name, "was never read, because it is compressed; decompress or remove it")
