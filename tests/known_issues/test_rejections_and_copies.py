@@ -1,0 +1,141 @@
+"""Open bugs of sinks with foreign keys or dead letters, and of copied records."""
+
+import dataclasses
+import math
+
+import msgspec
+import pandas
+import pytest
+
+from streamscale import Batch, get_context
+from streamscale.checkpoint.receipts import SinkReceipt
+from streamscale.connectors import PostgresSink
+from streamscale.engine.connectors.base import SinkBehindError
+from streamscale.engine.protocol import Commit
+from streamscale.engine.result_copies import copy_result
+from streamscale.engine.sink_repair import get_dead_letter_variable
+from streamscale.engine.worker import destination_monitor
+from tests.engine.connectors.test_custom_sink_calls import LINEAGE
+from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.engine.test_value_copies import exchange_records
+from tests.engine.worker.test_publisher_group import (
+    CheckedSink,
+    TableSink,
+    commit_invalid_order,
+    commit_parts,
+    create_group,
+    publish_parts,
+)
+from tests.support.services import run_sql
+
+
+class FailedOverSink(TableSink):
+    """Has lost its output of epoch 1."""
+
+    verification_count = 0
+
+    def get_receipt_destination_id(self):
+        return "database"
+
+    def verify_previous_output(self, part):
+        self.verification_count += 1
+        raise SinkBehindError(1, "incident")
+
+
+@pytest.fixture
+def idle_parent(monkeypatch):
+    """Return a parent sink without new output, and a group whose child sink has a part that needs its lost rows."""
+    monkeypatch.setattr(destination_monitor, "VERIFICATION_INTERVAL_S", 0)
+    monkeypatch.setattr(get_context(), "subtask_indexes", {"orders": [0], "items": [0]})
+    group = create_group({"orders": (orders := FailedOverSink()), "items": TableSink(orders)})
+    commit_parts(group, ["items"], 2)
+    group.apply_commit(Commit(1, 2, 1, 2, {"orders": SinkReceipt(1, (0,), "database", 1)}))
+    return orders, group
+
+
+@pytest.mark.xfail(reason="A failover stalls a child table whose parent is idle", strict=True, raises=AssertionError)
+def test_child_commits_no_dead_letter_before_its_idle_parent_is_verified(idle_parent, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "2"})
+    _, group = idle_parent
+    publish_parts(group, 1)
+    assert group.take_dead_letters(3) == []
+
+
+@pytest.mark.xfail(reason="A failover stalls a child table whose parent is idle", strict=True, raises=AssertionError)
+def test_idle_parent_is_verified_while_no_epoch_starts(idle_parent):
+    """Assumes that the child's retries start the verification. A timer in the worker needs another test."""
+    orders, group = idle_parent
+    publish_parts(group, 1000)
+    assert orders.verification_count or group.lost_since_s < math.inf
+
+
+def publish_with_dead_letters(sink, monkeypatch, *ids):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
+    publish_ids(publisher := create_publisher(sink, LINEAGE, lambda: None), 1, *ids)
+    assert len(publisher.take_dead_letters(1)) == 1
+    assert publisher.publish_next() == 1, publisher.stall_reason
+
+
+@pytest.mark.xfail(reason="A dead letter in repeated chunks loses another row", strict=True, raises=AssertionError)
+def test_dead_letter_in_chunks_of_a_repeated_batch_loses_no_other_row(postgres_dsn, monkeypatch):
+    class LineSink(PostgresSink):
+        def publish(self, part):
+            batch = part.batch.repeat(3).with_columns(line=[1, 2, 3] * len(part.batch))
+            for start in range(0, len(batch), 4):
+                super().publish(dataclasses.replace(part, batch=batch.take(range(start, min(start + 4, len(batch))))))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int, line int, CHECK ((id, line) <> (1, 3)))")
+    publish_with_dead_letters(LineSink(postgres_dsn, "events"), monkeypatch, 0, 1, 2)
+    assert run_sql(postgres_dsn, "SELECT line FROM events WHERE id = 2") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.xfail(reason="A cached data frame is shared between results", strict=True, raises=AssertionError)
+def test_data_frame_is_copied():
+    copied = copy_result(frame := pandas.DataFrame({"total": [0]}))
+    copied["total"] += 1
+    assert frame["total"].tolist() == [0]
+
+
+@pytest.mark.xfail(reason="A parent that is declared last cannot be repaired", strict=True, raises=AssertionError)
+def test_repair_of_a_parent_that_is_declared_last_ends_the_stall(monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("orders"): "1"})
+    group = create_group({"items": TableSink(orders := CheckedSink()), "orders": orders})
+    commit_invalid_order(group, 1)
+    publish_parts(group)
+    assert [letter.operator for letter in group.take_dead_letters(2)] == ["orders"]
+
+
+class FlaggedOrder(msgspec.Struct, dict=True):
+    def __post_init__(self):
+        self.flags = []
+
+
+@pytest.mark.xfail(reason="An exchange runs `__post_init__` again", strict=True, raises=AssertionError)
+def test_exchange_keeps_an_attribute_that_changed_after_construction():
+    (order := FlaggedOrder()).flags.append("large")
+    assert exchange_records([order])[0].flags == ["large"]
+
+
+@pytest.mark.xfail(reason="A custom sink's own rows stall on an empty part", strict=True, raises=AssertionError)
+def test_sink_with_an_audit_row_continues_after_a_dead_letter(postgres_dsn, monkeypatch):
+    class AuditedSink(PostgresSink):
+        def publish(self, part):
+            super().publish(part)
+            batch = Batch.from_records([0], 0, [{"row_count": len(part.batch)}])
+            PostgresSink(postgres_dsn, "loads").publish(dataclasses.replace(part, batch=batch))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id > 0)); CREATE TABLE loads (row_count int)")
+    publish_with_dead_letters(AuditedSink(postgres_dsn, "events"), monkeypatch, 0)
+
+
+class ConvertedOrder(msgspec.Struct):
+    items: list
+
+    def __post_init__(self):
+        for item in self.items:
+            item["cents"] *= 100
+
+
+@pytest.mark.xfail(reason="An exchange runs `__post_init__` again", strict=True, raises=AssertionError)
+def test_exchange_does_not_convert_a_nested_field_again():
+    assert exchange_records([ConvertedOrder([{"cents": 3}])])[0].items == [{"cents": 300}]
