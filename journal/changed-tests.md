@@ -64,6 +64,8 @@ Each change was judged by the independent check that retested its commit. No tes
 | Two tests of a first generation, which now record a submission | Yes | They keep their assertions. Of the cases without that record, only `copytruncate` has an expected failure |
 | Four new cases of a stalled append that became expected failures | Yes: their fix fired a timer early | No. They are a known issue |
 | `test_job_with_a_cache_does_not_stay_undersized_after_its_first_scale_down`, which names another known issue | Yes, but that entry understated the effect, and is **corrected** | Yes, it is unchanged |
+| `test_retry_with_other_values_in_every_attempt_completes_the_part`, an expected failure again | Yes: a stall replaces a silent loss | It is unchanged |
+| The new `test_post_init_does_not_change_a_struct_again`, now an expected failure | Partly: its fix failed other jobs, but the undo resets attributes | No. The passing test checks only fields; the rest is a known issue |
 | An independent check, the oracle of random graphs | Mostly: it had the orders of N8 and K6, and failed 12 of 20 seeds | Yes. Below `sort_by_time` without a delay it must use the larger of the time less 1 ms and the watermark |
 
 The other expected failures moved beside their modules with their assertions.
