@@ -1,4 +1,4 @@
-"""Open bugs of mirrored archives, moved branches and the sampled record size."""
+"""Open bugs of moved branches and the sampled record size."""
 
 import json
 
@@ -7,26 +7,11 @@ import pytest
 from streamscale import Job
 from streamscale.cluster.controller.compatibility import find_data_losses
 from streamscale.connectors import JsonLinesSource
-from tests.engine.connectors.test_file_copies import remove_timeouts, start_log  # noqa: F401
-from tests.engine.connectors.test_file_losses import read_all_ids
-from tests.engine.connectors.test_file_rotation import compress_file
 from tests.support.source_job import SourceJob
 
 
 def expect_failure(value, title):
     return pytest.param(value, marks=pytest.mark.xfail(reason=title, strict=True, raises=AssertionError))
-
-
-@pytest.mark.parametrize(
-    "pattern", [expect_failure("events.jsonl", "A mirror's omitted archive can lose its last records"), None]
-)
-def test_mirrored_archive_that_is_listed_beside_its_original_is_read(tmp_path, pattern):
-    log = start_log(tmp_path, range(500), pattern, "events.{}.jsonl")
-    log.replace_file("events.1.jsonl", *range(1000))
-    compress_file(log.get_path(1), "gz")
-    ids = read_all_ids(log)
-    log.replace_file("events.jsonl", 1000)
-    assert ids + read_all_ids(log) == list(range(500, 1001))
 
 
 @pytest.mark.parametrize(
@@ -46,15 +31,6 @@ def test_branch_does_not_silently_leave_sort_by_time(tmp_path, keeps_other_branc
         return job.build_graph()
 
     assert "position" in [loss.kind for loss in find_data_losses(build_graph(False), build_graph(True))]
-
-
-@pytest.mark.parametrize("first_count", [expect_failure(1, "A mirror's omitted archive can lose its last records"), 2])
-def test_mirrored_archive_of_a_file_with_one_record_is_read(tmp_path, first_count):
-    log = start_log(tmp_path, range(first_count), "events.jsonl", "events.{}.jsonl")
-    log.replace_file("events.1.jsonl", *range(1000))
-    compress_file(log.get_path(1), "gz")
-    log.replace_file("events.jsonl", 1000)
-    log.assert_remaining_ids(list(range(first_count, 1001)))
 
 
 @pytest.mark.parametrize("first_length", [expect_failure(0, "A stalled restart can misjudge the record size"), 1000])

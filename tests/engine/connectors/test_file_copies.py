@@ -450,3 +450,54 @@ def test_mirrored_archive_with_an_omitted_name_is_read_to_its_end(tmp_path, patt
     compress_file(log.get_path(1), "gz")
     log.replace_file("events.jsonl", 1000)
     log.assert_remaining_ids(list(range(500, 1001)))
+
+
+@pytest.mark.parametrize("pattern", ["events.jsonl", None])
+def test_mirrored_archive_that_is_listed_beside_its_original_is_read(tmp_path, pattern):
+    log = start_log(tmp_path, range(500), pattern, "events.{}.jsonl")
+    log.replace_file("events.1.jsonl", *range(1000))
+    compress_file(log.get_path(1), "gz")
+    ids = read_all_ids(log)
+    log.replace_file("events.jsonl", 1000)
+    assert ids + read_all_ids(log) == list(range(500, 1001))
+
+
+@pytest.mark.parametrize("first_count", [1, 2])
+def test_mirrored_archive_of_a_file_with_one_record_is_read(tmp_path, first_count):
+    log = start_log(tmp_path, range(first_count), "events.jsonl", "events.{}.jsonl")
+    log.replace_file("events.1.jsonl", *range(1000))
+    compress_file(log.get_path(1), "gz")
+    log.replace_file("events.jsonl", 1000)
+    log.assert_remaining_ids(list(range(first_count, 1001)))
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("first_count", [1, 2])
+def test_omitted_archive_is_read_if_each_transfer_is_listed(tmp_path, first_count, interrupt):
+    log = start_log(tmp_path, range(first_count), "events.jsonl", "events.{}.jsonl")
+    log.replace_file("events.1.jsonl", *range(1000))
+    compress_file(log.get_path(1), "gz")
+    ids = read_all_ids(log)
+    log.replace_file("events.jsonl")
+    ids += read_all_ids(log)
+    interrupt(log)
+    log.replace_file("events.jsonl", 1000)
+    assert ids + read_all_ids(log) == list(range(first_count, 1001))
+
+
+def test_omitted_archive_is_not_decompressed_at_each_listing(tmp_path, monkeypatch):
+    log = start_log(tmp_path, range(500), "events.jsonl", "events.{}.jsonl")
+    log.replace_file("events.1.jsonl", *range(1000))
+    compress_file(log.get_path(1), "gz")
+    read_all_ids(log)
+    monkeypatch.setattr(compressed_files, "shutil", None)
+    assert read_all_ids(log) == []
+
+
+def test_omitted_archive_of_another_log_with_the_same_header_is_not_read(tmp_path):
+    log = start_log(tmp_path, [-1], "events.jsonl")
+    log.append_ids(-1, 100, name="events-2.jsonl")
+    compress_file(tmp_path / "events-2.jsonl")
+    ids = read_all_ids(log)
+    log.replace_file("events.jsonl", -1, 0)
+    assert ids + read_all_ids(log) == [0]

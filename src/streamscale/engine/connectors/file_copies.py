@@ -40,6 +40,30 @@ def is_single_line(entry: Entry, size_bytes: int) -> bool:
         return not has_several_lines(descriptor, size_bytes)
 
 
+def has_only_header(file: FollowedFile, copy: Entry, entries: Iterable[Entry]) -> bool:
+    """Return whether file, with which copy starts, is a single line with which its successor starts too."""
+    return (
+        is_single_line(copy, file.size_bytes)
+        and _read_successor_fingerprint(file, entries) == file.partition.fingerprint
+    )
+
+
+def is_identified_by_content(file: FollowedFile, copy: Entry, entries: Iterable[Entry]) -> bool:
+    """Return whether file, with which copy starts, has several lines, or one that its successor shows is no header."""
+    if not is_single_line(copy, file.size_bytes):
+        return True
+    return _read_successor_fingerprint(file, entries) not in ("", file.partition.fingerprint)
+
+
+def _read_successor_fingerprint(file: FollowedFile, entries: Iterable[Entry]) -> str:
+    """Return "" unless another file has the first name of file, and a first line."""
+    for entry in entries:
+        if entry.name == file.partition.file_name and entry.stat().st_ino != file.proof.inode:
+            with open_entry(entry) as descriptor:
+                return read_fingerprint(descriptor)
+    return ""
+
+
 def may_be_refilled(file: FollowedFile) -> bool:
     """Return whether the open file has changed, and its proof may cover only a header, which hides a truncation."""
     return file.is_selected and file.size_bytes <= MAX_HEADER_BYTES and file.is_status_stale()

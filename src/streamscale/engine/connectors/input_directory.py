@@ -24,11 +24,13 @@ from streamscale.engine.connectors.file_copies import (
     contains_entry,
     has_backup_name,
     has_file_prefix,
+    has_only_header,
     has_other_start,
     has_same_records,
     is_being_rewritten,
     is_complete_copy,
     is_dated_backup,
+    is_identified_by_content,
     is_incomplete_copy,
     is_later_generation,
     is_proof_ambiguous,
@@ -116,6 +118,9 @@ class InputDirectory:
         # The compressed files that need no further check: inode and modification time, with is_primary and the input
         # name at the check.
         self._checked_archives: set[tuple[int, int, bool, str | None]] = set()
+        # Those that the pattern omits and that extend a followed file, with the result of _list_original_times_ns.
+        # They need another check after a mirror has replaced that file.
+        self._provisional_archives: dict[tuple[int, int], list[int]] = {}
         self._decompressor = BackgroundDecompressor()
         self._is_primary = False  # at the latest discovery
         self._listed_inodes: set[int] = set()
@@ -341,6 +346,10 @@ class InputDirectory:
         for name, entry in self._list_archives(entries):
             input_name = self._find_input_name(name)
             key = (*_get_archive_key(entry), is_primary, input_name)
+            times_ns = self._provisional_archives.get(_get_archive_key(entry))
+            if times_ns is not None and times_ns != _list_original_times_ns(name, entries):
+                del self._provisional_archives[_get_archive_key(entry)]
+                self._checked_archives.discard(key)
             if key in self._checked_archives or self._is_selected(entry):
                 continue
             try:
@@ -419,10 +428,10 @@ class InputDirectory:
         known_names = (*self._input_names, *self._list_submitted_names(head.name))
         is_input = related or head.name != input_name or any(is_generation(head.name, each) for each in known_names)
         # A mirror's archive also has what was appended after the last transfer.
-        if (input_name and is_input) or any(
-            is_complete_copy(file, decompressed) and not is_single_line(decompressed, file.size_bytes)
-            for file in related
-        ):
+        extended = [each for each in related if not input_name and is_complete_copy(each, decompressed)]
+        if extended := [each for each in extended if not has_only_header(each, decompressed, entries)]:
+            self._provisional_archives[_get_archive_key(entry)] = _list_original_times_ns(head.name, entries)
+        if (input_name and is_input) or any(is_identified_by_content(each, decompressed, entries) for each in extended):
             self.decompressed_entries[_get_archive_key(entry)] = decompressed
         elif input_name:
             self._warnings.add_warning(entry.name, "was never read, because it is compressed; decompress or remove it")
@@ -1048,6 +1057,11 @@ def _get_listing_keys(entries: Iterable[Entry]) -> set[tuple[str, tuple[int, int
 
 def _get_archive_key(entry: Entry) -> tuple[int, int]:
     return entry.stat().st_ino, entry.stat().st_mtime_ns
+
+
+def _list_original_times_ns(name: str, entries: Iterable[Entry]) -> list[int]:
+    """Return the change times of the entries that a rotation can give name to."""
+    return [entry.stat().st_ctime_ns for entry in entries if entry.name in list_original_names(name)]
 
 
 def _is_modified(entry: Entry) -> bool:
