@@ -7,6 +7,7 @@ from types import MappingProxyType
 
 import msgspec
 import numpy as np
+import pandas
 import pytest
 
 from streamscale.engine.batch import Batch
@@ -191,3 +192,30 @@ def test_unchanged_lookup_table_is_not_copied_for_each_record():
 def test_mapping_proxy_is_not_copied():
     catalog = MappingProxyType({"video": {"price": 1}})
     assert copy_result((1, catalog))[1] is catalog
+
+
+def test_data_frame_is_copied():
+    copied = copy_result(frame := pandas.DataFrame({"total": [0]}))
+    copied["total"] += 1
+    assert frame["total"].tolist() == [0]
+
+
+def test_copied_data_frame_keeps_its_types_and_index():
+    times = pandas.date_range("2026-01-01", periods=2, tz="Europe/Berlin")
+    columns = {"at": times, "count": pandas.array([2**60, None]), "kind": pandas.Categorical(["a", "b"])}
+    frame = pandas.DataFrame(columns, index=pandas.MultiIndex.from_product([["eu"], [1, 2]]))
+    copied = copy_result(frame)
+    pandas.testing.assert_frame_equal(copied, frame)
+    copied.index.names = ["region", "number"]
+    assert frame.index.names == [None, None]
+
+
+@pytest.mark.parametrize("array", [np.ma.array([1, 2], mask=[False, True]), np.rec.fromrecords([(1, 2), (3, 4)])])
+def test_masked_or_record_array_is_copied(array):
+    copied = copy_result(array)
+    assert repr(copied) == repr(array) and not np.shares_memory(copied, array)
+
+
+def test_mapped_file_is_not_read_for_a_copy(tmp_path):
+    table = np.memmap(tmp_path / "table", mode="w+", shape=1)
+    assert copy_result(table) is table

@@ -4,7 +4,6 @@ import dataclasses
 import math
 
 import msgspec
-import pandas
 import pytest
 
 from streamscale import Batch, get_context
@@ -12,7 +11,6 @@ from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.connectors import PostgresSink
 from streamscale.engine.connectors.base import SinkBehindError
 from streamscale.engine.protocol import Commit
-from streamscale.engine.result_copies import copy_result
 from streamscale.engine.sink_repair import get_dead_letter_variable
 from streamscale.engine.worker import destination_monitor
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE
@@ -87,13 +85,6 @@ def test_dead_letter_in_chunks_of_a_repeated_batch_loses_no_other_row(postgres_d
     run_sql(postgres_dsn, "CREATE TABLE events (id int, line int, CHECK ((id, line) <> (1, 3)))")
     publish_with_dead_letters(LineSink(postgres_dsn, "events"), monkeypatch, 0, 1, 2)
     assert run_sql(postgres_dsn, "SELECT line FROM events WHERE id = 2") == [(1,), (2,), (3,)]
-
-
-@pytest.mark.xfail(reason="A cached data frame is shared between results", strict=True, raises=AssertionError)
-def test_data_frame_is_copied():
-    copied = copy_result(frame := pandas.DataFrame({"total": [0]}))
-    copied["total"] += 1
-    assert frame["total"].tolist() == [0]
 
 
 @pytest.mark.xfail(reason="A parent that is declared last cannot be repaired", strict=True, raises=AssertionError)

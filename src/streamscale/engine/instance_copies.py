@@ -9,6 +9,10 @@ from types import FunctionType
 from typing import Any
 
 import msgspec
+import numpy as np
+
+# Their constructors restore a pickled value exactly. Those of other libraries can lose an identity, as of a registry.
+_COPIED_PACKAGES = frozenset({*sys.stdlib_module_names, "numpy", "pandas"})
 
 
 def copy_instance(value: Any, copy_struct: Callable[[Any], Any]) -> Any:
@@ -53,7 +57,7 @@ class _Unpickler(pickle.Unpickler):
 
 @lru_cache(maxsize=1024)
 def _is_shared_type(value_type: type) -> bool:
-    if value_type is object or issubclass(value_type, BaseException):
+    if value_type is object or issubclass(value_type, BaseException | np.memmap):
         return True
     # The default reduction calls only __new__. Any other may call the class.
     is_default = all(getattr(value_type, name) is getattr(object, name) for name in ("__reduce__", "__reduce_ex__"))
@@ -61,6 +65,6 @@ def _is_shared_type(value_type: type) -> bool:
         name in vars(base) and isinstance(getattr(base, name), FunctionType)
         for base in value_type.__mro__
         # The generated constructor of a named tuple changes nothing.
-        if base.__module__.partition(".")[0] not in sys.stdlib_module_names and "_field_defaults" not in vars(base)
+        if base.__module__.partition(".")[0] not in _COPIED_PACKAGES and "_field_defaults" not in vars(base)
         for name in (["__new__"] if is_default else ["__new__", "__init__"])
     )
