@@ -4,6 +4,7 @@ import shlex
 from collections.abc import Collection, Iterable, Iterator
 from typing import Literal, NamedTuple
 
+from streamscale.cluster.controller.rerouted_branches import find_rerouted_operators
 from streamscale.cluster.logged_records import LoggedJob
 from streamscale.cluster.records import JobRecord
 from streamscale.engine.state.schema import find_state_changes
@@ -227,7 +228,15 @@ def _find_moved_operators(old: JobGraph, new: JobGraph, name: str) -> set[str]:
             bypassing_names = _find_downstream_names(second, {source})
             bypassing_names -= _find_downstream_names(second, bypassing_names & {name})
             moved_names |= sorted_names & bypassing_names
+        # A branch moves at a changed edge. An origin that has crossed name is reported itself.
+        origins = {upstream for upstream, _ in _list_edges(first) ^ _list_edges(second)}.union(first.sources)
+        origins &= _find_upstream_names(first, name) - _find_downstream_names(second, {name})
+        moved_names |= find_rerouted_operators(first, second, name, origins)
     return moved_names
+
+
+def _list_edges(graph: JobGraph) -> set[tuple[str, str]]:
+    return {(edge.upstream, operator.name) for operator in graph.operators for edge in operator.inputs}
 
 
 def _find_downstream_names(graph: JobGraph, first_names: set[str]) -> set[str]:
