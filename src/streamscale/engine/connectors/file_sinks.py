@@ -19,11 +19,11 @@ from streamscale.engine.connectors.active_parts import (
     restore_call_state,
     write_call,
 )
-from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError, Sink
+from streamscale.engine.connectors.base import OutputPart, Sink
 from streamscale.engine.connectors.destination_calls import SinkCall
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.file_cursors import FileCursors
-from streamscale.engine.connectors.rejections import find_rejections
+from streamscale.engine.connectors.rejections import InvalidValuesError, find_rejections
 from streamscale.engine.encoding import encode_json_lines
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
 
@@ -148,7 +148,7 @@ class FileSink(Sink):
             return self._encode_records(records)
         except _ENCODING_ERRORS:
             if reasons := find_rejections(part, lambda rows: self._encode_records(records[rows]), _ENCODING_ERRORS):
-                raise RejectedRecordsError(reasons) from None
+                raise InvalidValuesError(reasons) from None
             raise
 
     @abstractmethod

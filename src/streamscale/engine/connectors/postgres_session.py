@@ -23,7 +23,7 @@ from streamscale.engine.connectors.base import (
 from streamscale.engine.connectors.postgres_row_locks import build_row_locks
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
 from streamscale.engine.connectors.postgres_transactions import IS_NOT_TRANSACTION_ROW, TransactionHistory
-from streamscale.engine.connectors.rejections import find_rejections
+from streamscale.engine.connectors.rejections import InvalidValuesError, find_rejections
 
 _CONNECTION_DEFAULTS = {
     "application_name": "streamscale",
@@ -180,6 +180,15 @@ def _completes_part(part: OutputPart) -> bool:
 
 def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
     return f"{part.cluster_id}/{part.job_name}/{part.sink}/{term_id}/{epoch:019}"
+
+
+def _may_depend_on_other_tables(error: BaseException) -> bool:
+    """Return whether a foreign key, a trigger or a policy has raised error."""
+    return any(
+        isinstance(each, errors.ForeignKeyViolation | errors.AssertFailure)
+        or (isinstance(each, psycopg.Error) and each.diag.source_function in _ROW_CHECK_FUNCTIONS)
+        for each in (error, error.__cause__)
+    )
 
 
 @contextmanager
@@ -404,10 +413,18 @@ class PostgresSession:
         advance_cursors += lock_statements
         record_transaction = b"" if builder.has_row_identity() else self._transactions.build_record(part)
         accepted_statements = []
+        error_type: type[RejectedRecordsError] = InvalidValuesError
 
         def try_rows(rows: slice) -> None:
-            with _convert_row_check_errors(), connection.transaction():
-                connection.execute(statements := builder.build_statements(records[rows], key_groups[rows], commit_id))
+            nonlocal error_type
+            try:
+                with _convert_row_check_errors(), connection.transaction():
+                    statements = builder.build_statements(records[rows], key_groups[rows], commit_id)
+                    connection.execute(statements)
+            except _RECORD_ERRORS as error:
+                if _may_depend_on_other_tables(error):
+                    error_type = RejectedRecordsError
+                raise
             accepted_statements.append(statements)
 
         try:
@@ -420,7 +437,7 @@ class PostgresSession:
                 connection.execute(advance_cursors + b"SET CONSTRAINTS ALL IMMEDIATE")
                 reasons = find_rejections(part, try_rows, _RECORD_ERRORS)
             if reasons:
-                raise RejectedRecordsError(reasons) from None
+                raise error_type(reasons) from None
             # One statement merges upserts, which can violate a constraint that the records' own order does not.
             self._commit_message(advance_cursors + b"".join(accepted_statements) + record_transaction)
 

@@ -2,9 +2,13 @@
 
 from collections.abc import Callable
 
-from streamscale.engine.connectors.base import OutputPart
+from streamscale.engine.connectors.base import OutputPart, RejectedRecordsError
 
 _MAX_REASON_LENGTH = 500
+
+
+class InvalidValuesError(RejectedRecordsError):
+    """The records' own values are invalid, so no other sink's output can make them valid."""
 
 
 def find_rejections(

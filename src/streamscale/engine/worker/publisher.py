@@ -37,6 +37,7 @@ from streamscale.engine.connectors.call_history import CallHistory
 from streamscale.engine.connectors.file_sinks import FileSink
 from streamscale.engine.connectors.postgres import PostgresSink
 from streamscale.engine.connectors.record_indexes import RecordIndexes, attach_record_indexes
+from streamscale.engine.connectors.rejections import InvalidValuesError
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
@@ -96,7 +97,9 @@ class Publisher:
         self.stall_reason = ""
         # Why the latest publish_next call did not publish its part, if the cause was rejected records.
         self.is_rejecting = self.is_committing_dead_letters = False
-        self._defers_dead_letters = False
+        # Whether no other sink's output can end the failure of that call.
+        self.has_independent_failure = False
+        self._must_defer_dead_letters: Callable[[], bool] = lambda: False
         self.receipts: Mapping[str, SinkReceipt] = {}  # see Commit
         # The results of the latest publish_next or verify_idle_sinks call, for PartPublished and OutputLost.
         self.new_receipt: tuple[str, SinkReceipt] | None = None
@@ -188,11 +191,12 @@ class Publisher:
     def get_next_part_info(self) -> OutputInfo:
         return self._parts[0].info
 
-    def publish_next(self, defers_dead_letters: bool = False) -> int | None:
+    def publish_next(self, must_defer_dead_letters: Callable[[], bool] = lambda: False) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
         info, self.new_receipt = self._parts[0].info, None
         self.is_rejecting = self.is_committing_dead_letters = False
-        self._defers_dead_letters = defers_dead_letters
+        self.has_independent_failure = _is_builtin_sink(self._sinks[info.sink])
+        self._must_defer_dead_letters = must_defer_dead_letters
         if not self._repeated_infos:
             self.lost_since_s = math.inf
         try:
@@ -218,7 +222,7 @@ class Publisher:
             self.retry_at_s = time.monotonic() + _FIRST_RETRY_DELAY_S
             self._request_checkpoint()
             return None
-        self.stall_reason = ""
+        self.stall_reason, self.has_independent_failure = "", False
         self._rejected_indexes_by_part.pop(self._parts[0].info, None)
         self._call_histories.pop(self._parts[0].info, None)
         self._repeated_infos.discard(self._parts[0].info)
@@ -245,7 +249,7 @@ class Publisher:
             return False
         sink = self._sinks[part.sink]
         destination_id = sink.get_receipt_destination_id()
-        part.is_for_builtin_sink = getattr(sink.publish, "__func__", None) in (FileSink.publish, PostgresSink.publish)
+        part.is_for_builtin_sink = _is_builtin_sink(sink)
         part.previous = self._get_previous_output(part, destination_id)
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
@@ -277,6 +281,7 @@ class Publisher:
                 return self._publish_oldest_part()
             if self._is_part_of_other_worker():
                 return True  # That worker commits the dead letters.
+            self.has_independent_failure = isinstance(error, InvalidValuesError)
             self._reject_records(part, indexes, _convert_reasons(part, indexes, error.reasons))
             return False
         except SinkBehindError as error:
@@ -544,7 +549,7 @@ class Publisher:
                 f"rejects the record with key {part.batch.keys.item(index)!r:.200} in epoch {part.epoch}. Fix the "
                 f"destination, or run {self._format_dead_letter_command(part.sink)}. The cause: {mark_private(reason)}"
             )
-        if self._defers_dead_letters:
+        if self._must_defer_dead_letters():
             self.is_rejecting = True
             raise _RepairRequiredError("waits for other sinks before it commits its rejected records as dead letters")
         records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)
@@ -552,6 +557,10 @@ class Publisher:
             self._rejected_indexes.append(offset := int(indexes[index]))
             letter = DeadLetter(reveal_text(reason), records[index], part_name, offset)
             self._dead_letters.append(complete_dead_letter(letter, part.sink))
+
+
+def _is_builtin_sink(sink: Sink) -> bool:
+    return getattr(sink.publish, "__func__", None) in (FileSink.publish, PostgresSink.publish)
 
 
 def _publish_part(sink: Sink, part: OutputPart) -> None:

@@ -58,13 +58,13 @@ class PublisherGroup:
         if publisher in self._skipped_publishers:
             self._skipped_publishers.clear()
         parent = self._possible_parents.pop(publisher, None)
-        if (epoch := publisher.publish_next(self._must_defer_dead_letters(publisher))) is not None:
+        if (epoch := publisher.publish_next(lambda: self._must_defer_dead_letters(publisher))) is not None:
             self._unreported_epochs.add(epoch)
         if publisher.stall_reason:
             self._record_stall(publisher)
         else:
             self._record_publication(publisher, parent)
-        self.stall_reason = next(filter(None, (each.stall_reason for each in self._list_pending_publishers())), "")
+        self.stall_reason = next(filter(None, (each.stall_reason for each in self._list_parents_first())), "")
         self._update_due_time()
         pending_epochs = [each.get_next_part_info().epoch for each in self._list_pending_publishers()]
         completed_epochs = {each for each in self._unreported_epochs if each < min(pending_epochs, default=math.inf)}
@@ -73,7 +73,7 @@ class PublisherGroup:
 
     def _must_defer_dead_letters(self, publisher: Publisher) -> bool:
         """Another sink's part may make the records valid. A later sink that has failed may depend on publisher."""
-        first, *others = self._list_pending_publishers()
+        first, *others = self._list_parents_first()
         epoch = publisher.get_next_part_info().epoch
         return publisher is not first or any(
             each.get_next_part_info().epoch == epoch and each not in self._failed_publishers for each in others
@@ -99,6 +99,11 @@ class PublisherGroup:
     def _list_pending_publishers(self) -> list[Publisher]:
         pending = [publisher for publisher in self._order if publisher.get_due_time_s() < math.inf]
         return sorted(pending, key=lambda publisher: publisher.get_next_part_info().epoch)
+
+    def _list_parents_first(self) -> list[Publisher]:
+        """Return the pending publishers. In each epoch, those whose failures depend on no other sink are first."""
+        pending = self._list_pending_publishers()
+        return sorted(pending, key=lambda each: (each.get_next_part_info().epoch, not each.has_independent_failure))
 
     def _update_due_time(self) -> None:
         pending = self._list_pending_publishers()

@@ -1,0 +1,103 @@
+"""Two PostgreSQL sinks whose tables have a foreign key."""
+
+import math
+
+import pytest
+import xxhash
+
+from streamscale import Batch, get_context
+from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.manifest import Checkpoint, JobCommit
+from streamscale.checkpoint.references import OutputInfo, OutputRef
+from streamscale.connectors import PostgresSink
+from streamscale.engine.encoding import encode_batch
+from streamscale.engine.protocol import Commit
+from streamscale.engine.sink_repair import get_dead_letter_variable
+from streamscale.engine.worker.publisher import Publisher
+from streamscale.engine.worker.publisher_group import PublisherGroup
+from tests.checkpoint.logs import commit_entry
+from tests.engine.connectors.test_postgres_failover import PublishingJob
+from tests.support.services import run_sql
+
+
+class OrderJob(PublishingJob):
+    """Has two workers. Each part's index is that of its worker."""
+
+    def __init__(self, store, dsn, names):
+        super().__init__(store, dsn)
+        run_sql(dsn, "CREATE TABLE orders (id int PRIMARY KEY CHECK (id > 0))")
+        run_sql(dsn, "CREATE TABLE items (id int REFERENCES orders)")
+        self.groups = [PublisherGroup({name: self.create_publisher(name) for name in names}) for _ in range(2)]
+
+    def create_publisher(self, name):
+        return Publisher("job", 1, {name: PostgresSink(self.dsn, name)}, self.store, Lineage("id"), lambda: None, {})
+
+    def commit_ids(self, item_worker=0, **ids_by_sink):
+        self.epoch, outputs = self.epoch + 1, []
+        for name, ids in ids_by_sink.items():
+            index = item_worker if name == "items" else 0
+            content = encode_batch(Batch.from_records(ids, 0, [{"id": value} for value in ids]))
+            info = OutputInfo(name, self.epoch, index, len(ids), xxhash.xxh3_64_intdigest(content))
+            outputs.append(OutputRef(info, content))
+            self.groups[index].add_part(outputs[-1])
+            self.queue.add_parts([(index, outputs[-1])])
+        checkpoint = Checkpoint(self.epoch, 1, self.epoch, [], outputs=outputs)
+        commit_entry(self.log, [JobCommit("job", 1, 0, checkpoint=checkpoint)])
+
+    def run_worker(self, index=0):
+        """Let the worker retry. A checkpoint commits its dead letters."""
+        group = self.groups[index]
+        for _ in range(20):
+            self.dead_letters += group.take_dead_letters(self.epoch)
+            publish_epoch = self.queue.get_publish_epoch(self.epoch)
+            group.apply_commit(Commit(1, self.epoch, 1, publish_epoch, dict(self.queue.receipts)))
+            if group.due_time_s == math.inf:
+                return
+            epoch = group.publish_next(publisher := group.select_publisher())
+            if publisher.new_receipt:
+                self.queue.add_receipt(*publisher.new_receipt)
+            if epoch is not None:
+                self.queue.record_published(index, epoch)
+
+    def get_results(self):
+        tables = [[row[0] for row in run_sql(self.dsn, f"TABLE {name}")] for name in ("orders", "items")]
+        return *tables, [(letter.operator, letter.record and letter.record["id"]) for letter in self.dead_letters]
+
+
+@pytest.fixture(params=[("orders", "items"), ("items", "orders")], ids="-".join)
+def job(object_store, postgres_dsn, request, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {})
+    return OrderJob(object_store, postgres_dsn, request.param)
+
+
+def allow_dead_letters(*names):
+    get_context().variables.update({get_dead_letter_variable(name): "99" for name in names})
+
+
+def test_repair_of_a_parent_with_invalid_values_ends_the_stall(job):
+    job.commit_ids(orders=[-1, 1], items=[1])
+    job.run_worker()
+    assert "repair-sink job orders" in job.groups[0].stall_reason
+    allow_dead_letters("orders")
+    job.run_worker()
+    assert job.get_results() == ([1], [1], [("orders", -1)])
+
+
+def test_child_rejects_only_the_rows_whose_parents_are_dead_letters(job):
+    allow_dead_letters("items")
+    job.commit_ids(orders=[-1, 1], items=[-1, 1])
+    job.run_worker()
+    assert job.get_results() == ([], [], [])
+    allow_dead_letters("orders")
+    job.run_worker()
+    assert job.get_results() == ([1], [1], [("orders", -1), ("items", -1)])
+
+
+def test_child_waits_for_a_parent_whose_table_is_unavailable(job):
+    allow_dead_letters("items")
+    run_sql(job.dsn, "ALTER TABLE orders RENAME TO renamed")
+    job.commit_ids(orders=[1], items=[1])
+    job.run_worker()
+    run_sql(job.dsn, "ALTER TABLE renamed RENAME TO orders")
+    job.run_worker()
+    assert job.get_results() == ([1], [1], [])
