@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.checkpoint.lineage import Lineage
-from streamscale.connectors import JsonLinesSink, JsonLinesSource, KafkaSource
+from streamscale.connectors import JsonLinesSink, JsonLinesSource
 from streamscale.engine.sink_repair import KEEP_PREFIX
 from streamscale.engine.worker.rewind_plan import find_unrepeated_terms
 from tests.checkpoint.test_garbage import JobLog
@@ -14,23 +14,10 @@ from tests.checkpoint.test_removed_sink_output import deploy_version
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids, variables  # noqa: F401
 from tests.engine.connectors.test_rewind_plan import LOST, build_restored_lineage, request_rewind
 
-UNDETECTED_LOSS = pytest.mark.xfail(
-    reason="A rewind can withdraw output that is not computed again", strict=True, raises=AssertionError
-)
-
 
 def list_kept_terms(job, sources):
     lineage = replace(job.log.state.get_job("job").lineage, terms=build_restored_lineage(0).terms)
     return list(find_unrepeated_terms([LOST], "output", lineage, sources))
-
-
-@UNDETECTED_LOSS
-def test_rewind_keeps_output_of_an_added_kafka_source(object_store):
-    job = JobLog(object_store)
-    deploy_version(job, 1, "output")
-    job.commit_checkpoint(2)
-    deploy_version(job, 2, "output")
-    assert list_kept_terms(job, {"added": KafkaSource("unused", "events", start="latest")}) == [LOST]
 
 
 @pytest.mark.xfail(reason="A rewind can keep output that is all computed again", strict=True, raises=AssertionError)

@@ -6,6 +6,7 @@ therefore identify one checkpoint, which an epoch alone does not.
 
 import secrets
 from bisect import bisect_right
+from collections.abc import Collection
 from typing import NamedTuple, Self
 
 import msgspec
@@ -38,11 +39,19 @@ class TermStart(NamedTuple):
     term_id: str
 
 
+class SourceStart(NamedTuple):
+    """The epochs after which a source chose its start positions. Both are 0 if an earlier release started it."""
+
+    first_epoch: int
+    latest_epoch: int  # later than first_epoch if its offsets were reset
+
+
 class Lineage(msgspec.Struct, frozen=True):
     job_id: str = ""  # empty for a job that was first submitted in format version 1
     terms: tuple[TermStart, ...] = ()  # oldest first; earlier epochs belong to LEGACY_TERM_ID
     # By sink: the last epoch that earlier versions of the code committed without the sink, or published themselves.
     previous_version_epochs: dict[str, int] = {}
+    source_starts: dict[str, SourceStart] = {}  # of each source that has ever had committed offsets
 
     def get_term_id(self, epoch: int) -> str:
         """Return the term that committed epoch. Epochs that are not committed yet belong to the latest term."""
@@ -61,6 +70,13 @@ class Lineage(msgspec.Struct, frozen=True):
 
     def record_previous_version_epochs(self, epochs: dict[str, int]) -> Self:
         return msgspec.structs.replace(self, previous_version_epochs=self.previous_version_epochs | epochs)
+
+    def record_source_starts(self, head_epoch: int, positioned: Collection[str], advancing: Collection[str]) -> Self:
+        """positioned has the sources with offsets at head_epoch, and advancing those that the next checkpoint has."""
+        starts = dict.fromkeys(positioned, SourceStart(0, 0)) | self.source_starts
+        for name in sorted({*starts, *advancing}.difference(positioned)):
+            starts[name] = SourceStart(starts[name].first_epoch if name in starts else head_epoch, head_epoch)
+        return self if starts == self.source_starts else msgspec.structs.replace(self, source_starts=starts)
 
     def enter_term(self, term_id: str, head_epoch: int) -> Self:
         """Return the lineage in which term_id commits the epochs after head_epoch."""

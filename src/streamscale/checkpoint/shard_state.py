@@ -180,6 +180,8 @@ class CommittedJob(msgspec.Struct):
         if self.savepoints and (self.savepoints[-1].epoch, self.checkpoint_attempt) == (self.epoch, self.attempt):
             # The attempt that committed the savepoint's epoch finishes its publications after the version has changed.
             self.record_previous_version_receipts(commit.receipts)
+        advancing = {source for cut in commit.checkpoint.cuts for source in cut.offsets} if commit.checkpoint else ()
+        self.lineage = self.lineage.record_source_starts(self.epoch, self.offsets, advancing)
         self.attempt = commit.attempt
         self.record_revision = commit.record_revision
         if commit.receipts:

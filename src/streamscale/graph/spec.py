@@ -120,6 +120,14 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
     def sources(self) -> tuple[str, ...]:
         return tuple(operator.name for operator in self.operators if operator.kind == "source")
 
+    def find_upstream_names(self, name: str) -> set[str]:
+        """Return name and the operators from which records reach it."""
+        names = {name}
+        for operator in reversed(self.operators):
+            if operator.name in names:
+                names.update(edge.upstream for edge in operator.inputs)
+        return names
+
     def list_undescribed_keys(self) -> tuple[str, ...]:
         """Return the stateful operators without OperatorSpec.keys."""
         return tuple(operator.name for operator in self.operators if operator.is_stateful and not operator.keys)

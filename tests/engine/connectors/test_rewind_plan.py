@@ -5,9 +5,11 @@ import os
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from streamscale import get_context
 from streamscale.checkpoint.lineage import Lineage, generate_term_id
+from streamscale.checkpoint.manifest import Checkpoint
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.connectors import JsonLinesSink, JsonLinesSource, KafkaSource, PostgresSink
@@ -99,3 +101,49 @@ def test_log_records_a_publication_that_ends_after_the_version_change(object_sto
     job.define_job(version=2)
     job.commit(receipts={"moved": SinkReceipt(3, (0,))})
     assert job.log.state.get_job("job").lineage.previous_version_epochs == {"moved": 3}
+
+
+def find_job_terms(job, sources):
+    """Return the kept terms of job, which was restored from a backup of epoch 2."""
+    lineage = ShardState(job.log.state.encode_snapshot()).get_job("job").lineage
+    lineage = replace(lineage, terms=build_restored_lineage(0).terms)
+    return list(find_unrepeated_terms([LOST], "output", lineage, sources))
+
+
+def test_rewind_keeps_output_of_an_added_kafka_source(object_store):
+    job = JobLog(object_store)
+    deploy_version(job, 1, "output")
+    job.commit_checkpoint(2)
+    deploy_version(job, 2, "output")
+    assert find_job_terms(job, {"added": KafkaSource("unused", "events", start="latest")}) == [LOST]
+
+
+@pytest.mark.parametrize(
+    ("first_epochs", "is_reset", "expected"),
+    [([1, 2], False, []), ([2], False, []), ([], False, [LOST]), ([1, 2], True, [LOST])],
+)
+@pytest.mark.parametrize("later_epochs", [[], [3, 4]])
+def test_kafka_source_at_latest_is_repeated_only_from_offsets_in_the_backup(
+    object_store, first_epochs, is_reset, later_epochs, expected
+):
+    job = JobLog(object_store)
+    deploy_version(job, 1, "output")
+    for epoch in first_epochs:
+        job.commit_checkpoint(epoch)
+    if not first_epochs:
+        job.commit(checkpoint=Checkpoint(2, 1, 0))
+    job.define_job(version=2, reset_versions={"events": 2} if is_reset else {})
+    job.commit(attempt=2)
+    for epoch in later_epochs:
+        job.commit_checkpoint(epoch, attempt=2)
+    assert find_job_terms(job, {"events": KafkaSource("unused", "events", start="latest")}) == expected
+
+
+def test_source_of_an_earlier_release_counts_as_one_in_the_backup(object_store):
+    job = JobLog(object_store)
+    deploy_version(job, 1, "output")
+    job.commit_checkpoint(2)
+    committed = job.log.state.get_job("job")
+    committed.lineage = replace(committed.lineage, source_starts={})
+    job.commit(attempt=2)
+    assert find_job_terms(job, {"events": KafkaSource("unused", "events", start="latest")}) == []

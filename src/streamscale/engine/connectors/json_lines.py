@@ -22,7 +22,7 @@ from streamscale.engine.connectors.json_source import JsonOptions, JsonSource, S
 from streamscale.engine.connectors.line_files import read_lines
 from streamscale.engine.connectors.record_parsing import RecordBlock
 from streamscale.engine.connectors.submitted_files import list_submitted_files
-from streamscale.engine.context import SubmittedFile
+from streamscale.engine.context import SubmittedFile, get_context
 from streamscale.errors import InvalidInputError
 
 _SAMPLE_BYTES = 1 << 18
@@ -54,6 +54,8 @@ class JsonLinesSource(JsonSource):
         return escape_name(self._directory.path), list_submitted_files(self._directory.path, self._pattern, max_count)
 
     def describe_omitted_input(self, earlier_time_s: float) -> str:
+        if earlier_time_s >= get_context().submitted_at_s:
+            return ""  # Within one submission, every start of a source reads the same files.
         name = find_omitted_file(self._directory.path, self._pattern, earlier_time_s)
         return f"the rotated file {name!r}" if name else ""
 

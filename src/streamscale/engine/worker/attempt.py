@@ -103,7 +103,7 @@ class Attempt:
                 lambda: environment.emit(CheckpointRequest(deploy.attempt)),
                 environment.repetitions,
                 report_progress,
-                sources,
+                {source: sources[source] for source in sorted(graph.find_upstream_names(name) & sources.keys())},
             )
             for name, sink in sinks.items()
         }
