@@ -50,6 +50,7 @@ class Savepoint(msgspec.Struct, frozen=True):
     needs_initial_state: bool = False  # see CommittedJob
     covered_until_s: float = 0.0  # 0 without a checkpoint, and before format version 5
     key_group_bytes: dict[str, bytes] = {}
+    attempt: int = 0  # the last that ran the version; 0 if an earlier release took the savepoint
 
     def has_data(self, operator: str) -> bool:
         return operator in self.offsets or any(segment.info.operator == operator for segment in self.segments)
@@ -137,6 +138,7 @@ class CommittedJob(msgspec.Struct):
             segments=segments,
             covered_until_s=self.covered_until_s,
             needs_initial_state=self.needs_initial_state,
+            attempt=self.attempt,
         )
         self._replace_savepoints([*self.savepoints, savepoint][-MAX_SAVEPOINT_COUNT:])
 
@@ -177,8 +179,8 @@ class CommittedJob(msgspec.Struct):
         )
 
     def apply_commit(self, commit: JobCommit) -> None:
-        if self.savepoints and (self.savepoints[-1].epoch, self.checkpoint_attempt) == (self.epoch, self.attempt):
-            # The attempt that committed the savepoint's epoch finishes its publications after the version has changed.
+        if self.savepoints and self.savepoints[-1].attempt == self.attempt:
+            # That attempt finishes its publications after the version has changed.
             self.record_previous_version_receipts(commit.receipts)
         advancing = {source for cut in commit.checkpoint.cuts for source in cut.offsets} if commit.checkpoint else ()
         self.lineage = self.lineage.record_source_starts(self.epoch, self.offsets, advancing)

@@ -147,3 +147,16 @@ def test_source_of_an_earlier_release_counts_as_one_in_the_backup(object_store):
     committed.lineage = replace(committed.lineage, source_starts={})
     job.commit(attempt=2)
     assert find_job_terms(job, {"events": KafkaSource("unused", "events", start="latest")}) == []
+
+
+@pytest.mark.parametrize(("attempt_count", "expected_epoch"), [(1, 3), (2, 0)])
+def test_log_records_a_publication_of_an_attempt_without_a_checkpoint(object_store, attempt_count, expected_epoch):
+    job = JobLog(object_store)
+    deploy_version(job, 1, "moved")
+    job.commit_checkpoint(3)
+    job.commit(attempt=2)
+    job.define_job(version=2)
+    if attempt_count == 2:  # The new version publishes the part.
+        job.commit(attempt=3)
+    job.commit(attempt=3, receipts={"moved": SinkReceipt(3, (0,))})
+    assert job.log.state.get_job("job").lineage.previous_version_epochs == {"moved": expected_epoch}
