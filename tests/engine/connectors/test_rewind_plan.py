@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from streamscale import get_context
 from streamscale.checkpoint.lineage import Lineage, generate_term_id
-from streamscale.checkpoint.manifest import Checkpoint
+from streamscale.checkpoint.manifest import Checkpoint, EpochCut
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.connectors import JsonLinesSink, JsonLinesSource, KafkaSource, PostgresSink
@@ -160,3 +160,24 @@ def test_log_records_a_publication_of_an_attempt_without_a_checkpoint(object_sto
         job.commit(attempt=3)
     job.commit(attempt=3, receipts={"moved": SinkReceipt(3, (0,))})
     assert job.log.state.get_job("job").lineage.previous_version_epochs == {"moved": expected_epoch}
+
+
+@pytest.mark.parametrize(
+    ("upstream_names", "operator_names", "expected"),
+    [
+        (["added"], ["events", "added"], []),
+        (["events", "added"], ["events", "added"], [LOST]),
+        (["added"], ["added"], [LOST]),
+    ],
+    ids=["own_source", "union", "replaced_source"],
+)
+def test_rewind_withdraws_output_of_a_sink_that_was_added_with_its_source(
+    object_store, tmp_path, monkeypatch, upstream_names, operator_names, expected
+):
+    monkeypatch.setattr(get_context(), "parallelism", dict.fromkeys(operator_names, 1))
+    job = JobLog(object_store)
+    deploy_version(job, 1)
+    job.commit_checkpoint(3)
+    deploy_version(job, 2, "output")
+    job.commit(checkpoint=Checkpoint(4, 1, 0, [EpochCut(4, 4, {"added": {0: 1}})]))
+    assert find_job_terms(job, dict.fromkeys(upstream_names, JsonLinesSource(tmp_path))) == expected

@@ -20,7 +20,8 @@ def find_unrepeated_terms(
 
 def _describe_omission(term_id: str, sink: str, lineage: Lineage, sources: Mapping[str, Source]) -> str:
     common_epoch = lineage.find_last_common_epoch(term_id)
-    if common_epoch < lineage.previous_version_epochs.get(sink, 0):
+    previous_epoch = lineage.previous_version_epochs.get(sink, 0)
+    if common_epoch < previous_epoch and not _has_only_later_sources(lineage, sources, previous_epoch):
         return "after the restore, an earlier version of the job read input without publishing to this destination"
     # Only a term without a common epoch can have run an earlier submission of the job.
     earlier_time_s = get_context().submitted_at_s if common_epoch else parse_term_time_s(term_id)
@@ -30,3 +31,9 @@ def _describe_omission(term_id: str, sink: str, lineage: Lineage, sources: Mappi
         if not is_in_backup and (omitted := source.describe_omitted_input(earlier_time_s)):
             return f"source {name!r} has started after the restore, and does not read {omitted}"
     return ""
+
+
+def _has_only_later_sources(lineage: Lineage, sources: Collection[str], epoch: int) -> bool:
+    """Return whether the job read none of sources up to epoch, nor a removed source, which may have fed their sink."""
+    read_sources = {name for name, start in lineage.source_starts.items() if start.first_epoch < epoch}
+    return bool(sources) and read_sources.isdisjoint(sources) and read_sources.issubset(get_context().parallelism)
