@@ -1,18 +1,13 @@
 """Open bugs of sinks with foreign keys or dead letters, and of copied records."""
 
 import dataclasses
-import math
 
 import msgspec
 import pytest
 
 from streamscale import Batch, get_context
-from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.connectors import PostgresSink
-from streamscale.engine.connectors.base import SinkBehindError
-from streamscale.engine.protocol import Commit
 from streamscale.engine.sink_repair import get_dead_letter_variable
-from streamscale.engine.worker import destination_monitor
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.engine.test_value_copies import exchange_records
@@ -20,51 +15,10 @@ from tests.engine.worker.test_publisher_group import (
     CheckedSink,
     TableSink,
     commit_invalid_order,
-    commit_parts,
     create_group,
     publish_parts,
 )
 from tests.support.services import run_sql
-
-
-class FailedOverSink(TableSink):
-    """Has lost its output of epoch 1."""
-
-    verification_count = 0
-
-    def get_receipt_destination_id(self):
-        return "database"
-
-    def verify_previous_output(self, part):
-        self.verification_count += 1
-        raise SinkBehindError(1, "incident")
-
-
-@pytest.fixture
-def idle_parent(monkeypatch):
-    """Return a parent sink without new output, and a group whose child sink has a part that needs its lost rows."""
-    monkeypatch.setattr(destination_monitor, "VERIFICATION_INTERVAL_S", 0)
-    monkeypatch.setattr(get_context(), "subtask_indexes", {"orders": [0], "items": [0]})
-    group = create_group({"orders": (orders := FailedOverSink()), "items": TableSink(orders)})
-    commit_parts(group, ["items"], 2)
-    group.apply_commit(Commit(1, 2, 1, 2, {"orders": SinkReceipt(1, (0,), "database", 1)}))
-    return orders, group
-
-
-@pytest.mark.xfail(reason="A failover stalls a child table whose parent is idle", strict=True, raises=AssertionError)
-def test_child_commits_no_dead_letter_before_its_idle_parent_is_verified(idle_parent, monkeypatch):
-    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "2"})
-    _, group = idle_parent
-    publish_parts(group, 1)
-    assert group.take_dead_letters(3) == []
-
-
-@pytest.mark.xfail(reason="A failover stalls a child table whose parent is idle", strict=True, raises=AssertionError)
-def test_idle_parent_is_verified_while_no_epoch_starts(idle_parent):
-    """Assumes that the child's retries start the verification. A timer in the worker needs another test."""
-    orders, group = idle_parent
-    publish_parts(group, 1000)
-    assert orders.verification_count or group.lost_since_s < math.inf
 
 
 def publish_with_dead_letters(sink, monkeypatch, *ids):

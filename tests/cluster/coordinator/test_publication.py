@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.checkpoint.receipts import SinkReceipt
+from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import CheckpointRequest, Commit, OutputLost, StartEpoch
+from streamscale.engine.protocol import CheckpointRequest, Commit, OutputLost, PartPublished, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
@@ -152,3 +153,25 @@ def test_new_attempt_announces_the_periods_of_a_file_sink_before_its_first_check
     cluster.run_until(lambda: commits and started_epochs)
     assert commits[0].epoch < started_epochs[0]
     assert [period.first_epoch for period in commits[0].receipts["moved"].periods] == [1, 2]
+
+
+def test_stalled_job_announces_the_receipt_of_a_sink_that_completes_the_epoch(cluster, monkeypatch):
+    def record_command(worker, command):
+        if isinstance(command, Commit):
+            commits.append(command)
+        handle_command(worker, command)
+
+    commits, handle_command = [], ModelWorker.handle_command
+    cluster.data.nodes_without_sink.update(cluster.agents)
+    cluster.run_until(lambda: cluster.summary.state == "stalled")
+    cluster.scheduler.run_for(10)
+    attempt = get_job(cluster).state.attempt
+    epoch = attempt.get_oldest_unpublished_epoch()
+    attempt._publications.add_parts([(Slot("b", 0), OutputRef(OutputInfo("parent", epoch, 0, 1, 0), b""))])
+    attempt.handle_stall(Slot("b", 0), "a sink rejects a record")
+    monkeypatch.setattr(ModelWorker, "handle_command", record_command)
+    attempt.handle_part_published(PartPublished(cluster.summary.attempt, "parent", SinkReceipt(epoch, (0,), "id")))
+    cluster.scheduler.run_for(1)
+    assert commits[-1].receipts["parent"].epoch == epoch
+    attempt.handle_stall(Slot("b", 0), "")
+    cluster.data.nodes_without_sink.clear()

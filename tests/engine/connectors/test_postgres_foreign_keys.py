@@ -10,6 +10,7 @@ from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors import PostgresSink
+from streamscale.engine.connectors import postgres
 from streamscale.engine.encoding import encode_batch
 from streamscale.engine.protocol import Commit
 from streamscale.engine.sink_repair import get_dead_letter_variable
@@ -101,3 +102,59 @@ def test_child_waits_for_a_parent_whose_table_is_unavailable(job):
     run_sql(job.dsn, "ALTER TABLE renamed RENAME TO orders")
     job.run_worker()
     assert job.get_results() == ([1], [1], [])
+
+
+def lose_second_order(job):
+    for order_id in (1, 2):
+        if order_id == 2:
+            job.create_replica()
+        job.commit_ids(orders=[order_id], items=[order_id])
+        job.run_worker()
+    job.promote_replica()
+
+
+def test_child_commits_no_dead_letter_before_its_idle_parent_is_verified(job):
+    allow_dead_letters("items")
+    lose_second_order(job)
+    job.commit_ids(items=[1, 7])
+    job.run_worker()
+    assert job.get_results() == ([1, 2], [1, 2, 1], [("items", 7)])
+
+
+@pytest.mark.parametrize("item_worker", [0, 1])
+@pytest.mark.parametrize("has_later_order", [False, True])
+def test_idle_parent_is_verified_while_no_epoch_starts(job, item_worker, has_later_order):
+    lose_second_order(job)
+    job.commit_ids(item_worker, items=[1])
+    job.commit_ids(**{"orders": [3]} if has_later_order else {})
+    job.run_worker(item_worker)
+    job.run_worker()
+    assert (job.get_results(), len(job.queue)) == (([1, 2, 3][: 2 + has_later_order], [1, 2, 1], []), 0)
+
+
+def test_idle_parent_without_cursors_is_filled_after_the_restore_delay(job, monkeypatch):
+    allow_dead_letters("items")
+    job.commit_ids(orders=[1])
+    job.run_worker()
+    run_sql(job.dsn, "TRUNCATE orders, items, streamscale_cursors")
+    job.commit_ids(items=[1])
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", math.inf)
+    job.run_worker()
+    assert job.get_results() == ([], [], [])
+    monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 0)
+    job.run_worker()
+    assert job.get_results() == ([1], [1], [])
+
+
+def test_child_does_not_wait_for_parent_rows_that_have_expired(job):
+    allow_dead_letters("items")
+    job.commit_ids(orders=[1])
+    job.run_worker()
+    job.create_replica()
+    job.commit_ids(orders=[2])
+    job.run_worker()
+    job.expire_output()
+    job.promote_replica()
+    job.commit_ids(items=[1, 2])
+    job.run_worker()
+    assert job.get_results() == ([1], [1], [("orders", None), ("items", 2)])

@@ -42,6 +42,7 @@ class Attempt:
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context
         self._publications = PublicationQueue(committed.receipts)
+        self._announced_parts: dict[str, int | None] = {}  # see PublicationQueue.get_unpublished_parts
         self._logged_published_epoch = 0
         self._logged_state_bytes = committed.state_bytes
         self._logged_key_group_bytes = dict(committed.key_group_bytes)
@@ -168,6 +169,7 @@ class Attempt:
         """An empty reason ends the stall."""
         if reason and slot in self._context.workers:
             self._stall_reasons[slot] = reason
+            self._announce_published_sinks()
         else:
             self._stall_reasons.pop(slot, None)
 
@@ -204,6 +206,7 @@ class Attempt:
 
     def handle_part_published(self, event: PartPublished) -> None:
         self._context.unlogged_receipts[event.sink] = self._publications.add_receipt(event.sink, event.receipt)
+        self._announce_published_sinks()
 
     def handle_published(self, slot: Slot, epoch: int) -> None:
         if self._publications.record_published(slot, epoch):
@@ -375,7 +378,14 @@ class Attempt:
             now_s, checkpoint=checkpoint, deployment=deployment, rescale=rescale, published_epoch=published_epoch
         )
 
+    def _announce_published_sinks(self) -> None:
+        """A sink that rejects records needs the other sinks' receipts, and a stall can prevent the next commit."""
+        parts = self._publications.get_unpublished_parts() if self._stall_reasons else {}
+        if parts and parts.keys() != self._announced_parts.keys():
+            self._announce_commit()
+
     def _announce_commit(self) -> None:
+        self._announced_parts = self._publications.get_unpublished_parts()
         recipients = self._recipients
         if self.phase.has_leaving_workers:
             recipients = group_by_node(self._committed_slots | self._publications.get_holders())

@@ -17,6 +17,7 @@ class PublicationQueue:
         self.receipts = dict(receipts)  # by sink
         self.published_epoch = 0
         self._holders: dict[int, set[Slot]] = {}  # by epoch, oldest first
+        self._part_indexes: dict[int, dict[str, set[int]]] = {}  # by epoch and sink, of the unpublished parts
         # The next epoch is a checkpoint without input, because more output would lengthen the full queue.
         self.needs_empty_checkpoint = False
 
@@ -34,6 +35,8 @@ class PublicationQueue:
     def add_parts(self, parts: Iterable[tuple[Slot, OutputRef]]) -> None:
         for slot, output in parts:
             self._holders.setdefault(output.info.epoch, set()).add(slot)
+            info = output.info
+            self._part_indexes.setdefault(info.epoch, {}).setdefault(info.sink, set()).add(info.part_index)
 
     def get_oldest_epoch(self) -> int | None:
         return next(iter(self._holders), None)
@@ -41,11 +44,17 @@ class PublicationQueue:
     def get_publish_epoch(self, committed_epoch: int) -> int:
         return next(iter(self._holders), committed_epoch)
 
+    def get_unpublished_parts(self) -> dict[str, int | None]:
+        """Return the sinks that have yet to publish the oldest epoch, with the part's index if there is only one."""
+        indexes_by_sink = self._part_indexes.get(self.get_publish_epoch(0), {})
+        return {sink: min(each) if len(each) == 1 else None for sink, each in indexes_by_sink.items() if each}
+
     def get_holders(self) -> set[Slot]:
         return {slot for slots in self._holders.values() for slot in slots}
 
     def add_receipt(self, sink: str, receipt: SinkReceipt) -> SinkReceipt:
         """Return the receipt for everything that sink has published."""
+        self._part_indexes.get(receipt.epoch, {}).get(sink, set()).difference_update(receipt.part_indexes)
         self.receipts[sink] = self.receipts.get(sink, SinkReceipt()).merge_receipt(receipt)
         return self.receipts[sink]
 
@@ -56,7 +65,7 @@ class PublicationQueue:
         self._holders[epoch].discard(slot)
         if self._holders[epoch]:
             return False
-        del self._holders[epoch]
+        del self._holders[epoch], self._part_indexes[epoch]
         self.published_epoch = epoch
         return True
 

@@ -125,6 +125,11 @@ class PostgresSink(Sink):
             session.verify_previous_output(part)
         self._cursors_lost_at_s = None
 
+    def verify_before_write(self, part: OutputPart) -> None:
+        """Like verify_previous_output, but without cursors it raises SinkBehindError after RESTORE_DELAY_S."""
+        with self._use_session(part) as session:
+            session.verify_previous_output(part)
+
     @contextmanager
     def _use_session(self, part: OutputPart, is_read_only: bool = False) -> Iterator["PostgresSession"]:
         with self._lock:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from streamscale.engine.connectors.base import RestorePendingError, SinkBehindError
+from streamscale.engine.connectors.base import CursorsLostError, RestorePendingError, SinkBehindError
 
 VERIFICATION_INTERVAL_S = 3.0
 
@@ -18,6 +18,21 @@ def start_thread(function: Callable[[], Result]) -> Future[Result]:
     future = executor.submit(function)
     executor.shutdown(wait=False)
     return future
+
+
+def find_loss(verify: Callable[[], None]) -> SinkBehindError | RestorePendingError | None:
+    """Return None also if the destination is unreachable, or has rows without cursors."""
+    for _ in range(2):  # The first call can use a connection from before a failover.
+        try:
+            verify()
+        except CursorsLostError:
+            break
+        except (SinkBehindError, RestorePendingError) as error:
+            return error
+        except Exception:
+            continue
+        break
+    return None
 
 
 class DestinationMonitor:

@@ -43,7 +43,7 @@ from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
 from streamscale.engine.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
 from streamscale.engine.worker.dead_letters import complete_dead_letter
-from streamscale.engine.worker.destination_monitor import DestinationMonitor, start_thread
+from streamscale.engine.worker.destination_monitor import DestinationMonitor, find_loss, start_thread
 from streamscale.engine.worker.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
 from streamscale.engine.worker.rewind_plan import find_unrepeated_terms
 from streamscale.error_messages import get_error_message
@@ -176,6 +176,24 @@ class Publisher:
         for name, monitor in self._monitors.items():
             if monitor.is_restore_pending and 0 in get_context().subtask_indexes.get(name, ()):
                 self._report_total_loss(name)
+
+    def queue_lost_output(self) -> bool:
+        """Verify the destinations at once, for another sink's rejected records. Return whether output is missing."""
+        if self._search or self._repeated_infos:
+            return bool(self._search)  # The epochs of queued parts order them among those of other sinks.
+        is_missing = False
+        for name, receipt in self.receipts.items():
+            if receipt.epoch > self.publish_epoch:
+                continue
+            placeholder = OutputRef(OutputInfo(name, receipt.epoch, _PLACEHOLDER_INDEX, 0, 0), b"")
+            error = find_loss(partial(self._verify_needed_destination, placeholder, receipt))
+            if error and self._unavailable_epoch < self._get_receipt(name, receipt.epoch).epoch:
+                is_missing = True
+                if isinstance(error, SinkBehindError) and self.get_due_time_s() == math.inf:
+                    self._add_repetition(name, error, receipt.epoch)
+                    self.add_part(placeholder)
+            self._report_progress()
+        return is_missing
 
     def take_dead_letters(self, checkpoint_epoch: int) -> list[DeadLetter]:
         """Return the dead letters that the caller must add to the checkpoint."""
@@ -325,6 +343,17 @@ class Publisher:
                 part.previous = self._describe_receipt(returned, destination_id)
                 sink.verify_previous_output(part)
 
+    def _verify_needed_destination(self, placeholder: OutputRef, receipt: SinkReceipt) -> None:
+        """Unlike an idle sink's periodic verification, this one waits for a restore only as long as a write does."""
+        try:
+            self._verify_destination(placeholder, receipt)
+        except RestorePendingError:
+            if not isinstance(sink := self._sinks[placeholder.info.sink], PostgresSink):
+                raise
+            part = self._build_part(placeholder.info, None)
+            part.previous = self._describe_receipt(receipt, sink.get_receipt_destination_id())
+            sink.verify_before_write(part)
+
     def _restart_repetition(self, missing: OutputInfo) -> None:
         """Output retention can delete a repeated part after the search. The next search reports that."""
         if missing in self._repeated_infos:
@@ -379,7 +408,10 @@ class Publisher:
         """Return whether the oldest part is a repeated one of the epoch that workers are publishing."""
         info = self._parts[0].info
         if any(part.info.part_index == _PLACEHOLDER_INDEX for part in self._parts):
-            return False
+            receipt = self.receipts.get(info.sink, SinkReceipt())
+            is_published = info.epoch != receipt.epoch or info.part_index in receipt.part_indexes
+            if is_published or info.epoch != self.publish_epoch:
+                return False
         return info in self._repeated_infos and info.epoch == self._repetition_receipts[info.sink][0]
 
     def _omit_earlier_rejections(self, part: OutputPart) -> bool:
@@ -542,6 +574,7 @@ class Publisher:
 
     def _reject_records(self, part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> None:
         """indexes has the index in the committed part of each record of part."""
+        must_defer = self._must_defer_dead_letters()  # It also queues the lost output that the records may need.
         if not _allows_dead_letters(part.sink, part.epoch):
             self.is_rejecting = True
             index, reason = min(reasons.items())
@@ -549,7 +582,7 @@ class Publisher:
                 f"rejects the record with key {part.batch.keys.item(index)!r:.200} in epoch {part.epoch}. Fix the "
                 f"destination, or run {self._format_dead_letter_command(part.sink)}. The cause: {mark_private(reason)}"
             )
-        if self._must_defer_dead_letters():
+        if must_defer:
             self.is_rejecting = True
             raise _RepairRequiredError("waits for other sinks before it commits its rejected records as dead letters")
         records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)

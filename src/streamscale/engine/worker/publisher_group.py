@@ -75,9 +75,13 @@ class PublisherGroup:
         """Another sink's part may make the records valid. A later sink that has failed may depend on publisher."""
         first, *others = self._list_parents_first()
         epoch = publisher.get_next_part_info().epoch
-        return publisher is not first or any(
-            each.get_next_part_info().epoch == epoch and each not in self._failed_publishers for each in others
-        )
+        peers = [each for each in others if each.get_next_part_info().epoch == epoch]
+        if publisher is not first or not self._failed_publishers.issuperset(peers):
+            return True
+        if publisher.has_independent_failure:
+            return False
+        # A stalled job starts no epoch, so nothing else verifies the sinks without a due part.
+        return any(each.queue_lost_output() for each in self._order if each is not publisher and each not in peers)
 
     def _record_stall(self, publisher: Publisher) -> None:
         self._retry_at_s = publisher.retry_at_s
