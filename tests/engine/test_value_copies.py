@@ -1,13 +1,19 @@
 """Whatever pickle accepts crosses an edge, in a batch of any size."""
 
+import dataclasses
+import gc
+import pickle
 import re
 import threading
+import weakref
 
 import msgspec
 import pytest
 
 from streamscale.engine.columns import build_object_array
 from streamscale.engine.encoding import decode_column, encode_column_ranges, get_column_type
+from streamscale.engine.operators.held_records import encode_held_record
+from streamscale.engine.result_copies import copy_result
 from streamscale.engine.value_copies import copy_value
 
 
@@ -45,7 +51,6 @@ class Price(msgspec.Struct, dict=True, kw_only=True):
         self.tags.append("converted")
 
 
-@pytest.mark.xfail(reason="Some constructors prevent an exact copy", strict=True)
 @pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
 def test_post_init_does_not_change_a_struct_again(copy_records):
     (price,) = copy_records([Price(cents=1, tags=[])])
@@ -71,3 +76,115 @@ class Cart(msgspec.Struct, dict=True):
 def test_post_init_rebuilds_derived_attributes(copy_records):
     (cart,) = copy_records([Cart([{"sku": "a"}])])
     assert cart.by_sku["a"] is cart.items[0] and cart.alias is cart.items and cart.match[0] == "a"
+
+
+class FlaggedOrder(msgspec.Struct, dict=True):
+    def __post_init__(self):
+        self.flags = []
+
+
+def test_exchange_keeps_an_attribute_that_changed_after_construction():
+    (order := FlaggedOrder()).flags.append("large")
+    assert exchange_records([order])[0].flags == ["large"]
+
+
+class ConvertedOrder(msgspec.Struct):
+    items: list
+
+    def __post_init__(self):
+        for item in self.items:
+            item["cents"] *= 100
+
+
+def test_exchange_does_not_convert_a_nested_field_again():
+    assert exchange_records([ConvertedOrder([{"cents": 3}])])[0].items == [{"cents": 300}]
+
+
+@dataclasses.dataclass
+class Envelope:
+    content: object
+
+
+@pytest.fixture(params=["exchange", "emission", "result", "nested-result", "sort"])
+def copy_record(request):
+    return {
+        "exchange": lambda record: exchange_records([copy_result(record)])[0],
+        "emission": copy_value,
+        "result": copy_result,
+        "nested-result": lambda record: copy_result(Envelope(record)).content,
+        "sort": lambda record: pickle.loads(encode_held_record(record)),
+    }[request.param]
+
+
+class ExtensibleOrder(ConvertedOrder, dict=True):
+    pass
+
+
+class Duration(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
+    seconds: object
+
+    def __post_init__(self):
+        msgspec.structs.force_setattr(self, "seconds", int(self.seconds.removesuffix("s")))
+
+
+class Note(msgspec.Struct, dict=True):
+    pass
+
+
+class Span(msgspec.Struct, dict=True, weakref=True):
+    children: list
+
+    def __post_init__(self):
+        self.alias = self.children
+        for child in self.children:
+            child.parent = self
+
+
+@pytest.mark.parametrize("order_type", [ConvertedOrder, ExtensibleOrder])
+def test_nested_field_is_converted_once(copy_record, order_type):
+    assert copy_record(order_type([{"cents": 3}])).items == [{"cents": 300}]
+
+
+def test_post_init_that_refuses_its_own_result_is_not_called_again(copy_record):
+    assert copy_record({Duration("5s")}) == {Duration("5s")}
+
+
+@pytest.mark.parametrize("text", ["a", ["a"]])
+def test_attribute_of_a_struct_without_post_init_is_kept(copy_record, text):
+    (note := Note()).text = text
+    assert copy_record(note).text == text
+
+
+def test_attributes_still_refer_to_the_parts_of_their_struct(copy_record):
+    copied = copy_record(span := Span([Span([])]))
+    assert copied is not span and copied.alias is copied.children and copied.children[0].parent is copied
+    reference = weakref.ref(copied)
+    del copied
+    gc.collect()
+    assert reference() is None
+
+
+SENTINEL = object()
+
+
+class Settings(dict):
+    __getattr__ = dict.__getitem__
+
+
+class Request(msgspec.Struct, dict=True):
+    kind: str
+
+    def __post_init__(self):
+        self.flags = []
+        self.derived = {"sentinel": SENTINEL, "settings": Settings(a=1), "lock": threading.Lock()}[self.kind]
+
+
+@pytest.mark.parametrize("kind", ["sentinel", "settings"])
+def test_attribute_that_does_not_survive_pickling_is_rebuilt(kind):
+    assert exchange_records([Request(kind)])[0].derived == Request(kind).derived
+
+
+@pytest.mark.xfail(reason="An unpicklable attribute runs `__post_init__` again", strict=True, raises=AssertionError)
+def test_exchange_keeps_a_changed_attribute_beside_an_unpicklable_one():
+    (request := Request("lock")).flags.append("large")
+    assert exchange_records([request])[0].flags == ["large"]

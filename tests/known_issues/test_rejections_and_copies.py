@@ -2,7 +2,6 @@
 
 import dataclasses
 
-import msgspec
 import pytest
 
 from streamscale import Batch, get_context
@@ -10,7 +9,6 @@ from streamscale.connectors import PostgresSink
 from streamscale.engine.sink_repair import get_dead_letter_variable
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
-from tests.engine.test_value_copies import exchange_records
 from tests.engine.worker.test_publisher_group import (
     CheckedSink,
     TableSink,
@@ -50,17 +48,6 @@ def test_repair_of_a_parent_that_is_declared_last_ends_the_stall(monkeypatch):
     assert [letter.operator for letter in group.take_dead_letters(2)] == ["orders"]
 
 
-class FlaggedOrder(msgspec.Struct, dict=True):
-    def __post_init__(self):
-        self.flags = []
-
-
-@pytest.mark.xfail(reason="An exchange runs `__post_init__` again", strict=True, raises=AssertionError)
-def test_exchange_keeps_an_attribute_that_changed_after_construction():
-    (order := FlaggedOrder()).flags.append("large")
-    assert exchange_records([order])[0].flags == ["large"]
-
-
 @pytest.mark.xfail(reason="A custom sink's own rows stall on an empty part", strict=True, raises=AssertionError)
 def test_sink_with_an_audit_row_continues_after_a_dead_letter(postgres_dsn, monkeypatch):
     class AuditedSink(PostgresSink):
@@ -71,16 +58,3 @@ def test_sink_with_an_audit_row_continues_after_a_dead_letter(postgres_dsn, monk
 
     run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id > 0)); CREATE TABLE loads (row_count int)")
     publish_with_dead_letters(AuditedSink(postgres_dsn, "events"), monkeypatch, 0)
-
-
-class ConvertedOrder(msgspec.Struct):
-    items: list
-
-    def __post_init__(self):
-        for item in self.items:
-            item["cents"] *= 100
-
-
-@pytest.mark.xfail(reason="An exchange runs `__post_init__` again", strict=True, raises=AssertionError)
-def test_exchange_does_not_convert_a_nested_field_again():
-    assert exchange_records([ConvertedOrder([{"cents": 3}])])[0].items == [{"cents": 300}]

@@ -11,14 +11,19 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from streamscale.engine.exact_reductions import reduce_exactly
+
 # Their constructors restore a pickled value exactly. Those of other libraries can lose an identity, as of a registry.
 _COPIED_PACKAGES = frozenset({*sys.stdlib_module_names, "numpy", "pandas"})
 
 
-def copy_instance(value: Any, copy_struct: Callable[[Any], Any]) -> Any:
-    """The copy shares each object that needs such a constructor. copy_struct copies a Struct with __post_init__."""
+def copy_instance(value: Any, copy_part: Callable[[Any], Any] | None = None) -> Any:
+    """The copy shares each object that needs such a constructor.
+
+    copy_part copies each object that needs reduce_exactly, so that pickle's refusal of an attribute affects no other.
+    """
     pickler = _Pickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
-    pickler.references, pickler.copy_struct = [], copy_struct
+    pickler.references, pickler.copy_part = [], copy_part
     pickler.dump(value)
     if not pickler.references:
         return pickle.loads(stream.getvalue())
@@ -33,16 +38,16 @@ class _Reference:
 
 class _Pickler(pickle.Pickler):
     references: list[Any]
-    copy_struct: Callable[[Any], Any]
+    copy_part: Callable[[Any], Any] | None
 
     def reducer_override(self, value: Any) -> Any:
         value_type: type = type(value)
-        if isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__"):
-            self.references.append(self.copy_struct(value))
-        elif _is_shared_type(value_type):
+        if _is_shared_type(value_type):
             self.references.append(value)
+        elif ((reduction := reduce_exactly(value)) or _has_post_init(value)) and self.copy_part:
+            self.references.append(self.copy_part(value))
         else:
-            return NotImplemented
+            return reduction or NotImplemented
         return _Reference, (len(self.references) - 1,)
 
 
@@ -53,6 +58,10 @@ class _Unpickler(pickle.Unpickler):
         if (module, name) == (__name__, _Reference.__name__):
             return self.references.__getitem__
         return super().find_class(module, name)
+
+
+def _has_post_init(value: Any) -> bool:
+    return isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__")
 
 
 @lru_cache(maxsize=1024)

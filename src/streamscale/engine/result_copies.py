@@ -12,6 +12,7 @@ import msgspec
 
 from streamscale.engine.batch import Batch
 from streamscale.engine.columns import Array, build_object_array
+from streamscale.engine.exact_reductions import has_object_attributes
 from streamscale.engine.instance_copies import copy_instance
 from streamscale.engine.repeated_objects import RepeatedObjects
 from streamscale.engine.tagged_values import SCALAR_TYPES
@@ -66,6 +67,9 @@ def _copy_nested(value: Any, remaining_depth: int) -> Any:
         return value_type([_copy_nested(element, remaining_depth - 1) for element in value])
     # Unpickling calls the constructor of a Struct or an exception, which may change its arguments again.
     if isinstance(value, msgspec.Struct):
+        if has_object_attributes(value):
+            with suppress(Exception):  # If pickle refuses a part, the others are copied one by one.
+                return copy_instance(value)
         struct = copy.copy(value)
         for name in value.__struct_fields__:
             msgspec.structs.force_setattr(struct, name, _copy_nested(getattr(value, name), remaining_depth - 1))
@@ -77,7 +81,7 @@ def _copy_nested(value: Any, remaining_depth: int) -> Any:
 
 def _copy_if_picklable(value: Any, remaining_depth: int) -> Any:
     try:
-        return copy_instance(value, lambda struct: _copy_nested(struct, remaining_depth - 1))
+        return copy_instance(value, lambda part: _copy_nested(part, remaining_depth - 1))
     except RecursionError:
         raise
     except Exception:  # from any __reduce__ or __setstate__

@@ -14,6 +14,8 @@ from typing import Any
 
 import msgspec
 
+from streamscale.engine.exact_reductions import create_struct
+from streamscale.engine.result_copies import copy_result
 from streamscale.engine.tagged_values import get_attributes
 
 # A class's module, qualified name and fields, and the names of the module's other classes with those fields.
@@ -52,8 +54,14 @@ def create_instance(description: _ClassDescription, fields: dict[str, Any]) -> A
     values |= {name: _create_default(record_class, name, description) for name in added}
     if issubclass(record_class, tuple):
         return tuple.__new__(record_class, [values[name] for name in names])
-    instance = record_class(**values) if issubclass(record_class, msgspec.Struct) else object.__new__(record_class)
-    set_attributes(instance, values)  # A Struct's __post_init__ may have changed them.
+    if not issubclass(record_class, msgspec.Struct):
+        instance = object.__new__(record_class)
+    elif record_class.__struct_config__.dict and hasattr(record_class, "__post_init__"):
+        # A later version's __post_init__ can add attributes. It gets copies, since it may convert them again.
+        instance = record_class(**copy_result(values))
+    else:
+        return create_struct(record_class, values)
+    set_attributes(instance, values)
     return instance
 
 
@@ -61,6 +69,8 @@ def set_attributes(instance: Any, attributes: dict[str, Any]) -> None:
     for name, value in attributes.items():
         if name in getattr(instance, "__struct_fields__", ()):
             msgspec.structs.force_setattr(instance, name, value)
+        elif isinstance(instance, msgspec.Struct):  # object.__setattr__ refuses it
+            getattr(instance, "__dict__", {})[name] = value
         elif hasattr(instance, "__dict__") or hasattr(type(instance), name):  # unless its slot was removed
             object.__setattr__(instance, name, value)
 
