@@ -1,20 +1,14 @@
-"""Rewinds after the restore of a backup of epoch 2, in which the job reads only the source "events"."""
-
-import json
+import os
 
 import pytest
 
-from streamscale.checkpoint.lineage import Lineage
-from streamscale.connectors import JsonLinesSink
-from streamscale.engine.sink_repair import KEEP_PREFIX
-from tests.engine.connectors.test_publisher import create_publisher, publish_ids, variables  # noqa: F401
-from tests.engine.connectors.test_rewind_plan import LOST, build_restored_lineage, request_rewind
+from streamscale.connectors import JsonLinesSource
+from tests.engine.connectors.test_rewind_plan import list_kept_terms
 
 
-@pytest.mark.xfail(reason="New files sort among those that a rewind kept", strict=True, raises=AssertionError)
-def test_new_files_sort_after_kept_files(tmp_path):
-    sink = JsonLinesSink(tmp_path)
-    publish_ids(create_publisher(sink, Lineage("id").enter_term(LOST, 2)), 9, 1)
-    request_rewind(KEEP_PREFIX + LOST)
-    publish_ids(create_publisher(sink, build_restored_lineage(3)), 4, 2)
-    assert [json.loads(path.read_text())["id"] for path in sorted(tmp_path.glob("*.jsonl"))] == [1, 2]
+@pytest.mark.xfail(reason="A rewind can keep output that is all computed again", strict=True, raises=AssertionError)
+def test_rewind_withdraws_output_if_the_rotated_file_was_never_read(tmp_path, monkeypatch):
+    """The lost term began at 3000. The file was rotated before the job's first submission in that term."""
+    (tmp_path / "a.jsonl.1").write_text("{}\n")
+    os.utime(tmp_path / "a.jsonl.1", (2000, 2000))
+    assert list_kept_terms(monkeypatch, JsonLinesSource(tmp_path), 4500) == []

@@ -23,6 +23,7 @@ from streamscale.engine.connectors.base import OutputPart, Sink
 from streamscale.engine.connectors.destination_calls import SinkCall
 from streamscale.engine.connectors.extras import require_extra
 from streamscale.engine.connectors.file_cursors import FileCursors
+from streamscale.engine.connectors.kept_files import SORT_EPOCH_SUFFIX, KeptFiles, PublishedFile, list_kept_term_ids
 from streamscale.engine.connectors.rejections import InvalidValuesError, find_rejections
 from streamscale.engine.encoding import encode_json_lines
 from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
@@ -37,6 +38,7 @@ class FileSink(Sink):
         self._directory = Path(directory).expanduser().absolute()
         self._suffix = suffix
         self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
+        self._kept_files: dict[tuple[str, ...], KeptFiles] = {}  # by prefix, current term ID and kept term IDs
 
     def publish(self, part: OutputPart) -> None:
         part = restore_call_state(part)
@@ -51,9 +53,12 @@ class FileSink(Sink):
         )
 
     def _get_path(self, part: OutputPart) -> Path:
-        indexes = f"{part.part_index:06d}" + (f"{part.call_index:06d}" if part.call_index else "")
-        stem = f"{_format_prefix(part)}{part.epoch:012d}+{indexes}+{part.term_id}".removesuffix("+")
-        return self._directory / f"{stem}{self._suffix}"
+        path = self._directory / f"{_format_stem(part)}{self._suffix}"
+        if not (term_ids := list_kept_term_ids(part.sink)) or path.exists():
+            return path
+        if (key := (_format_prefix(part), *part.known_term_ids[-1:], *term_ids)) not in self._kept_files:
+            self._kept_files[key] = KeptFiles(_format_prefix(part), self._list_files(part), term_ids)
+        return path.with_name(self._kept_files[key].select_name(path.name, part.term_id, part.epoch))
 
     def _publish_indexed_call(self, part: OutputPart) -> None:
         path = self._get_path(part)
@@ -67,12 +72,12 @@ class FileSink(Sink):
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
         cursors = dict(sorted(self._get_cursors(part).list_epochs()))
-        for _, term_id, epoch in self._list_files(part):
+        for _, term_id, epoch, _ in self._list_files(part):
             cursors[term_id] = max(epoch, cursors.get(term_id, 0))
         return cursors
 
     def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
-        for name, term_id, epoch in self._list_files(part):
+        for name, term_id, epoch, _ in self._list_files(part):
             if epoch > last_epochs.get(term_id, epoch):
                 with suppress(FileNotFoundError):  # Every worker of the sink does this.
                     os.replace(self._directory / name, self._directory / f".{name}.abandoned")
@@ -82,7 +87,7 @@ class FileSink(Sink):
 
     def restore_withdrawn_output(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
         files = self._list_files(part, is_abandoned=True)
-        if names := sorted(name for name, term_id, epoch in files if epoch <= last_epochs.get(term_id, 0)):
+        if names := sorted(name for name, term_id, epoch, _ in files if epoch <= last_epochs.get(term_id, 0)):
             for name in names:
                 with suppress(FileNotFoundError):
                     os.replace(self._directory / f".{name}.abandoned", self._directory / name)
@@ -99,15 +104,15 @@ class FileSink(Sink):
 
         A consumer that deletes the pending file deletes the marker too, so the part is then written again.
         """
-        cursors, pending_path = self._get_cursors(part), path.with_name(f".{path.stem}.pending")
-        marker_path = path.with_name(f".{path.stem}.marker.pending")
+        cursors, stem = self._get_cursors(part), _format_stem(part)
+        pending_path, marker_path = path.with_name(f".{stem}.pending"), path.with_name(f".{stem}.marker.pending")
 
         def is_published() -> bool:
             return path.exists() or cursors.read_epoch(part.part_index, part.term_id) >= part.epoch
 
         is_new = not marker_path.exists() and not is_published()
         if is_new:
-            self._write_file(part, path.stem, pending_path)
+            self._write_file(part, stem, pending_path)
             sync_directory(self._directory)
         # Another worker may have published the part while this one was paused.
         if not is_published():
@@ -134,13 +139,14 @@ class FileSink(Sink):
         finally:
             temporary_path.unlink(missing_ok=True)
 
-    def _list_files(self, part: OutputPart, is_abandoned: bool = False) -> Iterator[tuple[str, str, int]]:
-        """Yield the published name, the term ID and the epoch of each file of the job and sink of part."""
-        expression = rf"({re.escape(_format_prefix(part))}(\d+)\+\d+\+?(\w*){re.escape(self._suffix)})"
+    def _list_files(self, part: OutputPart, is_abandoned: bool = False) -> Iterator[PublishedFile]:
+        """Yield each file of the job and sink of part, under its published name."""
+        prefix = rf"{re.escape(_format_prefix(part))}(?:(\d+){re.escape(SORT_EPOCH_SUFFIX)})?"
+        expression = rf"({prefix}(\d+)\+\d+\+?(\w*){re.escape(self._suffix)})"
         pattern = re.compile(rf"\.{expression}\.abandoned" if is_abandoned else expression)
         for name in os.listdir(self._directory) if self._directory.is_dir() else ():
             if match := pattern.fullmatch(name):
-                yield match[1], match[3], int(match[2])
+                yield PublishedFile(match[1], match[4], int(match[3]), int(match[2] or 0))
 
     def _encode_part(self, part: OutputPart) -> Buffer:
         records = part.batch.to_records()
@@ -194,3 +200,8 @@ class ParquetSink(FileSink):
 
 def _format_prefix(part: OutputPart) -> str:
     return f"{part.job_name}+{part.sink}+{part.cluster_id}+"
+
+
+def _format_stem(part: OutputPart) -> str:
+    indexes = f"{part.part_index:06d}" + (f"{part.call_index:06d}" if part.call_index else "")
+    return f"{_format_prefix(part)}{part.epoch:012d}+{indexes}+{part.term_id}".removesuffix("+")
