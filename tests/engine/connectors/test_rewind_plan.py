@@ -3,6 +3,7 @@
 import json
 import os
 import re
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -181,3 +182,10 @@ def test_rewind_withdraws_output_of_a_sink_that_was_added_with_its_source(
     deploy_version(job, 2, "output")
     job.commit(checkpoint=Checkpoint(4, 1, 0, [EpochCut(4, 4, {"added": {0: 1}})]))
     assert find_job_terms(job, dict.fromkeys(upstream_names, JsonLinesSource(tmp_path))) == expected
+
+
+def test_later_term_of_a_submission_has_its_start_positions(monkeypatch):
+    monkeypatch.setattr(get_context(), "submitted_at_s", 4500)
+    source = mock.Mock(describe_omitted_input=lambda time_s: "a file rotated at 2500" if time_s <= 2500 else "")
+    reasons = find_unrepeated_terms([BACKED_UP, LOST], "output", Lineage("id").enter_term(RESTORED, 0), {"a": source})
+    assert list(reasons) == [BACKED_UP, LOST]

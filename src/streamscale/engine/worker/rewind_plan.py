@@ -14,17 +14,23 @@ def find_unrepeated_terms(
 
     sources has those upstream of sink.
     """
-    reasons = {term_id: _describe_omission(term_id, sink, lineage, sources) for term_id in lost_term_ids}
+    epochs = {term_id: lineage.find_last_common_epoch(term_id) for term_id in lost_term_ids}
+    # Only terms without a common epoch can have run an earlier submission of the job. The first of them started it.
+    submitted_at_s = get_context().submitted_at_s
+    earlier_time_s = min((parse_term_time_s(key) for key, epoch in epochs.items() if not epoch), default=0)
+    reasons = {
+        term_id: _describe_omission(epoch, submitted_at_s if epoch else earlier_time_s, sink, lineage, sources)
+        for term_id, epoch in epochs.items()
+    }
     return {term_id: reason for term_id, reason in reasons.items() if reason}
 
 
-def _describe_omission(term_id: str, sink: str, lineage: Lineage, sources: Mapping[str, Source]) -> str:
-    common_epoch = lineage.find_last_common_epoch(term_id)
+def _describe_omission(
+    common_epoch: int, earlier_time_s: float, sink: str, lineage: Lineage, sources: Mapping[str, Source]
+) -> str:
     previous_epoch = lineage.previous_version_epochs.get(sink, 0)
     if common_epoch < previous_epoch and not _has_only_later_sources(lineage, sources, previous_epoch):
         return "after the restore, an earlier version of the job read input without publishing to this destination"
-    # Only a term without a common epoch can have run an earlier submission of the job.
-    earlier_time_s = get_context().submitted_at_s if common_epoch else parse_term_time_s(term_id)
     for name, source in sources.items():
         start = lineage.source_starts.get(name)
         is_in_backup = start and start.latest_epoch < common_epoch
