@@ -7,8 +7,7 @@ import pytest
 from streamscale import Batch, get_context
 from streamscale.connectors import PostgresSink
 from streamscale.engine.sink_repair import get_dead_letter_variable
-from tests.engine.connectors.test_custom_sink_calls import LINEAGE
-from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.engine.connectors.test_destination_calls import publish_with_dead_letters
 from tests.engine.worker.test_publisher_group import (
     CheckedSink,
     TableSink,
@@ -17,26 +16,6 @@ from tests.engine.worker.test_publisher_group import (
     publish_parts,
 )
 from tests.support.services import run_sql
-
-
-def publish_with_dead_letters(sink, monkeypatch, *ids):
-    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
-    publish_ids(publisher := create_publisher(sink, LINEAGE, lambda: None), 1, *ids)
-    assert len(publisher.take_dead_letters(1)) == 1
-    assert publisher.publish_next() == 1, publisher.stall_reason
-
-
-@pytest.mark.xfail(reason="A dead letter in repeated chunks loses another row", strict=True, raises=AssertionError)
-def test_dead_letter_in_chunks_of_a_repeated_batch_loses_no_other_row(postgres_dsn, monkeypatch):
-    class LineSink(PostgresSink):
-        def publish(self, part):
-            batch = part.batch.repeat(3).with_columns(line=[1, 2, 3] * len(part.batch))
-            for start in range(0, len(batch), 4):
-                super().publish(dataclasses.replace(part, batch=batch.take(range(start, min(start + 4, len(batch))))))
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int, line int, CHECK ((id, line) <> (1, 3)))")
-    publish_with_dead_letters(LineSink(postgres_dsn, "events"), monkeypatch, 0, 1, 2)
-    assert run_sql(postgres_dsn, "SELECT line FROM events WHERE id = 2") == [(1,), (2,), (3,)]
 
 
 @pytest.mark.xfail(reason="A parent that is declared last cannot be repaired", strict=True, raises=AssertionError)

@@ -218,3 +218,48 @@ def construct_part(part):
 
 def test_second_database_need_not_get_every_constructed_part(object_store, postgres_dsn):
     assert route_even_epochs(object_store, postgres_dsn, construct_part) == [(2,), (2,), (4,), (4,)]
+
+
+def publish_with_dead_letters(sink, monkeypatch, *ids):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
+    publish_ids(publisher := create_publisher(sink, LINEAGE, lambda: None), 1, *ids)
+    assert len(publisher.take_dead_letters(1)) == 1
+    assert publisher.publish_next() == 1, publisher.stall_reason
+
+
+def test_dead_letter_in_chunks_of_a_repeated_batch_loses_no_other_row(postgres_dsn, monkeypatch):
+    class LineSink(PostgresSink):
+        def publish(self, part):
+            batch = part.batch.repeat(3).with_columns(line=[1, 2, 3] * len(part.batch))
+            for start in range(0, len(batch), 4):
+                super().publish(dataclasses.replace(part, batch=batch.take(range(start, min(start + 4, len(batch))))))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int, line int, CHECK ((id, line) <> (1, 3)))")
+    publish_with_dead_letters(LineSink(postgres_dsn, "events"), monkeypatch, 0, 1, 2)
+    assert run_sql(postgres_dsn, "SELECT line FROM events WHERE id = 2") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_random_chunks_of_copies_with_dead_letters_write_each_valid_row_once(postgres_dsn, monkeypatch, thread_count):
+    class LineSink(PostgresSink):
+        def publish(self, part):
+            ids = part.batch["id"].tolist()
+            records = [{"id": each, "line": line} for each in ids for line in range(1 + each % 3)]
+            batch = part.batch.repeat([1 + each % 3 for each in ids]).with_records(records)
+            chunks = np.split(np.arange(len(batch)), range(chunk_size, len(batch), chunk_size))
+            parts = [dataclasses.replace(part, batch=batch.take(rows)) for rows in chunks]
+            with ThreadPoolExecutor(thread_count) as pool:
+                list((pool.map if thread_count > 1 else map)(super().publish, parts))
+
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "99"})
+    run_sql(postgres_dsn, "CREATE TABLE events (id int, line int, CHECK (id % 4 <> 0 OR line < id % 3))")
+    publisher, generator = create_publisher(LineSink(postgres_dsn, "events"), LINEAGE, lambda: None), random.Random(0)
+    ids = generator.sample(range(100), 100)
+    for epoch, chunk_size in enumerate([2, 3, 4, 5, 7] * 2, 1):  # noqa: B007
+        is_published = publish_ids(publisher, epoch, *ids[10 * epoch - 10 : 10 * epoch])
+        for _ in range(10):
+            publisher.take_dead_letters(epoch)
+            is_published = is_published or publisher.publish_next()
+        assert is_published, publisher.stall_reason
+    expected = [(each, line) for each in range(100) if each % 4 for line in range(1 + each % 3)]
+    assert run_sql(postgres_dsn, "SELECT * FROM events WHERE id % 4 <> 0 ORDER BY 1, 2") == expected

@@ -17,9 +17,11 @@ class CallHistory:
 
     def start_publication(self, record_count: int) -> None:
         """Only their order identifies batches that the sink has built, so their calls are numbered again."""
+        has_new_dead_letters = record_count < self._record_count
         self._record_count, self._rejections = record_count, []
         self._destinations = {
-            key: each for key, each in self._destinations.items() if not each.has_unidentified_records
+            key: each.create_successor(record_count, has_new_dead_letters) if each.has_unidentified_records else each
+            for key, each in self._destinations.items()
         }
         for calls in self._destinations.values():
             calls.start_retry()
