@@ -6,7 +6,6 @@
 - **Fix:** A step after the confirmed start counts only after 7 days. By then earlier savepoints have expired by elapsed time, and later ones are not due before.
 - **Test:** `tests/cluster/coordinator/test_savepoint_expiry.py`.
 - **Cost:** After a pause of the virtual machine, or several steps, savepoints stay up to 7 days longer. For 7 days after a step, each checkpoint has 23 more bytes.
-- **Left:** A coordinator that starts with a wrong clock, which looks like downtime. And output: each job has its own retention, so one delay would
-  keep short-lived output for the longest one. It needs a stored list of steps, and contradicts `test_downtime_counts_after_it_is_confirmed`.
+- **Left:** A coordinator that starts with a wrong clock, which looks like downtime. [Output](lasting-clock-step-and-output.md) has a fix of its own.
 - **The store's time was not used.** A local directory has the coordinator's clock. MinIO already answers `RequestTimeTooSkewed` to a request that is 16 minutes off.
   So it would add little except on a network file system.

@@ -65,6 +65,7 @@ def test_lasting_step_does_not_confirm_a_later_one(host):
 @pytest.mark.parametrize("restarts", [False, True])
 def test_downtime_counts_after_it_is_confirmed(host, restarts):
     host.offset_s += 2 * RETENTION_S
+    host.start_collector()
     for _ in range(8):
         if restarts:
             host.start_collector()
@@ -78,8 +79,20 @@ def test_elapsed_time_expires_output_at_once(host):
     assert not host.has_all_output()
 
 
-@pytest.mark.xfail(reason="A clock that stays wrong expires data early", raises=AssertionError, strict=True)
 def test_clock_that_is_ahead_for_a_quarter_of_an_hour_expires_nothing(host):
     host.offset_s += 8 * RETENTION_S
     host.run_collector(900)
     assert host.has_all_output()
+
+
+@pytest.mark.parametrize("steps_s", [[8 * RETENTION_S], [RETENTION_S / 2, RETENTION_S], [RETENTION_S, -RETENTION_S]])
+def test_output_expires_at_its_real_age_after_lasting_steps(host, steps_s):
+    for step_s in steps_s:
+        host.offset_s += step_s
+        host.run_collector(900)
+    host.uptime_s = RETENTION_S - 200
+    host.run_collector(20)
+    assert host.has_all_output()
+    host.uptime_s += 200
+    host.run_collector(20)
+    assert not host.has_all_output()

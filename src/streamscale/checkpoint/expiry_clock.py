@@ -15,6 +15,11 @@ class ExpiryClockState(NamedTuple):
     step_duration_s: float = 0.0
 
 
+class _FollowedStep(NamedTuple):
+    uptime_s: float
+    previous_offset_s: float  # of the time from the uptime
+
+
 class ExpiryClock:
     """Follows a backward step of the system clock at once, and a forward one after it has lasted _CONFIRMATION_S.
 
@@ -26,6 +31,14 @@ class ExpiryClock:
         self._confirmation_s, self._later_confirmation_s = _CONFIRMATION_S, later_confirmation_s
         self.state = state._replace(time_s=state.time_s + _MAX_RESTART_S)
         self._uptime_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+        self._is_start_confirmed = False
+        self._steps: list[_FollowedStep] = []  # since the confirmed start
+
+    def compute_step_s(self, duration_s: float) -> float:
+        """Return how much of an age is due to steps, and not to elapsed time, for what is up to duration_s old."""
+        offset_s = self.state.time_s - self._uptime_s
+        recent_steps = (step for step in self._steps if self._uptime_s - step.uptime_s < duration_s)
+        return max([0.0, *(offset_s - step.previous_offset_s for step in recent_steps)])
 
     def get_time_s(self) -> float:
         previous_s, self._uptime_s = self._uptime_s, time.clock_gettime(time.CLOCK_BOOTTIME)
@@ -35,7 +48,9 @@ class ExpiryClock:
         if self.state.step_s:
             step_s, duration_s = min(step_s, self.state.step_s), self.state.step_duration_s + elapsed_s
         if step_s <= _MAX_DRIFT_S or duration_s >= self._confirmation_s:
-            self._confirmation_s = self._later_confirmation_s
+            if step_s > _MAX_DRIFT_S and self._is_start_confirmed:
+                self._steps.append(_FollowedStep(self._uptime_s, time_s - self._uptime_s))
+            self._confirmation_s, self._is_start_confirmed = self._later_confirmation_s, True
             self.state = ExpiryClockState(time_s + step_s)
         else:
             self.state = ExpiryClockState(time_s, step_s, duration_s)

@@ -120,7 +120,7 @@ class GarbageCollector:
         for name in list_shards(self._store):
             if name not in self._shards:
                 objects = ShardObjects(self._store, name)
-                retention = OutputRetention(objects, progress.marks.setdefault(name, {}))
+                retention = OutputRetention(objects, progress.marks.setdefault(name, {}), self._clock.compute_step_s)
                 self._shards[name] = _Shard(ShardRoots(objects), retention)
             state_paths: set[str] = set()
             self._shards[name].roots.read_new_entries(state_paths, self._committed_output_paths)

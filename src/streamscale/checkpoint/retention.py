@@ -1,7 +1,7 @@
 """Removes expired commits, and those of deleted jobs, from a shard's history."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -27,10 +27,6 @@ class _BlockEnd(NamedTuple):
     time_s: float
     epoch: int
 
-    def has_expired(self, job: CommittedJob, now_s: float) -> bool:
-        published_epoch = job.get_published_epoch()
-        return job.retention_s is not None and self.time_s < now_s - job.retention_s and self.epoch <= published_epoch
-
 
 class Revision(NamedTuple):
     """The next revision of a history object, before it is stored."""
@@ -44,11 +40,14 @@ class Revision(NamedTuple):
 class OutputRetention:
     """Expires a job's blocks of history objects whole and oldest first, so what remains of its output is a suffix.
 
-    marks is the shard's part of the collector's progress, and is updated in place.
+    marks is the shard's part of the collector's progress, and is updated in place. See ExpiryClock for compute_step_s.
     """
 
-    def __init__(self, objects: ShardObjects, marks: dict[str, ExpiryMark]) -> None:
+    def __init__(
+        self, objects: ShardObjects, marks: dict[str, ExpiryMark], compute_step_s: Callable[[float], float]
+    ) -> None:
         self.has_backlog = False
+        self._compute_step_s = compute_step_s
         self._objects = objects
         self._marks = marks
         self._block_ends: dict[str, _BlockEnd] = {}  # by job, of its oldest unexpired block
@@ -81,7 +80,7 @@ class OutputRetention:
                     block_end = self._block_ends.get(name, block_end)
                     if block_end.time_s != successor_time_s:
                         block_end = _BlockEnd(successor_time_s, job.epoch)
-                if not block_end.has_expired(job, now_s):
+                if not self._has_expired(block_end, job, now_s):
                     expired_sequence = min(last_sequence, job.deleted_sequence)
                 if any(marks[name].sequence < sequence <= expired_sequence for sequence, _ in commits):
                     expired_sequences.append(last_sequence)
@@ -128,7 +127,12 @@ class OutputRetention:
         if job.deleted_sequence > self._marks.get(name, ExpiryMark()).sequence:
             self._block_ends.pop(name, None)
             return True
-        return self._block_ends.get(name, _BlockEnd(-math.inf, 0)).has_expired(job, now_s)
+        return self._has_expired(self._block_ends.get(name, _BlockEnd(-math.inf, 0)), job, now_s)
+
+    def _has_expired(self, block_end: _BlockEnd, job: CommittedJob, now_s: float) -> bool:
+        if job.retention_s is None or block_end.epoch > job.get_published_epoch():
+            return False
+        return block_end.time_s < now_s - job.retention_s - self._compute_step_s(job.retention_s)
 
     def _find_later_time_s(self, last_sequence: int, end_sequence: int, now_s: float) -> float:
         """Return a time that no commit up to last_sequence exceeds."""
