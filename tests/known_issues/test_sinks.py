@@ -13,7 +13,6 @@ from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from streamscale.engine.sink_repair import get_rewind_variable
 from tests.cluster.test_logged_records import NEW_RECORD
-from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
 from tests.engine.connectors.test_postgres_moves import move_sink
@@ -87,16 +86,6 @@ def test_retry_can_reorder_the_calls_for_one_table(postgres_dsn):
     for tables in ({1: "events"}, {2: "events", 1: "events"}):  # The first attempt crashes between its calls.
         publish_ids(create_publisher(RoutingSink(postgres_dsn, tables), Lineage("id")), 1, 1, 2)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
-
-
-@pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
-def test_worker_that_resumes_after_two_takeovers_repeats_no_consumed_file(tmp_path):
-    publish_ids(publisher := create_publisher(JsonLinesSink(tmp_path), LINEAGE), 1, 1)
-    for epoch in (2, 3, 4):
-        publish_epoch(tmp_path, epoch, LINEAGE.enter_term("b2", 2).enter_term("c3", 3))
-    consume_ids(tmp_path)
-    publish_ids(publisher, 2, 2)
-    assert consume_ids(tmp_path) == []
 
 
 @pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)

@@ -11,6 +11,7 @@ import pytest
 from streamscale import get_context
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import JsonLinesSink
+from streamscale.engine.connectors.file_cursors import FileCursors
 from streamscale.engine.sink_repair import get_rewind_variable
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 
@@ -156,3 +157,24 @@ def test_worker_that_was_paused_between_parts_repeats_no_consumed_file(tmp_path)
         publish_epoch(tmp_path, epoch, LINEAGE.enter_term("b2", 2))
     assert consume_ids(tmp_path) == [1, 2, 3]
     assert (publish_ids(publisher, 2, 2), os.listdir(tmp_path)) == (2, [])
+
+
+def test_worker_that_resumes_after_two_takeovers_repeats_no_consumed_file(tmp_path):
+    publish_ids(publisher := create_publisher(JsonLinesSink(tmp_path), LINEAGE), 1, 1)
+    for epoch in (2, 3, 4):
+        publish_epoch(tmp_path, epoch, LINEAGE.enter_term("b2", 2).enter_term("c3", 3))
+    consume_ids(tmp_path)
+    publish_ids(publisher, 2, 2)
+    assert consume_ids(tmp_path) == []
+
+
+def test_node_from_before_a_restore_makes_no_worker_omit_a_part(tmp_path):
+    publisher = create_publisher(JsonLinesSink(tmp_path), LINEAGE.enter_term("d4", 1))
+    assert publish_ids(publisher, 2, 2) == 2
+    cursors = FileCursors(tmp_path, "job+output+id+.jsonl", ("a1", "b2", "c3"))
+    cursors.write_epoch(0, "c3", 8)
+    assert publish_ids(publisher, 3, 3) == 3
+    cursors.write_epoch(0, "b2", 7)
+    cursors.write_epoch(0, "c3", 9)
+    assert publish_ids(publisher, 4, 4) is None
+    assert "another coordinator" in publisher.stall_reason

@@ -40,16 +40,21 @@ class FileCursors:
         """Ignore earlier publications in unknown terms: the directory may have been restored with the store.
 
         One that follows the creation of this object is from a term that has replaced the current one.
+        Raise if such publications have displaced the cursor of term_id. Its parts are then that term's to publish.
         """
         name = f"{self._prefix}{part_index}"
         known_keys = {term_id, *(f"{term_id}/{each}" for each in self._known_term_ids)}
-        initial_epochs = self._initial_epochs.get(name, {})
-        epochs = (
-            epoch
-            for key, epoch in self._read_attribute(name).items()
-            if key in known_keys or (key.partition("/")[0] == term_id and epoch != initial_epochs.get(key))
-        )
-        return max(epochs, default=0)
+        stored_epochs, initial_epochs = self._read_attribute(name), self._initial_epochs.get(name, {})
+        changed_keys = {key for key, epoch in stored_epochs.items() if epoch != initial_epochs.get(key)}
+        later_keys = {key for key in changed_keys if key.rpartition("/")[2] not in (term_id, *self._known_term_ids)}
+        keys = known_keys.intersection(stored_epochs) | {
+            key for key in changed_keys if key.partition("/")[0] == term_id
+        }
+        if not keys and self._known_term_ids and len(later_keys) == _MAX_TERM_COUNT:
+            raise RuntimeError(
+                f"workers of another coordinator have replaced the cursor of term {term_id!r} in {self._directory}"
+            )
+        return max((stored_epochs[key] for key in keys), default=0)
 
     def write_epoch(self, part_index: int, term_id: str, epoch: int) -> None:
         name = f"{self._prefix}{part_index}"
