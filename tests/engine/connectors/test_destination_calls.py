@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from streamscale import OutputPart, get_context
+from streamscale import Batch, OutputPart, get_context
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.sink_repair import get_dead_letter_variable
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE, FunctionSink, replace_records
@@ -263,3 +263,28 @@ def test_random_chunks_of_copies_with_dead_letters_write_each_valid_row_once(pos
         assert is_published, publisher.stall_reason
     expected = [(each, line) for each in range(100) if each % 4 for line in range(1 + each % 3)]
     assert run_sql(postgres_dsn, "SELECT * FROM events WHERE id % 4 <> 0 ORDER BY 1, 2") == expected
+
+
+def test_sink_with_an_audit_row_continues_after_a_dead_letter(postgres_dsn, monkeypatch):
+    class AuditedSink(PostgresSink):
+        def publish(self, part):
+            super().publish(part)
+            batch = Batch.from_records([0], 0, [{"row_count": len(part.batch)}])
+            PostgresSink(postgres_dsn, "loads").publish(dataclasses.replace(part, batch=batch))
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id > 0)); CREATE TABLE loads (row_count int)")
+    publish_with_dead_letters(AuditedSink(postgres_dsn, "events"), monkeypatch, 0)
+    assert publish_ids(create_publisher(AuditedSink(postgres_dsn, "events"), LINEAGE), 2, 1) == 2
+    assert run_sql(postgres_dsn, "TABLE loads") == [(0,), (1,)]
+
+
+def test_audit_row_that_precedes_a_dead_letter_is_written_once(postgres_dsn, monkeypatch):
+    class AuditedSink(PostgresSink):
+        def publish(self, part):
+            batch = Batch.from_records([0], 0, [{"epoch": part.epoch}])
+            PostgresSink(postgres_dsn, "loads").publish(dataclasses.replace(part, batch=batch))
+            super().publish(part)
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id > 0)); CREATE TABLE loads (epoch int)")
+    publish_with_dead_letters(AuditedSink(postgres_dsn, "events"), monkeypatch, 0)
+    assert run_sql(postgres_dsn, "TABLE loads") == [(1,)]

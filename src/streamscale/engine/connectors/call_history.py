@@ -2,14 +2,15 @@
 
 from collections.abc import Mapping
 
-from streamscale.engine.batch import Batch
+from streamscale.engine.batch import Array, Batch
 from streamscale.engine.connectors.destination_calls import DestinationCalls
 
 
 class CallHistory:
-    def __init__(self, part_index: int, receipt_destination_id: str) -> None:
+    def __init__(self, part_index: int, key_groups: Array, receipt_destination_id: str) -> None:
         """The arguments are those of the engine's part and of the custom sink."""
         self.part_index = part_index
+        self.key_groups = key_groups  # including those of dead letters
         self.receipt_destination_id = receipt_destination_id
         self._record_count = 0
         self._destinations: dict[str, DestinationCalls] = {}
@@ -25,6 +26,9 @@ class CallHistory:
         }
         for calls in self._destinations.values():
             calls.start_retry()
+
+    def is_part_empty(self) -> bool:
+        return not self._record_count
 
     def get_calls(self, destination_id: str) -> DestinationCalls:
         return self._destinations.setdefault(destination_id, DestinationCalls(self._record_count))

@@ -53,10 +53,9 @@ class PostgresSink(Sink):
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
     def publish(self, part: OutputPart) -> None:
-        part = _extend_key_groups(part)
         if not part.call_history and (active_part := find_active_part(part)) and self._has_receipts(active_part):
             part = dataclasses.replace(part, previous=active_part.previous)
-        part = restore_call_state(part)
+        part = _extend_key_groups(restore_call_state(part))
         if not (history := part.call_history):
             self._publish_indexed_call(part)
             return
@@ -179,6 +178,9 @@ def _extend_key_groups(part: OutputPart) -> OutputPart:
     """Give each record a key group. Any of the call's suffices, because their cursors advance in one transaction."""
     if len(part.key_groups) >= len(part.batch):
         return part
+    if not len(part.key_groups) and part.call_history and part.call_history.is_part_empty():
+        # All records are dead letters. Their key groups still belong to this part alone.
+        part = dataclasses.replace(part, key_groups=part.call_history.key_groups)
     if not len(part.key_groups):
         raise ValueError(f"part.key_groups is empty, but part.batch has {len(part.batch)} records")
     return dataclasses.replace(part, key_groups=np.resize(part.key_groups, len(part.batch)))

@@ -286,7 +286,8 @@ class Publisher:
             # A sink that divides the part by index must get the same records as in the previous attempt.
             self._omit_earlier_rejections(part)
         if not part.is_for_builtin_sink:
-            history = self._call_histories.setdefault(self._parts[0].info, CallHistory(part.part_index, destination_id))
+            history = CallHistory(part.part_index, part.key_groups, destination_id)
+            history = self._call_histories.setdefault(self._parts[0].info, history)
             part = dataclasses.replace(part, batch=attach_record_indexes(part.batch), call_history=history)
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes if len(part.batch) else [])
         if self._rejected_indexes:
