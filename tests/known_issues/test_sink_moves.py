@@ -1,7 +1,7 @@
 import pytest
 
 from streamscale.cluster.coordinator.publication import PublicationQueue
-from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.connectors import PostgresSink
 from streamscale.engine.connectors import postgres
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE
 from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
@@ -40,16 +40,6 @@ def test_returning_sink_publishes_the_lost_rows_of_release_0_4(job):
     job.promote_replica()
     move_sink(job, "", 1)
     assert job.list_epochs() == [[1, 2, 4]] * WORKER_COUNT
-
-
-@pytest.mark.xfail(reason="A returning sink overlooks the loss of all rows", strict=True, raises=AssertionError)
-def test_returning_sink_fills_an_empty_replica(job, tmp_path):
-    job.create_replica()
-    job.run_epochs(1)
-    replace_sink(job, JsonLinesSink(tmp_path / "files"))
-    job.promote_replica()
-    move_sink(job, "", 1)
-    assert job.list_epochs() == [[1, 3]] * WORKER_COUNT
 
 
 @pytest.mark.xfail(reason="Replacing a sink that writes in chunks can lose rows", strict=True, raises=AssertionError)

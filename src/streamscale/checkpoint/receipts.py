@@ -19,6 +19,7 @@ class DestinationPeriod(NamedTuple):
     # The last parts of the previous period, if its destination can verify them.
     previous_epoch: int = 0
     previous_part_indexes: tuple[int, ...] = ()
+    previous_destination_id: str = ""
 
     @property
     def first_whole_epoch(self) -> int:
@@ -59,7 +60,8 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
         earlier_indexes = self.part_indexes if self.epoch == first_epoch else ()
         if not self.destination_id:
             return DestinationPeriod(first_epoch, earlier_indexes, stored_epoch)
-        return DestinationPeriod(first_epoch, earlier_indexes, stored_epoch, self.epoch, self.part_indexes)
+        previous = self.epoch, self.part_indexes, self.destination_id
+        return DestinationPeriod(first_epoch, earlier_indexes, stored_epoch, *previous)
 
     def find_departure(self, stored_epoch: int) -> DestinationPeriod | None:
         """Return the period after the last verifiable one of the destination with stored_epoch, if the sink left it."""
@@ -70,6 +72,11 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
             if period.previous_epoch and stored_period in self._find_own_periods(index):
                 return period
         return None
+
+    def find_departure_by_id(self, destination_id: str) -> DestinationPeriod | None:
+        """Like find_departure, for a destination that has no cursors."""
+        matches = (each for each in reversed(self.periods) if each.previous_destination_id == destination_id)
+        return next(matches, None) if destination_id else None
 
     def build_return_receipt(self, departure: DestinationPeriod, destination_id: str, epoch: int) -> "SinkReceipt":
         """Return the receipt of the destination that the sink left at departure, and returns to in epoch."""

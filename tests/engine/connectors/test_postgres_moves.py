@@ -1,8 +1,10 @@
 """A PostgreSQL sink that moves between databases, one of which then loses rows."""
 
+import msgspec
 import pytest
 
 from streamscale import get_context
+from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from tests.engine.connectors.test_custom_sink_calls import FunctionSink
@@ -159,3 +161,42 @@ def test_failover_omits_the_output_of_an_intermediate_file_sink(job, tmp_path, i
     job.promote_replica()
     job.run_epochs(1)
     assert job.list_epochs() == [expected] * WORKER_COUNT
+
+
+def test_returning_sink_fills_an_empty_replica(job, tmp_path):
+    job.create_replica()
+    job.run_epochs(1)
+    replace_sink(job, JsonLinesSink(tmp_path / "files"))
+    job.promote_replica()
+    move_sink(job, "", 1)
+    assert job.list_epochs() == [[1, 3]] * WORKER_COUNT
+
+
+def test_returning_sink_fills_an_empty_replica_with_all_of_its_periods(job):
+    job.create_replica()
+    for suffix in ("", "_other", "", "_other"):
+        move_sink(job, suffix, 1)
+    job.promote_replica()
+    move_sink(job, "", 2)
+    assert job.list_epochs() == [[1, 3, 5, 6]] * WORKER_COUNT
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    job.run_epochs(1)
+    assert (job.list_epochs(), job.dead_letters) == ([[1, 3, 5, 6, 7]] * WORKER_COUNT, [])
+    move_sink(job, "_other", 1)
+    assert job.list_epochs() == [[2, 4, 8]] * WORKER_COUNT
+
+
+def test_returning_sink_duplicates_no_row_of_a_table_without_cursors(job):
+    job.run_epochs(1)
+    run_sql(job.dsn, "TRUNCATE streamscale_cursors")
+    for suffix, epoch_count in (("_other", 1), ("", 0)):
+        move_sink(job, suffix, epoch_count)
+    job.commit_epoch()
+    assert (job.publish_next(job.publishers[0]), job.list_epochs()) == (None, [[1]] * WORKER_COUNT)
+    assert "has lost its cursors" in job.publishers[0].stall_reason
+
+
+def test_period_without_a_destination_id_is_readable():
+    content = msgspec.msgpack.encode([3, [0], "b", 3, [[1, [], 0, 0, []], [3, [], 0, 2, [0]]]])
+    receipt = msgspec.msgpack.decode(content, type=SinkReceipt)
+    assert (receipt.find_departure(1), receipt.find_departure_by_id("a")) == (receipt.periods[1], None)

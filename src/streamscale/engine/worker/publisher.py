@@ -534,7 +534,10 @@ class Publisher:
         stored_epoch = max((epoch for epoch in cursors.values() if epoch < part.epoch), default=0)
         self._stored_epochs[part.sink] = stored_epoch
         receipt = self.receipts.get(part.sink, SinkReceipt())
-        self._departures.setdefault(part.sink, receipt.find_departure(stored_epoch))
+        if any(cursors.values()) or not isinstance(sink, PostgresSink):
+            self._departures.setdefault(part.sink, receipt.find_departure(stored_epoch))
+        else:
+            self._departures.setdefault(part.sink, receipt.find_departure_by_id(sink.get_receipt_destination_id()))
         if first_epoch <= stored_epoch or receipt.has_own_epoch(stored_epoch):
             self._continued_sinks.add(part.sink)
         if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
