@@ -18,6 +18,7 @@ def test_drain_moves_a_failing_job(cluster):
     cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_draining=True)
     cluster.run_cycles(STARTUP_S + 3)
     assert (list(cluster.nodes), len(cluster.rescales)) == (["n1"], 1)
+    assert cluster.rescales[0].is_drain
 
 
 @pytest.mark.parametrize("max_parallelism", [1, 2])

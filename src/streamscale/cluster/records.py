@@ -80,6 +80,7 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     request_number: int = 0
     allow_cpu_overcommit: bool = False  # agents grant the reservations even if they lack free slots
     may_restart: bool = False  # the job was stalled or failing; unless it has recovered, it restarts on placement
+    is_drain: bool = False  # a stall aborts its reserve phase, so that the next request has may_restart
 
 
 class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -26,6 +26,7 @@ class PlacementAction(msgspec.Struct, frozen=True):
     node_speeds: dict[str, float] = {}  # of the nodes of placement, unless 1
     later_steps: list[WeightedPlacement] = []  # the rescales that complete a move in steps
     allow_cpu_overcommit: bool = False  # the action is required even if its nodes lack free slots
+    is_drain: bool = False  # it moves the job off a node that is being drained
 
 
 class Outcome(msgspec.Struct, frozen=True):

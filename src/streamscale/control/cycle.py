@@ -179,6 +179,7 @@ class Cycle:
                     speeds,
                     later_steps,
                     move.cause in ("start", "manual", "policy") and move.max_load == math.inf,
+                    move.cause == "drain" and self.is_draining(job),
                 )
 
     def add_node(self) -> LedgerNode | None:

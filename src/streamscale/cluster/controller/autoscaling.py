@@ -261,6 +261,7 @@ class AutoscalingDriver:
             new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
             allow_cpu_overcommit=action.allow_cpu_overcommit,
             may_restart=self.loop.jobs[job.name].view.is_failing,
+            is_drain=action.is_drain,
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
         record = replace(record, rescale=request, manual_parallelism=manual_parallelism)

@@ -36,6 +36,7 @@ from streamscale.cluster.coordinator.states import (
     RecoveryPlanned,
     RescaleFailed,
     RescalePlanned,
+    Reserving,
     Running,
     State,
     Waiting,
@@ -164,6 +165,9 @@ class JobMachine:
             self._drain = None
         if (request := context.record.rescale) and request.is_withdrawn and is_abortable(self.state):
             self._apply_event(RescaleFailed(WITHDRAWAL_REASON), now_s)
+        is_drain = request is not None and request.is_drain
+        if is_drain and isinstance(self.state, Reserving) and (reason := self.state.attempt.describe_stall(now_s)):
+            self._apply_event(RescaleFailed(f"the job has stalled: {reason}"), now_s)  # That phase waits for an epoch.
         while event := poll_state(context, self.state, now_s) or self._plan_recovery(now_s):
             self._apply_event(event, now_s)
         if event := self._plan_rescale(now_s):
