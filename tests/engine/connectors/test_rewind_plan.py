@@ -53,6 +53,7 @@ def test_rewind_keeps_output_whose_input_was_read_without_the_sink(destination, 
     request_rewind(LOST)
     publisher = create_publisher(sink, build_restored_lineage(3))
     assert (publish_ids(publisher, 4, 2), read_ids()) == (None, [1])
+    assert "withdrawing is exact if none did" in publisher.stall_reason
     request_rewind(re.findall(r"--rewind (\S+)`", publisher.stall_reason)[command_index])
     assert publisher.publish_next() == 4
     assert publish_ids(create_publisher(sink, build_restored_lineage(3)), 5, 3) == 5

@@ -57,7 +57,7 @@ class JsonLinesSource(JsonSource):
         if earlier_time_s >= get_context().submitted_at_s:
             return ""  # Within one submission, every start of a source reads the same files.
         name = find_omitted_file(self._directory.path, self._pattern, earlier_time_s)
-        return f"the rotated file {name!r}" if name else ""
+        return f"rotated files, such as {name!r}" if name else ""
 
     def start_attempt(self) -> None:
         self._directory = InputDirectory(self._directory.path, self._pattern, self._warnings)

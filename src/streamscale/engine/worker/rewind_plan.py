@@ -6,6 +6,11 @@ from streamscale.checkpoint.lineage import Lineage, parse_term_time_s
 from streamscale.engine.connectors.base import Source
 from streamscale.engine.context import get_context
 
+_CHOICE_DESCRIPTION = (
+    "The store does not show which input that output came from, so check the destination. Keeping is exact if all of "
+    "it came from the omitted input, and withdrawing is exact if none did"
+)
+
 
 def find_unrepeated_terms(
     lost_term_ids: Collection[str], sink: str, lineage: Lineage, sources: Mapping[str, Source]
@@ -22,7 +27,7 @@ def find_unrepeated_terms(
         term_id: _describe_omission(epoch, submitted_at_s if epoch else earlier_time_s, sink, lineage, sources)
         for term_id, epoch in epochs.items()
     }
-    return {term_id: reason for term_id, reason in reasons.items() if reason}
+    return {term_id: f"{reason}. {_CHOICE_DESCRIPTION}" for term_id, reason in reasons.items() if reason}
 
 
 def _describe_omission(
