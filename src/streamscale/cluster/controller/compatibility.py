@@ -185,7 +185,7 @@ def _find_returning_operators(
             if savepoint:
                 description += f" (`rollback --to {savepoint.version} --state` restores it)"
             yield DataLoss("return", name, name, description)
-        elif operator.is_stateful and (sources := resumed_sources & _find_upstream_names(graph, name)):
+        elif operator.is_stateful and (sources := resumed_sources & graph.find_upstream_names(name)):
             description = (
                 f"{operator.kind} operator {name!r} would start with empty state, but source {min(sources)!r} from its "
                 f"earlier offsets (--drop-state {min(sources)} drops those too)"
@@ -211,26 +211,18 @@ def _describe_key_change(before: Collection[KeyDescription], after: Collection[K
     return ""
 
 
-def _find_upstream_names(graph: JobGraph, name: str) -> set[str]:
-    names = {name}
-    for operator in reversed(graph.operators):
-        if operator.name in names:
-            names.update(edge.upstream for edge in operator.inputs)
-    return names
-
-
 def _find_moved_operators(old: JobGraph, new: JobGraph, name: str) -> set[str]:
     """Return the operators that get a source's records through name in one graph, and only otherwise in the other."""
     moved_names: set[str] = set()
     for first, second in ((old, new), (new, old)):
         sorted_names = _find_downstream_names(first, {name})
-        for source in _find_upstream_names(first, name).intersection(first.sources):
+        for source in first.find_upstream_names(name).intersection(first.sources):
             bypassing_names = _find_downstream_names(second, {source})
             bypassing_names -= _find_downstream_names(second, bypassing_names & {name})
             moved_names |= sorted_names & bypassing_names
         # A branch moves at a changed edge. An origin that has crossed name is reported itself.
         origins = {upstream for upstream, _ in _list_edges(first) ^ _list_edges(second)}.union(first.sources)
-        origins &= _find_upstream_names(first, name) - _find_downstream_names(second, {name})
+        origins &= first.find_upstream_names(name) - _find_downstream_names(second, {name})
         moved_names |= find_rerouted_operators(first, second, name, origins)
     return moved_names
 
