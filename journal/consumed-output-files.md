@@ -8,3 +8,6 @@
 - **Test:** `tests/engine/connectors/test_file_cursors.py`.
 - **Cost:** One more directory sync per file. A directory that is restored in place is ahead until `--rewind`. Deleting a `.pending` file that a crash has left loses its records.
   Without extended attributes or space for them, and behind a custom `publish`, which may want a part written again, the bug remains.
+- **Attempt without attributes:** A cursor that could not be set went to a hidden file. That passed the expected failure, but broke `test_directory_without_extended_attributes_gets_every_part`:
+  the file stays, and a consumer that takes all that it lists, which the manual of 0.4 allows, would get it as output at every checkpoint. It was not kept.
+  Without such a file, the directory is equally empty before the write and after the consumer. Only a record in the store could tell, at a request per part; that was not built.

@@ -13,3 +13,5 @@
 
 - **Test:** `tests/engine/connectors/test_postgres_transactions.py`. The wraparound guard has none.
 - **Cost:** One more row per part, up to 200,000 per sink. A rewind scans the table in each worker. Where a guard applies, rows are still repeated.
+- **Why the rest stays:** Without `xmin`, only content is left. Take a table from a dump with one row that equals a lost commit's. If that commit wrote it, the rewind must delete it.
+  If a consumer deleted that row and another writer inserted an equal one, it must stay. Table, cursors and store are equal in both histories.

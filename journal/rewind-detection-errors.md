@@ -1,15 +1,13 @@
-# A rewind misjudges which output is computed again (open)
+# A rewind keeps output although the rotated file was never read (open)
 
-Found by an independent check (retest of the third operations report's fixes, 2 and 4 to 6). The causes come from reading the code. No fix has been built.
-Expected failures: `tests/known_issues/test_rewind_detection.py`.
+- **Found by** an independent check (retest of the third operations report's fixes, 4a). A file was rotated between the lost term's start and the job's first submission,
+  and the printed `keep_` repeated all output. Release 0.4 repeats it too.
+- **Cause.** `find_omitted_file` gets the term's time. The submission's was only in the lost stores, so a rotation just before it and one just after it leave the same evidence.
+- **Attempt.** The log recorded a new job's submission time, and the job's first term ID had that time instead of the term's. That passed the case with a file sink, on real processes.
+  But commit 8d4e04fb, which reads the same format, derived another ID from that log. It took the job's own output for lost commits, and printed a rewind that would have withdrawn it.
+  It needs a new log format, or the time in each destination, and was not kept.
+- **Now.** The message says that the store cannot decide, and when each choice is exact.
+- **Test.** `tests/known_issues/test_rewind_detection.py`, an expected failure.
 
-| Find | Effect | Cause | Possible fix |
-|---|---|---|---|
-| 2. A Kafka source at `latest` was added after the backup | Loss, as in 0.4 | `find_unrepeated_terms` asks the sources only if the common epoch is 0 | Log the epoch at which each source was added |
-| 4a. A file was rotated between the lost term's start and the job's first submission | `keep_` repeats all output | `find_omitted_file` gets the term's time; the submission's is lost | Store the submission's time in the sink |
-| 4b. A source and its sink were added together | The same; 0.4 is exact | `previous_version_epochs` ignores which sources the earlier version read | As for 2, with the sink's upstream sources |
-| 6. File names after `keep_` | New files sort among the kept ones | Names sort by epoch, and the restored job repeats epochs | Continue after the kept epochs |
-
-4a, 4b and 6 came with [the detection](rewind-without-recomputation.md). It stays, because it prevents losses, and `withdraw_` avoids these repetitions.
-
-Find 5: the manual advised renaming rotated files during the stall. The job has read the current file by then, so that reordered a key's output. The advice is removed.
+The same check found [an added source](rewind-after-an-added-source.md), [an added branch](rewind-of-an-added-branch.md) and [file names](file-names-after-a-rewind.md).
+The manual also advised renaming rotated files during the stall. The job has read the current file by then, so that reordered a key's output. The advice is removed.

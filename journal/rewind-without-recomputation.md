@@ -10,4 +10,6 @@
 - **Cost.** An integer per sink in snapshots. Two terms of one second differ in 23 random bits, not 48. For a term that an earlier release began, the restore is assumed to be no earlier than the upgrade.
 
 Kept output is repeated as far as the job does compute it again. An exact rewind needs the source offsets of each published record, which were only in the lost commits.
-Matching by content fails for output that is not deterministic. Deleted input, and changed code that emits less, are not detected.
+Matching by content fails even for deterministic output. Let the input be two equal records. The restored version has read the first without the sink, and the new one emits the second.
+The destination has one record from a lost commit. If the lost version had read only the first record, the destination must end with two. If its sink was added between them, and it had read the second,
+one is right. Input, code, store and destination are equal in both histories. Deleted input, and changed code that emits less, are not detected.

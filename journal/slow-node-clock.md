@@ -7,3 +7,6 @@
   a current time is indistinguishable from a future one, and stays a dead letter, which can be appended again.
 - **Test:** `test_time_is_rejected_only_if_it_is_in_the_future_on_both_clocks`.
 - **Cost:** About 30 bytes per epoch and node. While a coordinator's clock is ahead, future times within its lead are accepted; watermarks do not use that clock.
+- **Attempt for two slow clocks:** The time at which a record was stored, such as its file's modification time, served as a third clock. That passed the expected failure.
+  But with correct clocks, a record dated two days ahead was then accepted if its file had that date too, as after a copy from a producer with a fast clock.
+  The job sees the same in both cases, and one wrong producer is likelier than two wrong hosts, so it was not kept.
