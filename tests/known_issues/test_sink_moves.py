@@ -1,11 +1,11 @@
 import pytest
 
 from streamscale.cluster.coordinator.publication import PublicationQueue
-from streamscale.connectors import PostgresSink
+from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE
 from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
-from tests.engine.connectors.test_postgres_moves import move_sink, replace_sink
+from tests.engine.connectors.test_postgres_moves import move_sink, replace_sink, store_legacy_server_id
 from tests.engine.connectors.test_postgres_table_cursors import select_key
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
@@ -29,19 +29,6 @@ def test_new_table_gets_no_lost_rows_of_the_previous_table(job):
     assert run_sql(job.dsn, "SELECT epoch FROM new_events WHERE worker = 0") == [(3,), (4,)]
 
 
-@pytest.mark.xfail(reason="A sink that moves right after an upgrade cannot return", strict=True, raises=AssertionError)
-def test_returning_sink_publishes_the_lost_rows_of_release_0_4(job):
-    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
-    job.run_epochs(1)
-    job.create_replica()
-    job.run_epochs(1)
-    job.queue = PublicationQueue({})  # Release 0.4 logged no receipts.
-    move_sink(job, "_other", 1)
-    job.promote_replica()
-    move_sink(job, "", 1)
-    assert job.list_epochs() == [[1, 2, 4]] * WORKER_COUNT
-
-
 @pytest.mark.xfail(reason="Replacing a sink that writes in chunks can lose rows", strict=True, raises=AssertionError)
 def test_builtin_sink_completes_a_partly_written_part(postgres_dsn):
     class InterruptedSink(PostgresSink):
@@ -53,3 +40,13 @@ def test_builtin_sink_completes_a_partly_written_part(postgres_dsn):
     for sink_type in (InterruptedSink, PostgresSink):
         publish_ids(create_publisher(sink_type(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(reason="A sink that moves right after an upgrade cannot return", strict=True, raises=AssertionError)
+def test_table_of_release_0_4_gets_no_output_of_an_intermediate_file_sink(job, tmp_path):
+    job.run_epochs(1)
+    store_legacy_server_id(job)
+    job.queue = PublicationQueue({})  # Release 0.4 logged no receipts.
+    replace_sink(job, JsonLinesSink(tmp_path / "files"))
+    move_sink(job, "", 1)
+    assert job.list_epochs() == [[1, 3]] * WORKER_COUNT

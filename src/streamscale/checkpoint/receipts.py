@@ -71,6 +71,9 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
         for index, period in reversed(list(enumerate(self.periods))):
             if period.previous_epoch and stored_period in self._find_own_periods(index):
                 return period
+        if self.periods and stored_period == DestinationPeriod(0):
+            # Release 0.4 logged no receipts, so the last parts before the first period are unknown.
+            return DestinationPeriod(self.periods[0].first_epoch, previous_epoch=stored_epoch)
         return None
 
     def find_departure_by_id(self, destination_id: str) -> DestinationPeriod | None:
@@ -81,6 +84,8 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
     def build_return_receipt(self, departure: DestinationPeriod, destination_id: str, epoch: int) -> "SinkReceipt":
         """Return the receipt of the destination that the sink left at departure, and returns to in epoch."""
         period = self.build_next_period(epoch, departure.previous_epoch)
+        if not departure.previous_part_indexes:
+            destination_id = ""  # As for a sink without a receipt, the server ID of release 0.4 is verified instead.
         last_parts = departure.previous_epoch, departure.previous_part_indexes
         return SinkReceipt(*last_parts, destination_id, period.first_whole_epoch, (*self.periods, period))
 

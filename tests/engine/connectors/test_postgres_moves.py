@@ -5,6 +5,7 @@ import pytest
 
 from streamscale import get_context
 from streamscale.checkpoint.receipts import SinkReceipt
+from streamscale.cluster.coordinator.publication import PublicationQueue
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from tests.engine.connectors.test_custom_sink_calls import FunctionSink
@@ -200,3 +201,28 @@ def test_period_without_a_destination_id_is_readable():
     content = msgspec.msgpack.encode([3, [0], "b", 3, [[1, [], 0, 0, []], [3, [], 0, 2, [0]]]])
     receipt = msgspec.msgpack.decode(content, type=SinkReceipt)
     assert (receipt.find_departure(1), receipt.find_departure_by_id("a")) == (receipt.periods[1], None)
+
+
+def store_legacy_server_id(job):
+    """Add the row of release 0.4, for a server that has restarted since."""
+    run_sql(job.dsn, "INSERT INTO streamscale_cursors VALUES ('server:id', 'job', 'output', -1, 123)")
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_returning_sink_publishes_the_lost_rows_of_release_0_4(job, has_failover):
+    job.run_epochs(1)
+    store_legacy_server_id(job)
+    job.create_replica()
+    job.run_epochs(1)
+    job.queue = PublicationQueue({})  # Release 0.4 logged no receipts.
+    move_sink(job, "_other", 1)
+    if has_failover:
+        job.promote_replica()
+    move_sink(job, "", 1)
+    assert job.list_epochs() == [[1, 2, 4]] * WORKER_COUNT
+    move_sink(job, "_other", 1)
+    assert job.list_epochs() == [[3, 5]] * WORKER_COUNT
+    move_sink(job, "", 1)
+    run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
+    job.run_epochs(1)
+    assert (job.list_epochs(), job.dead_letters) == ([[1, 2, 4, 6, 7]] * WORKER_COUNT, [])

@@ -339,7 +339,7 @@ class Publisher:
         sink.verify_previous_output(part)
         if isinstance(sink, PostgresSink) and destination_id != receipt.destination_id:
             stored_epoch = max(PostgresSink.list_cursors(sink, part).values(), default=0)
-            if departure := receipt.find_departure(stored_epoch):
+            if (departure := receipt.find_departure(stored_epoch)) and departure.previous_part_indexes:
                 returned = receipt.build_return_receipt(departure, destination_id, part.epoch)
                 part.previous = self._describe_receipt(returned, destination_id)
                 sink.verify_previous_output(part)
