@@ -1,4 +1,7 @@
-"""Reduces, for pickle, the objects whose own reduction would omit attributes or convert their values again."""
+"""Reduces, for pickle, the objects whose own reduction would omit attributes or convert their values again.
+
+Stored pickles name this module's function create_struct, which must not move.
+"""
 
 import ctypes
 from collections.abc import Callable, Iterator
@@ -6,6 +9,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from streamscale.engine.inherited_reductions import reduce_subclass
 from streamscale.engine.tagged_values import SCALAR_TYPES
 
 # msgspec allocates a Struct in the same way, but offers no call that omits __post_init__. This is in the stable ABI.
@@ -30,6 +34,14 @@ def reduce_exactly(value: Any) -> Reduction | None:
         attributes = getattr(value, "__dict__", None) or None
         if (attributes or hasattr(value, "__post_init__")) and type(value).__reduce__ is msgspec.Struct.__reduce__:
             return Reduction(create_struct, (type(value), msgspec.structs.asdict(value)), attributes)
+    elif parts := reduce_subclass(value):
+        # Some bases, such as Decimal and Counter, omit the attributes of a subclass.
+        reduction = Reduction(*parts)
+        value_type: Any = type(value)
+        has_own_state = hasattr(value_type, "__setstate__") or value_type.__getstate__ is not object.__getstate__
+        if reduction.state is None and not has_own_state:
+            return reduction._replace(state=getattr(value, "__dict__", None) or None)
+        return reduction
     return None
 
 

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.exact_reductions import reduce_exactly
+from streamscale.engine.inherited_reductions import find_standard_base, has_custom_constructor
 
 # Their constructors restore a pickled value exactly. Those of other libraries can lose an identity, as of a registry.
 _COPIED_PACKAGES = frozenset({*sys.stdlib_module_names, "numpy", "pandas"})
@@ -65,15 +66,9 @@ def _has_post_init(value: Any) -> bool:
 
 
 @lru_cache(maxsize=1024)
-def _is_shared_type(value_type: type) -> bool:
+def _is_shared_type(value_type: Any) -> bool:
     if value_type is object or issubclass(value_type, BaseException | np.memmap):
         return True
-    # The default reduction calls only __new__. Any other may call the class.
-    is_default = all(getattr(value_type, name) is getattr(object, name) for name in ("__reduce__", "__reduce_ex__"))
-    return any(
-        name in vars(base) and isinstance(getattr(base, name), FunctionType)
-        for base in value_type.__mro__
-        # The generated constructor of a named tuple changes nothing.
-        if base.__module__.partition(".")[0] not in _COPIED_PACKAGES and "_field_defaults" not in vars(base)
-        for name in (["__new__"] if is_default else ["__new__", "__init__"])
-    )
+    if find_standard_base(value_type) and not isinstance(value_type.__new__, FunctionType):
+        return False  # Without its own __new__, a subclass cannot intern its instances.
+    return has_custom_constructor(value_type, _COPIED_PACKAGES)

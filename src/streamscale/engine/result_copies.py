@@ -13,6 +13,7 @@ import msgspec
 from streamscale.engine.batch import Batch
 from streamscale.engine.columns import Array, build_object_array
 from streamscale.engine.exact_reductions import has_object_attributes
+from streamscale.engine.inherited_reductions import find_standard_base
 from streamscale.engine.instance_copies import copy_instance
 from streamscale.engine.repeated_objects import RepeatedObjects
 from streamscale.engine.tagged_values import SCALAR_TYPES
@@ -50,7 +51,7 @@ def _copy_column(column: Array) -> Array:
 
 
 def _copy_nested(value: Any, remaining_depth: int) -> Any:
-    value_type = type(value)
+    value_type: Any = type(value)
     if not remaining_depth:
         raise RecursionError
     if value_type is dict:
@@ -76,6 +77,10 @@ def _copy_nested(value: Any, remaining_depth: int) -> Any:
         if hasattr(value, "__dict__"):
             vars(struct).update(_copy_nested(vars(value), remaining_depth - 1))
         return struct
+    if find_standard_base(value_type):
+        with suppress(Exception):
+            return copy_instance(value)
+        return value
     return value if isinstance(value, (Enum, BaseException)) else _copy_if_picklable(value, remaining_depth)
 
 

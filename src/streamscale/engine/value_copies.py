@@ -10,7 +10,8 @@ from typing import Any
 
 import msgspec
 
-from streamscale.engine.exact_reductions import has_object_attributes, reduce_exactly
+from streamscale.engine.exact_reductions import Reduction, has_object_attributes, reduce_exactly
+from streamscale.engine.inherited_reductions import reduce_subclass
 from streamscale.engine.tagged_values import SCALAR_TYPES
 
 # Without the memo, a cycle raises ValueError or RecursionError, and CPython raises KeyError from the 48th frozenset.
@@ -28,16 +29,20 @@ class _ObjectPickler(pickle.Pickler):
 
 class _RecordPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
-        if (reduction := reduce_exactly(value)) is None:
-            return NotImplemented
-        if not has_object_attributes(value):
-            return reduction
-        with suppress(Exception):  # from any __reduce__ or __setstate__
-            _ObjectPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(value)
-            pickle.loads(stream.getvalue())
-            return pickle.loads, (stream.getvalue(),)
-        # Only the constructor can rebuild an attribute that pickle refuses.
-        return _restore_struct, reduction.arguments
+        reduction = reduce_exactly(value)
+        return NotImplemented if reduction is None else verify_reduction(value, reduction)
+
+
+def verify_reduction(value: Any, reduction: Reduction) -> Any:
+    """Return the equivalent of reduction that needs no memo, or an inexact one if its attributes cannot be restored."""
+    if not has_object_attributes(value):
+        return reduction
+    with suppress(Exception):  # from any __reduce__ or __setstate__
+        _ObjectPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(value)
+        pickle.loads(stream.getvalue())
+        return pickle.loads, (stream.getvalue(),)
+    # Only the constructor can rebuild an attribute that pickle refuses.
+    return (_restore_struct, reduction.arguments) if isinstance(value, msgspec.Struct) else reduce_subclass(value)
 
 
 def _restore_struct(struct_type: type, fields: dict[str, Any]) -> Any:

@@ -14,9 +14,11 @@ from typing import Any
 
 import msgspec
 
-from streamscale.engine.exact_reductions import create_struct
+from streamscale.engine.exact_reductions import Reduction, create_struct, reduce_exactly
+from streamscale.engine.inherited_reductions import reduce_subclass
 from streamscale.engine.result_copies import copy_result
 from streamscale.engine.tagged_values import get_attributes
+from streamscale.engine.value_copies import verify_reduction
 
 # A class's module, qualified name and fields, and the names of the module's other classes with those fields.
 _ClassDescription = tuple[str, str, tuple[str, ...], tuple[str, ...]]
@@ -27,7 +29,7 @@ class _RecordPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         value_type: type = type(value)
         if (description := _describe_class(value_type)) is None:
-            return NotImplemented
+            return _reduce_undescribed(value) or NotImplemented
         if isinstance(value, Enum):
             return (find_member, (description, value.name)) if value.name in description[2] else NotImplemented
         if dataclasses.is_dataclass(value):
@@ -36,6 +38,13 @@ class _RecordPickler(pickle.Pickler):
             return create_instance, (description, {}), attributes, None, None, set_attributes
         fields = {name: getattr(value, name) for name in description[2]}
         return create_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
+
+
+def _reduce_undescribed(value: Any) -> Any:
+    parts = reduce_subclass(value)
+    if parts and Reduction(*parts).state is None and (reduction := reduce_exactly(value)):
+        return verify_reduction(value, reduction)  # It adds the attributes that the base omits.
+    return parts
 
 
 def encode_held_record(record: Any) -> bytes:
