@@ -303,3 +303,8 @@ def test_order_of_an_indirectly_iterated_dictionary_is_compared(code):
 def test_order_of_a_dictionary_in_a_helper_matters_only_if_it_is_iterated(use, expected):
     code = "T = {0: dict.fromkeys(EDIT)}\ndef f(r):\n t = T.get(r['a'])\n t = t or {}\n return g(t, r)\n"
     assert list_changed_operators(f"{code}g = lambda t, r: {use}{KEY}", "'ab'", "'ba'") == expected
+
+
+def test_side_effect_of_a_method_in_a_filter_is_compared():
+    code = "import io\ndef f(r):\n s = io.StringIO(r['a'])\n h = s.read(EDIT)\n r['id'] = s.read()\n return True"
+    assert list_changed_operators(code + MAP.replace(".map", ".filter"), "1", "2") == ["sum"]

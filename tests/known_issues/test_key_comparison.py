@@ -17,10 +17,6 @@ def test_unrelated_class_leaves_a_dictionary_update_transparent():
     assert list_changed_operators(code, "1", "2") == []
 
 
-@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
-def test_side_effect_of_a_method_in_a_filter_is_compared():
-    code = "import io\ndef f(r):\n s = io.StringIO(r['a'])\n h = s.read(EDIT)\n r['id'] = s.read()\n return True"
-    assert list_changed_operators(code + MAP.replace(".map", ".filter"), "1", "2") == ["sum"]
 
 
 @pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)

@@ -133,7 +133,11 @@ class CodeAnalysis:
         analysis.is_predicate = True
         if not analysis.modifies_arguments(function):
             return FunctionSlice(None, (NOTHING,))
-        return analysis.slice_call(function, [Argument(observed_paths=paths)], NOTHING)
+        arguments = [Argument(observed_paths=paths)]
+        if not (result := analysis.slice_call(function, arguments, NOTHING)).description:
+            return result
+        # It does more than select records, so its methods can have side effects too.
+        return CodeAnalysis(self.setup_functions).slice_call(function, arguments, NOTHING)
 
     def slice_call(self, function: object, arguments: Sequence[Argument], paths: FieldPaths) -> FunctionSlice:
         """Describe paths of the result of a call."""
