@@ -308,3 +308,46 @@ def test_order_of_a_dictionary_in_a_helper_matters_only_if_it_is_iterated(use, e
 def test_side_effect_of_a_method_in_a_filter_is_compared():
     code = "import io\ndef f(r):\n s = io.StringIO(r['a'])\n h = s.read(EDIT)\n r['id'] = s.read()\n return True"
     assert list_changed_operators(code + MAP.replace(".map", ".filter"), "1", "2") == ["sum"]
+
+
+def test_order_of_a_returned_dictionary_is_compared():
+    code = "T = {0: dict.fromkeys(EDIT)}\ng = lambda r: T[r['a']]\nf = lambda r: dict(zip(g(r), r['row']))" + MAP
+    assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
+
+
+def test_order_of_a_merged_dictionary_is_compared():
+    code = "T = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(T | {'x': 0}, r['row']))" + MAP
+    assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
+
+
+@pytest.mark.parametrize(("use", "expected"), [("list({})[0]", ["sum"]), ("{}[r['b']]", [])])
+@pytest.mark.parametrize(
+    ("code", "expression"),
+    [
+        ("def f(r):", "(A | {0: 0})"),
+        ("def f(r):", "{**A, 0: 0}"),
+        ("def f(r):", "A.copy()"),
+        ("def f(r):", "{0: A}[r['a']]"),
+        (EVENT + "T = {0: Event(A)}\ndef f(r):", "T[r['a']].id"),
+        ("T = {0: (0, A)}\ndef f(r):\n n, t = T[r['a']]", "t"),
+        ("T = {0: A}\ndef f(r):\n for k, t in T.items():\n  if k == r['a']: break", "t"),
+        ("T = {0: A}\ndef f(r):\n for i, t in enumerate(T.values()):\n  if i == r['a']: break", "t"),
+        ("T = [A]\ndef f(r):\n for k, t in zip(r, reversed(T)):\n  if k: break", "t"),
+        ("def f(r):\n for t in (A, {}):\n  if r['a'] in t: break", "t"),
+        ("T = {0: A}\ng = lambda t, r: t[r['a']]\ndef f(r):", "g(T, r)"),
+        ("T = {0: A}\n@functools.cache\ndef g(k): return T[k]\ndef f(r):", "g(r['a'])"),
+        ("def g(n): return g(n - 1) if n else A\ndef f(r):", "g(r['a'])"),
+        ("class C:\n t = A\n def g(self): return self.t\nc = C()\ndef f(r):", "c.g()"),
+        ("def f(r, t=A):\n t = t or {}", "t"),
+    ],
+)
+def test_order_of_an_indirectly_reached_dictionary_matters_only_if_it_is_iterated(code, expression, use, expected):
+    code = f"A = dict.fromkeys(EDIT)\n{code}\n return {use.format(expression)}{KEY}"
+    assert list_changed_operators(code, "'ab'", "'ba'") == expected
+    assert list_changed_operators(code, "'ab'", "'ab'") == []
+
+
+@pytest.mark.parametrize("helper", ["lambda t, **options: list(t)", "lambda *tables: list(tables[0])"])
+def test_order_of_a_dictionary_for_a_variadic_helper_is_compared(helper):
+    code = f"A = dict.fromkeys(EDIT)\ng = {helper}\nf = lambda r: g(A)[r['a']]{KEY}"
+    assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]

@@ -17,15 +17,7 @@ def test_unrelated_class_leaves_a_dictionary_update_transparent():
     assert list_changed_operators(code, "1", "2") == []
 
 
-
-
 @pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
-def test_order_of_a_returned_dictionary_is_compared():
-    code = "T = {0: dict.fromkeys(EDIT)}\ng = lambda r: T[r['a']]\nf = lambda r: dict(zip(g(r), r['row']))" + MAP
-    assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
-
-
-@pytest.mark.xfail(reason="Some indirect key changes keep their state", strict=True, raises=AssertionError)
-def test_order_of_a_merged_dictionary_is_compared():
-    code = "T = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(T | {'x': 0}, r['row']))" + MAP
+def test_order_of_a_dictionary_in_a_local_container_is_compared():
+    code = "T = dict.fromkeys(EDIT)\ndef f(r):\n x = {}\n x[0] = T\n return dict(zip(x[0], r['row']))" + MAP
     assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
