@@ -16,8 +16,9 @@ from tests.support.metadata import open_store
 @pytest.mark.xfail(
     reason="A key that changes outside the job's code keeps its state", strict=True, raises=AssertionError
 )
-def test_key_that_changes_in_a_library_object_is_detected():
-    code = "import pyarrow\nTABLE = pyarrow.array([EDIT])\nf = lambda r: TABLE[r['a']].as_py()" + KEY
+def test_key_that_changes_in_an_external_lookup_is_detected(tmp_path):
+    path = tmp_path / "regions.json"
+    code = f"P = Path({str(path)!r})\nP.write_text('[EDIT]')\nf = lambda r: json.loads(P.read_text())[r['a']]" + KEY
     assert list_changed_operators(code, "1", "2") == ["sum"]
 
 
