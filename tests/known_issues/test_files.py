@@ -252,15 +252,3 @@ def test_header_does_not_hide_the_first_copytruncate_to_an_omitted_name(tmp_path
     log.rotate_file(copies=True)
     log.append_ids(-1, 2)
     assert read_all_ids(log) == [0, 1, -1, 2]
-
-
-@pytest.mark.xfail(reason="A header can confuse omitted numbered files", strict=True, raises=AssertionError)
-def test_submitted_header_shows_which_omitted_names_are_generations(tmp_path, submit_job):  # noqa: F811
-    log = RotatedLog(tmp_path, "events.jsonl", "events.{}.jsonl")
-    log.append_ids(-1)
-    submit_job(log)
-    for value in (0, 1):
-        log.append_ids(value)
-        log.rotate_file()
-        log.append_ids(-1)
-    assert read_all_ids(log) == [-1, 0, -1, 1, -1]

@@ -9,18 +9,6 @@ IS_MISJUDGED = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("suffix", [None, "gz"])
-@pytest.mark.parametrize("initial_count", [pytest.param(0, marks=IS_MISJUDGED), 1])
-def test_empty_submitted_file_that_gets_a_numbered_name_is_read(tmp_path, submit_job, initial_count, suffix):  # noqa: F811
-    log = RotatedLog(tmp_path, None, "events.{}.jsonl")
-    log.append_ids(*range(initial_count))
-    submit_job(log)
-    log.append_ids(*range(initial_count, 1000))
-    log.rotate_file(suffix=suffix)
-    log.append_ids(*range(1000, 2000))
-    log.assert_remaining_ids(list(range(2000)))
-
-
 @pytest.mark.parametrize("earlier_ids", [pytest.param([-2], marks=IS_MISJUDGED), [-3, -2]])
 def test_first_delayed_archive_that_precedes_the_submission_is_not_read(tmp_path, submit_job, earlier_ids):  # noqa: F811
     log = RotatedLog(tmp_path)

@@ -11,6 +11,7 @@ class SubmittedFile(NamedTuple):
     size_bytes: int
     first_checksum: int
     last_checksum: int
+    inode: int = 0  # 0 in a record that does not have it
 
 
 SubmittedFiles = dict[str, list[SubmittedFile]]  # by the absolute path of the directory

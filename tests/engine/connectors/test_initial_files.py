@@ -164,3 +164,49 @@ def test_numbered_generation_that_precedes_the_submission_is_not_read(tmp_path, 
     log.append_ids(3)
     log.rotate_file(suffix=suffix)
     log.assert_remaining_ids([3])
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("initial_count", [0, 1])
+def test_empty_submitted_file_that_gets_a_numbered_name_is_read(tmp_path, submit_job, initial_count, suffix):
+    log = RotatedLog(tmp_path, None, "events.{}.jsonl")
+    log.append_ids(*range(initial_count))
+    submit_job(log)
+    log.append_ids(*range(initial_count, 1000))
+    log.rotate_file(suffix=suffix)
+    log.append_ids(*range(1000, 2000))
+    log.assert_remaining_ids(list(range(2000)))
+
+
+def test_submitted_header_shows_which_omitted_names_are_generations(tmp_path, submit_job):
+    log = RotatedLog(tmp_path, "events.jsonl", "events.{}.jsonl")
+    log.append_ids(-1)
+    submit_job(log)
+    for value in (0, 1):
+        log.append_ids(value)
+        log.rotate_file()
+        log.append_ids(-1)
+    assert read_all_ids(log) == [-1, 0, -1, 1, -1]
+
+
+@pytest.mark.parametrize("pattern", [None, "events.jsonl"])
+def test_empty_submitted_file_keeps_the_series_of_another_numbered_log(tmp_path, submit_job, pattern):
+    log = RotatedLog(tmp_path, pattern)
+    log.append_ids()
+    submit_job(log)
+    log.path.unlink()  # The next file can reuse its inode.
+    log.append_ids(100, name="events-2.jsonl")
+    log.append_ids(0)
+    assert sorted(read_all_ids(log)) == ([0] if pattern else [0, 100])
+    assert len({name.partition("@")[0] for name in log.names}) == (1 if pattern else 2)
+
+
+def test_archive_of_another_submitted_log_is_no_generation_of_an_empty_file(tmp_path, submit_job):
+    log = RotatedLog(tmp_path)
+    log.append_ids()
+    log.append_ids(name="events-2.jsonl")
+    submit_job(log)
+    log.append_ids(100, name="events-2.1.jsonl")
+    compress_file(tmp_path / "events-2.1.jsonl")
+    read_all_ids(log)
+    assert "events.jsonl" not in {name.partition("@")[0] for name in log.names}

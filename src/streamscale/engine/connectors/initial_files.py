@@ -53,17 +53,17 @@ def _bound_rotation_time_s(generations: list[Entry], index: int, input_name: str
         # With delaycompress, each rotation creates the archive of the preceding generation.
         is_delayed = any(each.name != input_name and not get_decompressed_name(each.name) for each in later_files)
         later_files += generations[max(0, index - is_delayed) : index + 1]
-    elif _read_birth_time_s(entry) > submitted_at_s:
+    elif read_birth_time_s(entry) > submitted_at_s:
         return 0.0
-    return min([entry.stat().st_ctime, *(_read_birth_time_s(each) or math.inf for each in later_files)])
+    return min([entry.stat().st_ctime, *(read_birth_time_s(each) or math.inf for each in later_files)])
 
 
 def _is_copy(entry: Entry) -> bool:
     """Return whether entry was modified before its birth, which is then the time of a transfer."""
-    return entry.stat().st_mtime_ns / 10**9 < _read_birth_time_s(entry)
+    return entry.stat().st_mtime_ns / 10**9 < read_birth_time_s(entry)
 
 
-def _read_birth_time_s(entry: Entry) -> float:
+def read_birth_time_s(entry: Entry) -> float:
     """Return 0 if the file system does not report it."""
     buffer = ctypes.create_string_buffer(_STATX.size)
     if ctypes.CDLL(None).statx(_AT_FDCWD, os.fsencode(entry.path), 0, _STATX_BTIME, buffer):

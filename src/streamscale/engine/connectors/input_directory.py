@@ -692,7 +692,7 @@ class InputDirectory:
         self._is_primary = is_primary
         if self._initial_files is None:
             unlisted = [] if self._first_partition else entries  # An earlier listing made such files partitions.
-            self._initial_renames = find_numbered_renames(get_submitted_files(self.path), unlisted)
+            self._initial_renames = find_numbered_renames(get_submitted_files(self.path), unlisted, self._pattern)
             self._rotation_formats |= {(old, get_name_format(new)) for old, new in self._initial_renames.items()}
             initial = list_initial_files(unlisted, self._find_input_name, get_context().submitted_at_s)
             initial += find_rotated_files(get_submitted_files(self.path), unlisted)

@@ -7,25 +7,31 @@ from contextlib import suppress
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, get_decompressed_name, open_entry
 from streamscale.engine.connectors.directory_listing import escape_name, list_directory
-from streamscale.engine.connectors.file_names import find_input_name, is_numbered_name, list_original_names
+from streamscale.engine.connectors.file_names import (
+    find_input_name,
+    get_name_format,
+    is_numbered_name,
+    list_original_names,
+)
+from streamscale.engine.connectors.initial_files import read_birth_time_s
 from streamscale.engine.connectors.line_files import CHECKSUM_BYTES, compute_checksum
 from streamscale.engine.context import SubmittedFile, get_context
 
 
 def list_submitted_files(directory: str, pattern: str | None, max_count: int) -> list[SubmittedFile]:
-    """Return the most recently modified input files. Those that this host cannot read are omitted."""
+    """Return the most recently modified input files that this host can read, the empty ones last."""
     try:
         entries, _ = list_directory(directory)
     except OSError:
         return []
-    entries = [each for each in entries if each.stat().st_size and find_input_name(each.name, pattern) == each.name]
+    entries = [each for each in entries if find_input_name(each.name, pattern) == each.name]
     files = []
-    for entry in sorted(entries, key=lambda each: -each.stat().st_mtime_ns)[:max_count]:
+    for entry in sorted(entries, key=lambda each: (not each.stat().st_size, -each.stat().st_mtime_ns))[:max_count]:
         size_bytes = entry.stat().st_size
         with suppress(OSError):
             first, last = _read_checksum(entry, min(size_bytes, CHECKSUM_BYTES)), _read_checksum(entry, size_bytes)
             if first is not None and last is not None:
-                files.append(SubmittedFile(entry.name, size_bytes, first, last))
+                files.append(SubmittedFile(entry.name, size_bytes, first, last, entry.stat().st_ino))
     return files
 
 
@@ -38,7 +44,7 @@ def get_submitted_files(directory: str) -> list[SubmittedFile]:
 def find_rotated_files(files: Iterable[SubmittedFile], entries: Iterable[Entry]) -> list[Entry]:
     """Return the newest entry that starts with each of files, unless the entry with its name still does."""
     generations, rotated = _group_generations(entries), []
-    for file in files:
+    for file in (each for each in files if each.size_bytes):
         candidates = sorted(generations[file.name], key=lambda each: (each.name != file.name, -each.stat().st_mtime_ns))
         match = next((each for each in candidates if _starts_with_file(each, file)), None)
         if match and match.name != file.name:
@@ -46,17 +52,49 @@ def find_rotated_files(files: Iterable[SubmittedFile], entries: Iterable[Entry])
     return rotated
 
 
-def find_numbered_renames(files: Iterable[SubmittedFile], entries: Iterable[Entry]) -> dict[str, str]:
+def find_numbered_renames(files: list[SubmittedFile], entries: Iterable[Entry], pattern: str | None) -> dict[str, str]:
     """Map the names of files to their new ones, such as app.1.jsonl. A start that entries share may be a header."""
     generations, renames = _group_generations(entries), {}
     for file in files:
         names = {each: get_decompressed_name(each.name) or each.name for each in generations[file.name]}
-        if any(each.name == file.name and _starts_with_file(each, file) for each in names):
-            continue
-        matches = {name for each, name in names.items() if _starts_with_file(each, file)}
+        matches = {each.name for each in names if each.name != file.name and _is_submitted_inode(each, file)}
+        if any(each.name == file.name and _is_submitted_inode(each, file) for each in names):
+            matches = set()  # The other name is a hard link.
+        if not (matches or file.size_bytes):
+            matches = _find_archive_of_empty_file(file, files, names, pattern)
+        elif not (matches or any(each.name == file.name and _starts_with_file(each, file) for each in names)):
+            matches = {name for each, name in names.items() if _starts_with_file(each, file)}
         if len(matches) == 1 and is_numbered_name(name := matches.pop(), file.name):
             renames[file.name] = name
     return renames
+
+
+def _is_submitted_inode(entry: Entry, file: SubmittedFile) -> bool:
+    """A file that was created after the submission has only reused the inode."""
+    return (
+        entry.stat().st_ino == file.inode
+        and not get_decompressed_name(entry.name)
+        and 0 < read_birth_time_s(entry) <= get_context().submitted_at_s
+        and _starts_with_file(entry, file)
+    )
+
+
+def _find_archive_of_empty_file(
+    file: SubmittedFile, files: list[SubmittedFile], generations: Iterable[Entry], pattern: str | None
+) -> set[str]:
+    """Return one name for each format of the new numbered archives that pattern selects and only file can explain."""
+    names = {
+        get_name_format(name): name
+        for each in generations
+        if (name := get_decompressed_name(each.name)) and each.stat().st_mtime > get_context().submitted_at_s
+        if find_input_name(name, pattern) == name and is_numbered_name(name, file.name)
+    }
+    others = [each.name for each in files if each.name != file.name]
+    return {
+        name
+        for name_format, name in names.items()
+        if not any(get_name_format(each) == name_format or each in list_original_names(name) for each in others)
+    }
 
 
 def _group_generations(entries: Iterable[Entry]) -> defaultdict[str, list[Entry]]:
