@@ -1,8 +1,9 @@
-# Rotations before the first listing can be misjudged
+# A generation from before the submission was read
 
-- **Found by:** an independent check, r3i 4 and 5.
-- **Symptom:** Two generations were interleaved, or one from before the submission was read.
-- **Cause:** By reading, `submit` records no empty file, and a first delayed archive is dated by its own birth.
-- **Fix:** None was tried.
-- **Test:** Expected failures in `tests/known_issues/test_first_listing.py`
+- **Found by:** an independent check, r3i 5.
+- **Symptom:** With `delaycompress` and no earlier archive, two rotations before the first listing added the preceding generation.
+- **Cause:** The estimate from file times was used even where the submission's checksums identified a later file.
+- **Fix:** The estimate is discarded if it lacks the submitted bytes, and a later generation has them.
+- **Test:** `test_first_delayed_archive_that_precedes_the_submission_is_not_read`.
 - **Cost:** None.
+- **Open:** Without such checksums, the archive's times equal those of a generation that was current at the submission and not written afterwards, which must be read.

@@ -210,3 +210,20 @@ def test_archive_of_another_submitted_log_is_no_generation_of_an_empty_file(tmp_
     compress_file(tmp_path / "events-2.1.jsonl")
     read_all_ids(log)
     assert "events.jsonl" not in {name.partition("@")[0] for name in log.names}
+
+
+@pytest.mark.parametrize("earlier_ids", [[-2], [-3, -2]])
+def test_first_delayed_archive_that_precedes_the_submission_is_not_read(tmp_path, submit_job, earlier_ids):
+    log = RotatedLog(tmp_path)
+    for value in (*earlier_ids, 1, 2):
+        if value == 1:
+            log.append_ids(0)
+            submit_job(log)
+        log.append_ids(value)
+        for counter in range(8, 1, -1):
+            if log.get_path(counter, "gz").exists():
+                log.get_path(counter, "gz").rename(log.get_path(counter + 1, "gz"))
+        log.rotate_file()
+        if log.get_path(2).exists():
+            compress_file(log.get_path(2), "gz")
+    log.assert_remaining_ids([0, 1, 2])

@@ -74,7 +74,12 @@ from streamscale.engine.connectors.line_files import (
 )
 from streamscale.engine.connectors.pending_files import PendingFiles
 from streamscale.engine.connectors.rewritten_archives import find_file_with_end
-from streamscale.engine.connectors.submitted_files import find_numbered_renames, find_rotated_files, get_submitted_files
+from streamscale.engine.connectors.submitted_files import (
+    find_numbered_renames,
+    find_rotated_files,
+    get_submitted_files,
+    precedes_submitted_file,
+)
 from streamscale.engine.connectors.unseen_files import ListingComparer
 from streamscale.engine.context import get_context
 
@@ -692,10 +697,15 @@ class InputDirectory:
         self._is_primary = is_primary
         if self._initial_files is None:
             unlisted = [] if self._first_partition else entries  # An earlier listing made such files partitions.
-            self._initial_renames = find_numbered_renames(get_submitted_files(self.path), unlisted, self._pattern)
+            submitted = get_submitted_files(self.path)
+            self._initial_renames = find_numbered_renames(submitted, unlisted, self._pattern)
             self._rotation_formats |= {(old, get_name_format(new)) for old, new in self._initial_renames.items()}
-            initial = list_initial_files(unlisted, self._find_input_name, get_context().submitted_at_s)
-            initial += find_rotated_files(get_submitted_files(self.path), unlisted)
+            initial = find_rotated_files(submitted, unlisted)
+            for entry in list_initial_files(unlisted, self._find_input_name, get_context().submitted_at_s):
+                input_name, _ = self._get_generation_key(entry)
+                same_name_files = (each for each in submitted if each.name == input_name)
+                if not any(precedes_submitted_file(entry, each, unlisted) for each in same_name_files):
+                    initial.append(entry)
             self._initial_files = set(map(self._get_generation_key, initial))
         self._decompress_missed_files(entries)
         unattached = self.locate_files(entries)

@@ -52,6 +52,13 @@ def find_rotated_files(files: Iterable[SubmittedFile], entries: Iterable[Entry])
     return rotated
 
 
+def precedes_submitted_file(entry: Entry, file: SubmittedFile, entries: Iterable[Entry]) -> bool:
+    """Return whether entry lacks the bytes of file, and is older than a generation that has them."""
+    modified_ns = entry.stat().st_mtime_ns
+    later = (each for each in _group_generations(entries)[file.name] if each.stat().st_mtime_ns > modified_ns)
+    return any(_starts_with_file(each, file) for each in later) and not _starts_with_file(entry, file)
+
+
 def find_numbered_renames(files: list[SubmittedFile], entries: Iterable[Entry], pattern: str | None) -> dict[str, str]:
     """Map the names of files to their new ones, such as app.1.jsonl. A start that entries share may be a header."""
     generations, renames = _group_generations(entries), {}
