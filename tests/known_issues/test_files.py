@@ -203,18 +203,6 @@ def test_edited_archive_that_predates_the_current_file_is_not_read(tmp_path, tri
     assert read_all_ids(log) == [1001]
 
 
-@pytest.mark.xfail(reason="A first file that `submit` cannot see can be skipped", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("suffix", [None, "gz"])
-def test_unrecorded_file_that_is_copied_and_truncated_before_the_first_listing_is_read(tmp_path, suffix):
-    log = RotatedLog(tmp_path)
-    log.append_ids(0)
-    get_context().submitted_at_s = time.time()
-    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
-    log.rotate_file(copies=True, suffix=suffix)
-    log.append_ids(1)
-    assert read_all_ids(log) == [0, 1]
-
-
 @pytest.mark.xfail(reason="A leftover plain file hides an archive", strict=True, raises=AssertionError)
 def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
     log = start_log(tmp_path, [0])

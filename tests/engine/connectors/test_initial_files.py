@@ -227,3 +227,31 @@ def test_first_delayed_archive_that_precedes_the_submission_is_not_read(tmp_path
         if log.get_path(2).exists():
             compress_file(log.get_path(2), "gz")
     log.assert_remaining_ids([0, 1, 2])
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_unrecorded_file_that_is_copied_and_truncated_before_the_first_listing_is_read(tmp_path, suffix):
+    log = RotatedLog(tmp_path)
+    log.append_ids(0)
+    get_context().submitted_at_s = time.time()
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.rotate_file(copies=True, suffix=suffix)
+    log.append_ids(1)
+    assert read_all_ids(log) == [0, 1]
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("trigger", ["backup", "earlier_rotation"])
+def test_unrecorded_copy_that_was_not_truncated_after_the_submission_is_not_read(tmp_path, trigger, suffix):
+    log = RotatedLog(tmp_path)
+    log.append_ids(-3, -2)
+    if trigger == "earlier_rotation":
+        log.rotate_file(copies=True, suffix=suffix)
+    get_context().submitted_at_s = time.time()
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    if trigger == "backup":
+        shutil.copy2(log.path, log.get_path(1))
+        if suffix:
+            compress_file(log.get_path(1))
+    log.append_ids(0)
+    log.assert_remaining_ids([-3, -2, 0] if trigger == "backup" else [0])

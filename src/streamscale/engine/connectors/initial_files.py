@@ -6,10 +6,13 @@ import os
 import struct
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 
 from streamscale.engine.connectors import file_names
-from streamscale.engine.connectors.compressed_files import Entry, get_decompressed_name
+from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, get_decompressed_name, open_entry
 from streamscale.engine.connectors.directory_listing import list_directory
+from streamscale.engine.connectors.line_files import CHECKSUM_BYTES, has_equal_start
 from streamscale.engine.context import get_context
 
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
@@ -28,8 +31,12 @@ def list_initial_files(
         index = sum(each.stat().st_mtime <= submitted_at_s for each in members) - 1
         if index < 0 or members[index].name == input_name:
             continue
-        if _bound_rotation_time_s(members, index, input_name, submitted_at_s) > submitted_at_s:
-            initial.append(members[index])
+        entry, later_files = members[index], members[index + 1 :]
+        is_latest_rotation = [each.name for each in later_files] == [input_name]
+        if _bound_rotation_time_s(members, index, input_name, submitted_at_s) > submitted_at_s or (
+            is_latest_rotation and _was_truncated_after(later_files[0], entry, submitted_at_s)
+        ):
+            initial.append(entry)
     return initial
 
 
@@ -56,6 +63,19 @@ def _bound_rotation_time_s(generations: list[Entry], index: int, input_name: str
     elif read_birth_time_s(entry) > submitted_at_s:
         return 0.0
     return min([entry.stat().st_ctime, *(read_birth_time_s(each) or math.inf for each in later_files)])
+
+
+def _was_truncated_after(current: Entry, copy: Entry, time_s: float) -> bool:
+    """Return whether copy was created after time_s, from bytes that the inode of current had and no longer has."""
+    if not 0 < read_birth_time_s(current) <= copy.stat().st_mtime_ns / 10**9:
+        return False
+    if min(read_birth_time_s(copy), current.stat().st_mtime) <= time_s:
+        return False
+    with suppress(FileNotFoundError, PermissionError, InputDeletedError):  # The discovery defers or reports copy.
+        head = DecompressedEntry(copy, CHECKSUM_BYTES) if get_decompressed_name(copy.name) else copy
+        with open_entry(head) as descriptor, open_entry(current) as current_descriptor:
+            return not has_equal_start(descriptor, current_descriptor, head.stat().st_size)
+    return False
 
 
 def _is_copy(entry: Entry) -> bool:
