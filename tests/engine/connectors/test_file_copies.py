@@ -501,3 +501,12 @@ def test_omitted_archive_of_another_log_with_the_same_header_is_not_read(tmp_pat
     ids = read_all_ids(log)
     log.replace_file("events.jsonl", -1, 0)
     assert ids + read_all_ids(log) == [0]
+
+
+@pytest.mark.parametrize("header", [[-1], [-1, -2]])
+def test_mirrored_file_of_which_only_the_header_was_read_continues_in_its_archive(tmp_path, header):
+    log = start_log(tmp_path, header)
+    log.replace_file(log.get_path(1).name, *header, 0, 1)
+    compress_file(log.get_path(1))
+    log.replace_file(log.path.name, *header, 2)
+    log.assert_remaining_ids([0, 1, *header, 2])

@@ -220,7 +220,7 @@ class InputDirectory:
             if file.proof.inode not in self._listed_inodes:
                 file.open_held_file()  # The checkpoint may precede the deletion.
         for _ in range(_MAX_LISTING_COUNT):
-            if self._list_missing_files() or any(map(may_be_refilled, self.files.values())):
+            if self._list_missing_files() or any(map(self._may_have_successor, self.files.values())):
                 self._decompress_missed_files(entries)
             unattached = self._attach_files([*entries, *self.decompressed_entries.values()])
             self._remove_duplicate_partitions()
@@ -248,6 +248,11 @@ class InputDirectory:
         for file in self.files.values():
             file.open_process_path()
         return unattached
+
+    def _may_have_successor(self, file: FollowedFile) -> bool:
+        """Return whether the proof of file may cover only a header, and another generation may have its name."""
+        is_replaced = file.is_open and file.is_selected and file.proof.inode not in self._listed_inodes
+        return may_be_refilled(file) or (is_replaced and file.size_bytes <= MAX_HEADER_BYTES)
 
     def get_latest_file(self, file_name: str) -> FollowedFile | None:
         """Return that of the last partition of the series of file_name, if this worker owns it."""
