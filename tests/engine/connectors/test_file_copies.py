@@ -440,7 +440,10 @@ def test_file_does_not_continue_in_an_omitted_log_with_its_header(tmp_path, othe
     log = start_log(tmp_path, [-1], "events.jsonl")
     log.append_ids(-1, 100, name=other_name)
     log.append_ids(0, 1)
-    log.assert_remaining_ids([0, 1])
+    assert read_all_ids(log) == [0, 1]
+    assert f"{other_name!r} may be a generation" in get_warnings(log)  # copytruncate leaves the same directory.
+    log.restart()
+    log.assert_remaining_ids([])
 
 
 @pytest.mark.parametrize("pattern", ["events.jsonl", None])
@@ -510,3 +513,26 @@ def test_mirrored_file_of_which_only_the_header_was_read_continues_in_its_archiv
     compress_file(log.get_path(1))
     log.replace_file(log.path.name, *header, 2)
     log.assert_remaining_ids([0, 1, *header, 2])
+
+
+@pytest.mark.parametrize(("trigger", "suffix"), [("copytruncate", None), ("copytruncate", "gz"), ("mirror", "gz")])
+def test_omitted_file_that_may_continue_a_header_is_reported(tmp_path, trigger, suffix):
+    log = start_log(tmp_path, [-1], "events.jsonl", "events.{}.jsonl")
+    if trigger == "copytruncate":
+        log.append_ids(0, 1)
+        log.rotate_file(copies=True, suffix=suffix)
+        log.append_ids(-1, 2)
+    else:
+        log.replace_file("events.1.jsonl", -1, 0, 1)
+        compress_file(log.get_path(1))
+        log.replace_file("events.jsonl", -1, 2)
+    read_all_ids(log)
+    assert f"{log.get_path(1, suffix).name!r} may be a generation of 'events.jsonl'" in get_warnings(log)
+
+
+def test_omitted_log_with_the_same_header_and_a_writer_is_not_reported(tmp_path):
+    log = start_log(tmp_path, [-1], "events.jsonl")
+    log.append_ids(-1, 100, name="events-2.jsonl")
+    with (tmp_path / "events-2.jsonl").open("a"):
+        log.append_ids(0)
+        log.assert_remaining_ids([0])

@@ -72,6 +72,7 @@ from streamscale.engine.connectors.line_files import (
     read_fingerprint,
     read_prefix,
 )
+from streamscale.engine.connectors.omitted_copies import list_ambiguous_copies
 from streamscale.engine.connectors.pending_files import PendingFiles
 from streamscale.engine.connectors.rewritten_archives import find_file_with_end
 from streamscale.engine.connectors.submitted_files import (
@@ -219,6 +220,9 @@ class InputDirectory:
         for file in self._list_missing_files():
             if file.proof.inode not in self._listed_inodes:
                 file.open_held_file()  # The checkpoint may precede the deletion.
+        for file in filter(self._may_have_successor, self.files.values()):
+            for entry in list_ambiguous_copies(file, entries, self._find_input_name):
+                self._report_omitted_file(entry, file.proof.name)
         for _ in range(_MAX_LISTING_COUNT):
             if self._list_missing_files() or any(map(self._may_have_successor, self.files.values())):
                 self._decompress_missed_files(entries)
@@ -1030,8 +1034,11 @@ class InputDirectory:
             is_omitted = originals - self._input_names - self._reported_names and not self._find_input_name(name)
             if is_omitted and is_renamed and _is_after_submission(attributes.st_mtime):
                 self._reported_names |= originals
-                problem = f"may be a generation of {min(originals)!r}, but is not read, because pattern omits it"
-                self._warnings.add_warning(entry.name, problem)
+                self._report_omitted_file(entry, min(originals))
+
+    def _report_omitted_file(self, entry: Entry, input_name: str) -> None:
+        problem = f"may be a generation of {input_name!r}, but is not read, because pattern omits it"
+        self._warnings.add_warning(entry.name, problem)
 
     def _list_entries(self) -> list[Entry]:
         _stat_directory(self.path)

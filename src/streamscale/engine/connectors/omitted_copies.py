@@ -1,0 +1,43 @@
+"""Finds files that the pattern omits, and that may be rotated copies. See journal/header-and-omitted-names.md."""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from streamscale.engine.connectors.base import InputDeletedError
+from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, get_decompressed_name, open_entry
+from streamscale.engine.connectors.departed_file import has_writer
+from streamscale.engine.connectors.file_copies import (
+    MAX_HEADER_BYTES,
+    is_proof_ambiguous,
+    is_single_line,
+    matches_proof,
+)
+from streamscale.engine.connectors.file_names import is_numbered_name
+from streamscale.engine.connectors.followed_file import FollowedFile
+from streamscale.engine.connectors.line_files import CHECKSUM_BYTES
+
+
+def list_ambiguous_copies(
+    file: FollowedFile, entries: list[Entry], find_input_name: Callable[[str], str | None]
+) -> list[Entry]:
+    """Return the omitted entries that are either a rotation of file, or another writer's log with its header."""
+    if (current := next((each for each in entries if each.name == file.proof.name), None)) is None:
+        return []
+    copies = []
+    for entry in entries:
+        name = get_decompressed_name(entry.name) or entry.name
+        if not is_numbered_name(name, current.name) or find_input_name(name):
+            continue
+        if file.proof.modified_ns <= entry.stat().st_mtime_ns <= current.stat().st_mtime_ns:
+            with suppress(FileNotFoundError, PermissionError, InputDeletedError):
+                copies += [entry] if _is_ambiguous_copy(file, entry, current) else []
+    return copies
+
+
+def _is_ambiguous_copy(file: FollowedFile, entry: Entry, current: Entry) -> bool:
+    is_archive = get_decompressed_name(entry.name) is not None
+    head = DecompressedEntry(entry, MAX_HEADER_BYTES + CHECKSUM_BYTES) if is_archive else entry
+    if current.stat().st_ino != file.proof.inode and not (is_archive and is_single_line(head, file.size_bytes)):
+        return False  # file continues in entry.
+    with open_entry(entry) as descriptor:
+        return matches_proof(file, current) and is_proof_ambiguous(file, current, [head]) and not has_writer(descriptor)
