@@ -536,3 +536,18 @@ def test_omitted_log_with_the_same_header_and_a_writer_is_not_reported(tmp_path)
     with (tmp_path / "events-2.jsonl").open("a"):
         log.append_ids(0)
         log.assert_remaining_ids([0])
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_header_does_not_continue_in_a_later_generation_that_reuses_its_inode(tmp_path, monkeypatch, suffix):
+    log = start_log(tmp_path, [-1])
+    log.append_ids(-1, 0, name=log.get_path(2).name)
+    if suffix:
+        compress_file(log.get_path(2))
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.append_ids(1)
+    log.path.rename(log.get_path(1))
+    log.append_ids(-1, 2)
+    monkeypatch.setattr(input_directory, "read_birth_time_s", lambda entry: entry.stat().st_mtime)
+    log.restart()
+    log.assert_remaining_ids([0, -1, 1, -1, 2])

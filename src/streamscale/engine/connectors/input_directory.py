@@ -62,7 +62,7 @@ from streamscale.engine.connectors.file_names import (
 )
 from streamscale.engine.connectors.followed_file import ROTATION_TIMEOUT_S, Archive, FollowedFile
 from streamscale.engine.connectors.ignored_files import IgnoredFiles, compute_file_checksum
-from streamscale.engine.connectors.initial_files import list_initial_files
+from streamscale.engine.connectors.initial_files import list_initial_files, read_birth_time_s
 from streamscale.engine.connectors.input_warnings import InputWarnings
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -610,13 +610,22 @@ class InputDirectory:
             is_unverified = may_be_refilled(file) if file.is_open else not file.is_finished
             return is_unverified and names == [file.proof.name] == [file.partition.file_name]
 
+        def may_have_lost_inode(file: FollowedFile) -> bool:
+            """A later generation can reuse the inode of a closed file, and match a proof that covers only a header."""
+            if file.is_open or file.is_finished or file.size_bytes > MAX_HEADER_BYTES or not file.proof.modified_ns:
+                return False
+            links = by_inode.get(file.proof.inode, [])
+            is_rotated = len(links) == 1 and file.partition.file_name in list_original_names(links[0].name)
+            is_listed = is_rotated and not isinstance(links[0], DecompressedEntry)
+            return is_listed and read_birth_time_s(links[0]) > file.proof.modified_ns / 10**9
+
         identities = {partition: file.proof.get_identity() for partition, file in self.files.items()}
         attributes, previous_identity = os.stat(self.path), self._directory_identity
         self._directory_identity = attributes.st_dev, attributes.st_ino
         detached, unverified = [], []
         for file in sorted((self.files | self._proposed).values(), key=lambda each: each.is_finished):
             if (
-                may_be_truncated(file)
+                (may_be_truncated(file) or may_have_lost_inode(file))
                 and matches_proof(file, entry := by_inode[file.proof.inode][0])
                 and select_available(file, [entry])
             ):
@@ -637,11 +646,12 @@ class InputDirectory:
         for file, entry in unverified:
             attached.remove(_get_identity(entry))
             with suppress(FileNotFoundError):
-                rotated = [each for each in by_name[entry.name] if not self._is_selected(each)]
-                if file.is_open:  # A name such as app-2.jsonl may be that of another writer's log with the same header.
+                rotated = [each for each in by_name[file.partition.file_name] if not self._is_selected(each)]
+                # A name such as app-2.jsonl may be that of another writer's log with the same header.
+                if file.is_open or entry.name != file.partition.file_name:
                     rotated = [each for each in rotated if self._find_input_name(each.name)]
                 copies = [each for each in select_available(file, rotated) if is_proof_ambiguous(file, entry, [each])]
-                attach_first(file, [*self._sort_unread_entries(file, copies), entry])
+                attach_first(file, [*self._sort_unread_entries(file, [*copies, entry]), entry])
             if file.is_open and file.proof.inode == entry.stat().st_ino:
                 attached.discard(_get_identity(entry))
                 file.refresh_status()  # It extends the proof, so it follows the search for a copy.
