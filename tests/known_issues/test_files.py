@@ -213,17 +213,6 @@ def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
     assert read_all_ids(log) == [1, 2, 3]
 
 
-@pytest.mark.xfail(reason="A numbered temporary file can pass for a rotation", strict=True, raises=AssertionError)
-def test_listed_temporary_file_is_continued_after_a_restart(tmp_path):
-    log, temporary = start_log(tmp_path, range(3)), tmp_path / "events.jsonl.48213"
-    log.append_ids(*range(4), name=temporary.name)
-    read_all_ids(log)
-    log.restart()
-    temporary.rename(log.path)
-    log.replace_file(log.path.name, *range(5))
-    assert read_all_ids(log) == [4]
-
-
 @pytest.mark.xfail(reason="A header can confuse omitted numbered files", strict=True, raises=AssertionError)
 def test_new_attempt_does_not_continue_in_an_omitted_log_with_the_same_header(tmp_path):
     log = start_log(tmp_path, [-1], "events.jsonl")

@@ -551,3 +551,13 @@ def test_header_does_not_continue_in_a_later_generation_that_reuses_its_inode(tm
     monkeypatch.setattr(input_directory, "read_birth_time_s", lambda entry: entry.stat().st_mtime)
     log.restart()
     log.assert_remaining_ids([0, -1, 1, -1, 2])
+
+
+def test_listed_temporary_file_is_continued_after_a_restart(tmp_path):
+    log, temporary = start_log(tmp_path, range(3)), tmp_path / "events.jsonl.48213"
+    log.append_ids(*range(4), name=temporary.name)
+    read_all_ids(log)
+    log.restart()
+    temporary.rename(log.path)
+    log.replace_file(log.path.name, *range(5))
+    assert read_all_ids(log) == [4]

@@ -74,6 +74,7 @@ class FileProof(msgspec.Struct, array_like=True):
     process_path: bytes = b""  # of the descriptor that keeps the file readable, if it was deleted
     is_renamed: bool = False  # its inode was once seen under a new name
     agent_pid: int = 0  # of the worker that opened it last; that agent holds the file if it is deleted
+    superseding_inode: int = 0  # of a longer copy in which it continued while the original still existed
 
     def get_last_name(self) -> str:
         return self.archive.name if self.archive else self.name
@@ -93,7 +94,6 @@ class FollowedFile:
         self.is_finished = position.offset == DELETED_OFFSET
         self.is_selected = False  # it is in the directory under a name that matches the pattern
         self.is_truncated = False
-        self.superseding_inode = 0  # of a longer copy in which it continued while the original still existed
         self.is_awaited = False  # it was missing during a rotation, and the reader got a provisional end offset
         self.has_left_unobserved = False  # it had been read to its end, and left while PooledFile had closed it
         self.is_final = False  # it will not grow, so a half-written last line is read

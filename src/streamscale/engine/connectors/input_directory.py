@@ -583,7 +583,7 @@ class InputDirectory:
 
         def may_have_been_temporary(file: FollowedFile) -> bool:
             """A longer copy named like app.jsonl.PID replaces the original. A rotated one would have a successor."""
-            is_gone = 0 != file.superseding_inode == file.proof.inode and file.proof.inode not in by_inode
+            is_gone = 0 != file.proof.superseding_inode == file.proof.inode and file.proof.inode not in by_inode
             return is_gone and self.get_latest_file(file.partition.file_name) is file
 
         def attach_copy(file: FollowedFile) -> bool:
@@ -1023,7 +1023,7 @@ class InputDirectory:
         previous = file.entry.stat()
         if not file.attach_file(entry, self._is_selected(entry)):
             raise FileNotFoundError(f"{entry.path} was replaced after the directory was listed")
-        file.superseding_inode = file.proof.inode
+        file.proof.superseding_inode = file.proof.inode
         file.record_copy(previous.st_ino, previous.st_mtime_ns, self._listed_inodes)
         self._record_change(file)
 
