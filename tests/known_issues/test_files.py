@@ -203,16 +203,6 @@ def test_edited_archive_that_predates_the_current_file_is_not_read(tmp_path, tri
     assert read_all_ids(log) == [1001]
 
 
-@pytest.mark.xfail(reason="A leftover plain file hides an archive", strict=True, raises=AssertionError)
-def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
-    log = start_log(tmp_path, [0])
-    log.get_path(2).touch()
-    for value in (1, 2, 3):
-        log.append_ids(value)
-        log.rotate_file(suffix="gz")
-    assert read_all_ids(log) == [1, 2, 3]
-
-
 @pytest.mark.xfail(reason="A header can confuse omitted numbered files", strict=True, raises=AssertionError)
 def test_new_attempt_does_not_continue_in_an_omitted_log_with_the_same_header(tmp_path):
     log = start_log(tmp_path, [-1], "events.jsonl")

@@ -561,3 +561,12 @@ def test_listed_temporary_file_is_continued_after_a_restart(tmp_path):
     temporary.rename(log.path)
     log.replace_file(log.path.name, *range(5))
     assert read_all_ids(log) == [4]
+
+
+def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
+    log = start_log(tmp_path, [0])
+    log.get_path(2).touch()
+    for value in (1, 2, 3):
+        log.append_ids(value)
+        log.rotate_file(suffix="gz")
+    assert read_all_ids(log) == [1, 2, 3]

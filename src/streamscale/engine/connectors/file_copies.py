@@ -94,6 +94,8 @@ def has_other_start(archive: Entry, plain: Entry, _change_times_ns: tuple[int, i
     """Return whether the content of archive is shown to differ from plain. Either may be incomplete."""
     with suppress(FileNotFoundError, PermissionError, InputDeletedError):
         head = DecompressedEntry(archive, CHECKSUM_BYTES)
+        if not plain.stat().st_size:
+            return head.stat().st_size > 0  # A compressor never empties its input.
         with open_entry(head) as descriptor, open_entry(plain) as plain_descriptor:
             return not has_equal_start(descriptor, plain_descriptor, min(head.stat().st_size, plain.stat().st_size))
     return False
