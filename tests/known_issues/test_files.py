@@ -12,7 +12,7 @@ import pytest
 from streamscale.engine.connectors import followed_file, input_directory
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_archives import combine_hourly_files, transfer_generations
+from tests.engine.connectors.test_file_archives import combine_hourly_files
 from tests.engine.connectors.test_file_copies import RotatedLog, start_log
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
 from tests.engine.connectors.test_initial_files import submit_job  # noqa: F401
@@ -144,18 +144,6 @@ def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
     log.append_ids(1, 1)
     log.rotate_file(suffix="gz")
     assert read_all_ids(log) == [1, 1]
-
-
-@pytest.mark.xfail(reason="A mirror can repeat a generation", strict=True, raises=AssertionError)
-def test_archive_that_is_renumbered_during_an_unfinished_transfer_is_read_once(tmp_path, monkeypatch, request):
-    monkeypatch.setattr("streamscale.engine.connectors.directory_listing._TRANSFER_TIMEOUT_S", 3600)
-    log, received, temporary_path = RotatedLog(tmp_path), [], tmp_path / ".events.jsonl.9.gz.a8Xk2q"
-    for latest in range(4):
-        transfer_generations(log, latest, request)
-        received += read_all_ids(log)
-        temporary_path.touch()
-    temporary_path.unlink()
-    assert received + read_all_ids(log) == list(range(8))
 
 
 @pytest.mark.xfail(reason="A copy that is written after its backup is read again", strict=True, raises=AssertionError)

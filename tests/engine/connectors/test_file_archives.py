@@ -334,3 +334,14 @@ def test_edited_archive_beside_its_original_is_not_read(tmp_path, removed_lines)
     log.get_path(1).unlink()
     log.restart()
     assert read_all_ids(log) == []
+
+
+def test_archive_that_is_renumbered_during_an_unfinished_transfer_is_read_once(tmp_path, monkeypatch, request):
+    monkeypatch.setattr("streamscale.engine.connectors.directory_listing._TRANSFER_TIMEOUT_S", 3600)
+    log, received, temporary_path = RotatedLog(tmp_path), [], tmp_path / ".events.jsonl.9.gz.a8Xk2q"
+    for latest in range(4):
+        transfer_generations(log, latest, request)
+        received += read_all_ids(log)
+        temporary_path.touch()
+    temporary_path.unlink()
+    assert received + read_all_ids(log) == list(range(8))

@@ -11,7 +11,7 @@ import xxhash
 from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.connectors.compressed_files import DecompressedEntry, Entry, open_entry, read_gzip_trailer
 from streamscale.engine.connectors.departed_file import has_writer, is_prepared_replacement
-from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation
+from streamscale.engine.connectors.file_names import get_name_format, get_series, is_generation, list_original_names
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import (
     CHECKSUM_BYTES,
@@ -108,6 +108,15 @@ def is_stale_version(entry: Entry, rotated: Entry) -> bool:
         attributes.st_size == rotated_attributes.st_size
     )
     return is_older and may_be_copy(entry, rotated, default=False)
+
+
+def is_renumbered_copy(entry: Entry, original: Entry) -> bool:
+    """Return whether entry equals the several lines of original, and has a name from the same rotation."""
+    return (
+        entry.stat().st_size == original.stat().st_size
+        and not set(list_original_names(entry.name)).isdisjoint(list_original_names(original.name))
+        and may_be_copy(entry, original, default=False)
+    )
 
 
 def is_complete_copy(file: FollowedFile, entry: Entry) -> bool:

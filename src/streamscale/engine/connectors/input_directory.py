@@ -34,6 +34,7 @@ from streamscale.engine.connectors.file_copies import (
     is_incomplete_copy,
     is_later_generation,
     is_proof_ambiguous,
+    is_renumbered_copy,
     is_single_line,
     is_stale_version,
     is_superseded,
@@ -387,6 +388,19 @@ class InputDirectory:
             self._checked_archives.add(key)
         self._decompressor.discard_results(unfinished_keys)
 
+    def _discard_renumbered_archives(self, entries: list[Entry]) -> None:
+        """A mirror gives a waiting archive a new inode with its next name. Keep only the listed one of the two."""
+        listed_keys = set(map(_get_archive_key, entries)) if self.decompressed_entries else set()
+        listed = [entry for key, entry in self.decompressed_entries.items() if key in listed_keys]
+        used_inodes = {file.proof.inode for file in (self.files | self._proposed).values() if file.is_open}
+        self.decompressed_entries = {
+            key: entry
+            for key, entry in self.decompressed_entries.items()
+            if key in listed_keys
+            or entry.stat().st_ino in used_inodes
+            or not any(is_renumbered_copy(each, entry) for each in listed)
+        }
+
     def _defer_entry(self, entry: Entry) -> tuple[str, int]:
         self._pending_files.append((entry.name, entry.stat().st_mtime_ns))
         return self._pending_files[-1]
@@ -727,6 +741,7 @@ class InputDirectory:
                     initial.append(entry)
             self._initial_files = set(map(self._get_generation_key, initial))
         self._decompress_missed_files(entries)
+        self._discard_renumbered_archives(entries)
         unattached = self.locate_files(entries)
         if self._update_rotation_formats():
             self._decompress_missed_files(entries)
