@@ -4,6 +4,7 @@ import gzip
 import os
 import threading
 import time
+from unittest import mock
 
 import pytest
 
@@ -345,3 +346,14 @@ def test_archive_that_is_renumbered_during_an_unfinished_transfer_is_read_once(t
         temporary_path.touch()
     temporary_path.unlink()
     assert received + read_all_ids(log) == list(range(8))
+
+
+def test_archive_whose_comparison_is_interrupted_is_read(tmp_path):
+    log = start_log(tmp_path, [-1, 0])
+    log.rotate_file(suffix="gz")
+    read_all_ids(log)
+    log.append_ids(-1, 1)
+    log.rotate_file(suffix="gz")
+    with mock.patch.object(input_directory.InputDirectory, "_recognize_copy", side_effect=FileNotFoundError):
+        assert read_all_ids(log) == []
+    log.assert_remaining_ids([-1, 1])

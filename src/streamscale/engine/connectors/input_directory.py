@@ -794,8 +794,11 @@ class InputDirectory:
             if not (self._first_partition or self._proposed):
                 self._initial_files = None  # A rotation may have followed the listing.
         if not self._proposed:
-            entries_by_key = self.decompressed_entries.items()
-            self.decompressed_entries = {key: each for key, each in entries_by_key if _get_identity(each) in found}
+            self.decompressed_entries = {
+                key: each
+                for key, each in self.decompressed_entries.items()
+                if _get_identity(each) in found or (each.name, each.stat().st_mtime_ns) in self._pending_files
+            }
         return list(self._proposed)
 
     def _defer_replaced_files(self, found: Iterable[tuple[Entry, PartitionName]], entries: list[Entry]) -> None:
