@@ -146,18 +146,6 @@ def test_compressed_generation_that_equals_its_predecessor_is_read(tmp_path):
     assert read_all_ids(log) == [1, 1]
 
 
-@pytest.mark.xfail(reason="A copy that is written after its backup is read again", strict=True, raises=AssertionError)
-def test_longer_copy_is_continued_after_a_chmod_of_its_backup(tmp_path):
-    log = start_log(tmp_path, [0, 1])
-    log.append_ids(0, 1, 2, name=".transfer")
-    time.sleep(0.05)  # Change times must differ by more than the resolution of the kernel's clock.
-    backup = log.path.rename(log.get_path(20240131))
-    (tmp_path / ".transfer").rename(log.path)
-    time.sleep(0.05)
-    backup.chmod(0o644)
-    assert read_all_ids(log) == [2]
-
-
 @pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
 def test_archive_with_an_edited_start_is_not_read(tmp_path):
     log = start_log(tmp_path, range(1000))

@@ -570,3 +570,14 @@ def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
         log.append_ids(value)
         log.rotate_file(suffix="gz")
     assert read_all_ids(log) == [1, 2, 3]
+
+
+def test_longer_copy_is_continued_after_a_chmod_of_its_backup(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.append_ids(0, 1, 2, name=".transfer")
+    time.sleep(0.05)  # Change times must differ by more than the resolution of the kernel's clock.
+    backup = log.path.rename(log.get_path(20240131))
+    (tmp_path / ".transfer").rename(log.path)
+    time.sleep(0.05)
+    backup.chmod(0o644)
+    assert read_all_ids(log) == [2]

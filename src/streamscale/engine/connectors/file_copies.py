@@ -233,13 +233,13 @@ def has_backup_name(file: FollowedFile) -> bool:
 def is_dated_backup(file: FollowedFile, entry: Entry, last_rename_ns: int) -> bool:
     """Return whether file got a dated name when entry, a longer copy, replaced it, as by `rsync --suffix=.DATE`.
 
-    A dated file is renamed once, so its change time is that of the rename, unless it exceeds last_rename_ns.
+    A dated file is renamed once, so the earlier change time is that of the transfer, unless it exceeds last_rename_ns.
     """
     return bool(
         file.entry
         and file.proof.is_renamed
         and _DATED_SUFFIX.fullmatch(file.entry.name.removeprefix(file.partition.file_name))
-        and file.entry.stat().st_ctime_ns <= last_rename_ns
+        and min(file.entry.stat().st_ctime_ns, entry.stat().st_ctime_ns) <= last_rename_ns
         and is_prepared_replacement(entry.stat(), file.entry.stat())
         and is_complete_copy(file, entry)
         and not is_single_line(entry, file.size_bytes)
