@@ -156,29 +156,6 @@ def test_archive_with_an_edited_start_is_not_read(tmp_path):
     assert read_all_ids(log) == []
 
 
-@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("trigger", ["preserved_modification_time", "rotation_during_stop"])
-def test_edited_archive_that_predates_the_current_file_is_not_read(tmp_path, trigger):
-    log = start_log(tmp_path, range(900))
-    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
-    log.append_ids(*range(900, 1000))
-    read_all_ids(log)
-    log.rotate_file(suffix="gz")
-    log.append_ids(1000)
-    read_all_ids(log)
-    path = log.get_path(1, "gz")
-    modified_ns = path.stat().st_mtime_ns if trigger == "preserved_modification_time" else time.time_ns()
-    edited_path = tmp_path / ".edited"
-    edited_path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
-    os.utime(edited_path, ns=(0, modified_ns))
-    edited_path.rename(path)
-    if trigger == "rotation_during_stop":
-        log.rotate_file(suffix="gz")
-        log.restart()
-    log.append_ids(1001)
-    assert read_all_ids(log) == [1001]
-
-
 @pytest.mark.xfail(reason="A header can confuse omitted numbered files", strict=True, raises=AssertionError)
 def test_new_attempt_does_not_continue_in_an_omitted_log_with_the_same_header(tmp_path):
     log = start_log(tmp_path, [-1], "events.jsonl")
@@ -195,3 +172,24 @@ def test_header_does_not_hide_the_first_copytruncate_to_an_omitted_name(tmp_path
     log.rotate_file(copies=True)
     log.append_ids(-1, 2)
     assert read_all_ids(log) == [0, 1, -1, 2]
+
+
+@pytest.mark.xfail(reason="A rewritten archive can repeat or omit records", strict=True, raises=AssertionError)
+def test_edited_archive_that_is_rotated_during_a_stop_is_not_read(tmp_path):
+    log = start_log(tmp_path, range(900))
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.append_ids(*range(900, 1000))
+    read_all_ids(log)
+    log.rotate_file(suffix="gz")
+    log.append_ids(1000)
+    read_all_ids(log)
+    path = log.get_path(1, "gz")
+    modified_ns = time.time_ns()
+    edited_path = tmp_path / ".edited"
+    edited_path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
+    os.utime(edited_path, ns=(0, modified_ns))
+    edited_path.rename(path)
+    log.rotate_file(suffix="gz")
+    log.restart()
+    log.append_ids(1001)
+    assert read_all_ids(log) == [1001]

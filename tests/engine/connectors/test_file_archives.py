@@ -357,3 +357,25 @@ def test_archive_whose_comparison_is_interrupted_is_read(tmp_path):
     with mock.patch.object(input_directory.InputDirectory, "_recognize_copy", side_effect=FileNotFoundError):
         assert read_all_ids(log) == []
     log.assert_remaining_ids([-1, 1])
+
+
+@pytest.mark.parametrize("trigger", ["preserved_modification_time", "preserved_time_and_rotation"])
+def test_edited_archive_that_predates_the_current_file_is_not_read(tmp_path, trigger):
+    log = start_log(tmp_path, range(900))
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.append_ids(*range(900, 1000))
+    read_all_ids(log)
+    log.rotate_file(suffix="gz")
+    log.append_ids(1000)
+    read_all_ids(log)
+    path = log.get_path(1, "gz")
+    modified_ns = path.stat().st_mtime_ns
+    edited_path = tmp_path / ".edited"
+    edited_path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b'{"id": 5}\n', b"")))
+    os.utime(edited_path, ns=(0, modified_ns))
+    edited_path.rename(path)
+    if trigger == "preserved_time_and_rotation":
+        log.rotate_file(suffix="gz")
+        log.restart()
+    log.append_ids(1001)
+    assert read_all_ids(log) == [1001]

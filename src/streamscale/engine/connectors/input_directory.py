@@ -508,12 +508,12 @@ class InputDirectory:
             and get_read_order(decompressed.name, input_name, 0) < get_read_order(input_name, input_name, 0)
             and any(each.name == input_name and matches_proof(latest, each) for each in entries)
         )
-        if not is_rewritten:
-            return []
         fingerprint, prefix = _identify_content(decompressed)
-        if (original := find_file_with_end(decompressed, files)) and original.proof.prefix != prefix:
+        original = find_file_with_end(decompressed, files)
+        has_original_time = original and original.proof.modified_ns == decompressed.stat().st_mtime_ns
+        if original and original.proof.prefix != prefix and (is_rewritten or has_original_time):
             return [original]
-        if latest.partition.fingerprint == fingerprint:
+        if not is_rewritten or latest.partition.fingerprint == fingerprint:
             return []  # The line may be a header.
         matches = [file for file in files if file.partition.fingerprint == fingerprint]
         return matches if len(matches) == 1 and matches[0].proof.archive else []
