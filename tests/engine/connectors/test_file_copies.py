@@ -581,3 +581,13 @@ def test_longer_copy_is_continued_after_a_chmod_of_its_backup(tmp_path):
     time.sleep(0.05)
     backup.chmod(0o644)
     assert read_all_ids(log) == [2]
+
+
+@pytest.mark.parametrize("successor_ids", [[], [-1]])
+def test_omitted_archive_of_a_header_is_reported_before_the_successor_has_records(tmp_path, successor_ids):
+    log = start_log(tmp_path, [-1], "events.jsonl", "events.{}.jsonl")
+    log.replace_file("events.1.jsonl", -1, 0, 1)
+    compress_file(log.get_path(1))
+    log.replace_file("events.jsonl", *successor_ids)
+    read_all_ids(log)
+    assert "'events.1.jsonl.gz' may be a generation of 'events.jsonl'" in get_warnings(log)

@@ -8,9 +8,9 @@ from streamscale.engine.connectors.compressed_files import DecompressedEntry, En
 from streamscale.engine.connectors.departed_file import has_writer
 from streamscale.engine.connectors.file_copies import (
     MAX_HEADER_BYTES,
-    is_proof_ambiguous,
     is_single_line,
     matches_proof,
+    may_be_copy,
 )
 from streamscale.engine.connectors.file_names import is_numbered_name
 from streamscale.engine.connectors.followed_file import FollowedFile
@@ -39,5 +39,9 @@ def _is_ambiguous_copy(file: FollowedFile, entry: Entry, current: Entry) -> bool
     head = DecompressedEntry(entry, MAX_HEADER_BYTES + CHECKSUM_BYTES) if is_archive else entry
     if current.stat().st_ino != file.proof.inode and not (is_archive and is_single_line(head, file.size_bytes)):
         return False  # file continues in entry.
+    is_empty_replacement = current.stat().st_ino != file.proof.inode and not current.stat().st_size
+    if not (matches_proof(file, head) and (is_empty_replacement or matches_proof(file, current))):
+        return False
+    has_more_bytes = head.stat().st_size > file.size_bytes
     with open_entry(entry) as descriptor:
-        return matches_proof(file, current) and is_proof_ambiguous(file, current, [head]) and not has_writer(descriptor)
+        return has_more_bytes and not may_be_copy(head, current) and not has_writer(descriptor)
