@@ -11,3 +11,6 @@
   as does an equal file from before the job, of which only a checksum is stored.
   The rule [repeated ordinary generations](second-copy-of-an-archive.md), and was undone. The bug is open.
 - **Test:** `test_compressed_generation_that_equals_its_predecessor_is_read`, an expected failure.
+- **Why no fix exists:** Let `app.jsonl.1.gz` have been read, and the job be stopped. In one history the writer repeats its bytes and the log is rotated. In another, a mirror without times
+  has written `app.jsonl.2.gz`, rewritten `app.jsonl.1.gz`, and replaced the empty `app.jsonl`. Both leave two equal archives with new inodes or names. The first must be read, and the second must not.
+  The same pair, without compression, is why a mirror's generation under two names is read twice after 5 s.
