@@ -193,3 +193,23 @@ def test_edited_archive_that_is_rotated_during_a_stop_is_not_read(tmp_path):
     log.restart()
     log.append_ids(1001)
     assert read_all_ids(log) == [1001]
+
+
+@pytest.mark.xfail(reason="A numbered temporary file can pass for a rotation", strict=True, raises=AssertionError)
+def test_replacements_through_numbered_temporary_files_are_not_reported(tmp_path):
+    log = start_log(tmp_path, range(3))
+    for count in (4, 5, 6):
+        log.append_ids(*range(count), name=f"events.jsonl.4821{count}")
+        (tmp_path / f"events.jsonl.4821{count}").rename(log.path)
+    log.assert_remaining_ids([3, 4, 5])
+
+
+@pytest.mark.xfail(reason="A leftover plain file hides an archive", strict=True, raises=AssertionError)
+def test_archive_beside_a_plain_file_with_its_long_header_is_read(tmp_path):
+    header = [-1] * 500
+    log = start_log(tmp_path, [*header, 0])
+    shutil.copy2(log.path, log.get_path(2))
+    for value in (1, 2, 3):
+        log.rotate_file(suffix="gz")
+        log.append_ids(*header, value)
+    assert [value for value in read_all_ids(log) if value >= 0] == [1, 2, 3]
