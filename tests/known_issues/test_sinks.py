@@ -13,6 +13,7 @@ from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
 from streamscale.engine.sink_repair import get_rewind_variable
 from tests.cluster.test_logged_records import NEW_RECORD
+from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
 from tests.engine.connectors.test_postgres_moves import move_sink
@@ -110,3 +111,11 @@ def test_move_directly_after_a_repetition_publishes_each_part_once(object_store,
         job.publish_part(job.publishers[1])
     query = "SELECT worker FROM events WHERE epoch = 3"
     assert sorted(run_sql(postgres_dsn, query) + run_sql(job.dsn, query)) == [(0,), (1,)]
+
+
+@pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
+def test_worker_that_was_paused_before_its_first_file_repeats_no_consumed_file(tmp_path):
+    publish_epoch(tmp_path, 1, LINEAGE.enter_term("b2", 1))
+    consume_ids(tmp_path)
+    publish_epoch(tmp_path, 1)
+    assert consume_ids(tmp_path) == []
