@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
-from confluent_kafka import IsolationLevel, TopicCollection, TopicPartition
+from confluent_kafka import OFFSET_INVALID, IsolationLevel, TopicCollection, TopicPartition
 from confluent_kafka.admin import AdminClient, OffsetSpec  # type: ignore[attr-defined]
 
 from streamscale.engine.connectors.kafka_transactions import TransactionTracker
@@ -90,7 +90,7 @@ class TopicMonitor:
         requests = self._request_offsets(available, "latest", self._isolation_level)
         wait([*requests.values(), *high_watermark_requests.values()], _REPLY_TIMEOUT_S)
         for number, request in high_watermark_requests.items():
-            if request.done() and request.exception() is None:
+            if request.done() and _get_offset_error(request) is None:
                 self.transactions[number].record_high_watermark(request.result().offset, time_s)
         for number in numbers:
             self._handle_end_offset(number, requests.get(number) or self._retries[number])
@@ -105,9 +105,9 @@ class TopicMonitor:
     def query_offset(self, number: int, position: str | int) -> int:
         """Return the "earliest" or "latest" offset, or the first whose timestamp is at least position."""
         deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
-        while error := (
+        while error := _get_offset_error(
             request := self._request_offsets([number], position, self._isolation_level)[number]
-        ).exception():
+        ):
             if time.monotonic() > deadline_s:
                 cause = get_error_message(error)
                 raise ConnectionError(f"cannot query the offsets of {self._topic}-{number}: {cause}") from error
@@ -134,7 +134,7 @@ class TopicMonitor:
                 self._replaced_at_s[previous_id] = now_s
 
     def _handle_end_offset(self, number: int, request: Future[Any]) -> None:
-        error = request.exception() if request.done() else None
+        error = _get_offset_error(request) if request.done() else None
         if request.done() and error is None:
             self.end_offsets[number] = request.result().offset
             self.transactions[number].record_stable_offset(self.end_offsets[number])
@@ -184,6 +184,13 @@ class TopicMonitor:
         topics = TopicCollection([self._topic])
         request: Future[Any] = self._client.describe_topics(topics, request_timeout=REQUEST_TIMEOUT_S)[self._topic]
         return request
+
+
+def _get_offset_error(request: Future[Any]) -> BaseException | None:
+    """Wait for request. If a connected broker does not reply, librdkafka reports no error, but OFFSET_INVALID."""
+    if request.exception() is None and request.result().offset == OFFSET_INVALID:
+        return TimeoutError(f"no reply within {REQUEST_TIMEOUT_S} s")
+    return request.exception()
 
 
 def _get_topic_id(description: Future[Any]) -> str:
