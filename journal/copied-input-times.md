@@ -8,3 +8,7 @@
 - **Test:** `test_files_that_were_copied_during_a_stop_do_not_hold_the_watermark` in `tests/known_issues/test_watermarks.py` is expected to fail.
 
 A [fix by the directory's birth time](copied-input-directory.md) lost records, and is undone.
+
+No fix is possible. That attempt could tell a copy from its original, but the copy has erased the times that tell its two histories apart. The job stops at 10 s, and the copy at 55 s has records up
+to 55 s in A and up to 15 s in B. If B ended at 15 s, the undisturbed run reaches 55 s. If B delivered those records until 55 s and has more, it stays at 15 s.
+`tests/known_issues/test_equal_histories.py` runs both.

@@ -8,3 +8,12 @@
 - **Cost:** In a backlog of large records that are out of order, results can follow up to 242 records after a real gap.
 
 It stays open if the run is the series' first disorder, and its times have passed when it is read.
+
+## Two failed fixes
+
+Both were built, and passed the expected failure.
+
+- **The watermark always waits for the successors.** Results then follow the records after every real gap in ordered input, unlike in a live run.
+  `test_in_band_watermark_follows_a_gap_in_ordered_input_at_once` fails.
+- **Beyond 32 MiB the reader keeps only the times, and reads the records again when it takes them.** A Kafka reader then seeks back in each epoch, and drops the history of what it read.
+  After a truncation it skipped 30 of 700 new records. A backlog of 600 records took 5.5 s instead of 1.0 s.

@@ -17,3 +17,4 @@ the undisturbed run closes the windows up to 65 s. In the other B lagged by 15 s
 The bytes are equal, and so is the silence that follows. Waiting withholds the first history's results without end, and not waiting makes the
 second one's records dead letters. The engine does not wait, since every sparse partition has the first history.
 That applies to a custom source without `append_times_ms`, and to Kafka messages whose timestamps are their event times.
+`tests/known_issues/test_equal_histories.py` runs both histories.

@@ -10,3 +10,11 @@
 - **Fix:** None for these. Waiting at every jump [stopped timely records](jump-wait-in-a-recovery.md), and the merge times of disordered records depend on how many successors were read.
   Two related bugs of ordered input are fixed: [a pause in a catch-up](gap-at-the-end-of-a-backlog.md) and [a fault in a first backlog](first-backlog-after-a-fault.md).
 - **Test:** `test_result_precedes_the_record_after_a_gap_in_a_recent_backlog` and `test_first_outlier.py` in `tests/known_issues` are expected to fail.
+
+## Which forms can be fixed
+
+- **A silent partition, or times that lead the clock:** [none](in-band-watermarks.md#what-remains). The input does not record when it arrived.
+- **Times out of order:** none. A partition has a record of 60 s, and then records from 10 s on. If those arrive 11 s after it, the jump is confirmed and fires the windows before 60 s. If they arrive
+  with it, it must move no watermark. Both runs leave the same input, so its replay differs from one. The form in `test_first_outlier.py` alone may have a fix; none was built.
+- **A gap near the end of a catch-up:** until its successors arrive, the record after a pause equals an outlier. Following it [lost records](gap-at-the-end-of-a-backlog.md), and waiting
+  [stopped timely ones](jump-wait-in-a-recovery.md). Both were built and undone.
