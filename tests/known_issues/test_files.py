@@ -213,3 +213,12 @@ def test_archive_beside_a_plain_file_with_its_long_header_is_read(tmp_path):
         log.rotate_file(suffix="gz")
         log.append_ids(*header, value)
     assert [value for value in read_all_ids(log) if value >= 0] == [1, 2, 3]
+
+
+@pytest.mark.xfail(reason="A mirror's generations can be read out of order", strict=True, raises=AssertionError)
+def test_unread_generations_of_a_mirror_without_times_are_read_in_order(tmp_path):
+    log = RotatedLog(tmp_path)
+    for name, value in [("events.jsonl", 2), ("events.jsonl.1", 1), ("events.jsonl.2", 0)]:
+        log.replace_file(name, value)
+        time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    assert read_all_ids(log) == [0, 1, 2]

@@ -591,3 +591,20 @@ def test_omitted_archive_of_a_header_is_reported_before_the_successor_has_record
     log.replace_file("events.jsonl", *successor_ids)
     read_all_ids(log)
     assert "'events.1.jsonl.gz' may be a generation of 'events.jsonl'" in get_warnings(log)
+
+
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+def test_finished_header_does_not_continue_in_a_read_generation_that_reuses_its_inode(tmp_path, monkeypatch, interrupt):
+    log = start_log(tmp_path, [-1])
+    log.rotate_file()
+    log.append_ids(-1, 0, 1)
+    assert read_all_ids(log) == [-1, 0, 1]
+    log.rotate_file()
+    read_all_ids(log)
+    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    log.replace_file(log.get_path(3).name, -1)
+    log.append_ids(0, 1, name=log.get_path(2).name)
+    log.get_path(1).unlink()
+    monkeypatch.setattr(input_directory, "read_birth_time_s", lambda entry: entry.stat().st_mtime)
+    interrupt(log)
+    log.assert_remaining_ids([])

@@ -626,18 +626,23 @@ class InputDirectory:
 
         def may_have_lost_inode(file: FollowedFile) -> bool:
             """A later generation can reuse the inode of a closed file, and match a proof that covers only a header."""
-            if file.is_open or file.is_finished or file.size_bytes > MAX_HEADER_BYTES or not file.proof.modified_ns:
+            if file.is_open or file.size_bytes > MAX_HEADER_BYTES or not file.proof.modified_ns:
                 return False
             links = by_inode.get(file.proof.inode, [])
             is_rotated = len(links) == 1 and file.partition.file_name in list_original_names(links[0].name)
-            is_listed = is_rotated and not isinstance(links[0], DecompressedEntry)
-            return is_listed and read_birth_time_s(links[0]) > file.proof.modified_ns / 10**9
+            if not is_rotated or isinstance(links[0], DecompressedEntry):
+                return False
+            may_continue = not file.is_finished or links[0].stat().st_size > file.proof.offset
+            return may_continue and read_birth_time_s(links[0]) > file.proof.modified_ns / 10**9
 
         identities = {partition: file.proof.get_identity() for partition, file in self.files.items()}
         attributes, previous_identity = os.stat(self.path), self._directory_identity
         self._directory_identity = attributes.st_dev, attributes.st_ino
         detached, unverified = [], []
         for file in sorted((self.files | self._proposed).values(), key=lambda each: each.is_finished):
+            if file.is_finished and may_have_lost_inode(file):
+                detached.append(file)
+                continue
             if (
                 (may_be_truncated(file) or may_have_lost_inode(file))
                 and matches_proof(file, entry := by_inode[file.proof.inode][0])
