@@ -20,17 +20,20 @@ def shorten_timeouts(monkeypatch):
 
 
 @asynccontextmanager
-async def run_member(tmp_path, name, peer_shards=(), members=None, lagging_shards=(), isolation=None):
+async def run_member(
+    tmp_path, name, peer_shards=(), members=None, lagging_shards=(), isolation=None, empty_shards=frozenset()
+):
     """Yield the member's metadata store and the successive sets of shards that it runs."""
     metadata, history = open_metadata_store(f"sqlite://{tmp_path / 'metadata.db'}"), [set()]
     member = leases.ShardLeases(
         metadata,
         name,
-        SHARDS,
+        SHARDS.union(empty_shards),
         lambda shards: history.append(set(shards)),
         peer_shards.__contains__,
         lagging_shards.__contains__,
         lambda: isolation or dict.fromkeys(["first", "second", "failed"], False),
+        lambda shard: shard not in empty_shards,
     )
     if members is not None:
         members.append(member)
@@ -134,3 +137,29 @@ async def test_shard_of_a_peer_that_stays_without_a_lease_is_claimed(tmp_path, m
         await wait_until_async(lambda: first[-1] == SHARDS - {"s0"})
         monkeypatch.setattr(leases, "UNLEASED_PEER_TIMEOUT_S", 0.0)
         await wait_until_async(lambda: first[-1] == SHARDS)
+
+
+async def test_empty_shards_that_a_new_coordinator_does_not_know_are_not_balanced(tmp_path, monkeypatch):
+    monkeypatch.setattr(leases, "LEASE_TTL_S", 600.0)
+    monkeypatch.setattr(leases, "CLAIM_DELAY_S", 600.0)
+    empty_shards = {"a0", "a1", "a2", "a3"}
+    async with run_member(tmp_path, "first", empty_shards=empty_shards) as (_, first):
+        await wait_until_async(lambda: first[-1] == SHARDS | empty_shards)
+        async with run_member(tmp_path, "second") as (_, second):
+            await wait_until_async(lambda: len(second[-1]) == 2)
+            await asyncio.sleep(10 * leases.REBALANCE_INTERVAL_S)
+            assert first[-1] == empty_shards | SHARDS - second[-1]
+
+
+async def test_deletion_of_jobs_moves_no_shard(tmp_path, monkeypatch):
+    monkeypatch.setattr(leases, "LEASE_TTL_S", 600.0)
+    empty_shards = set()
+    async with run_member(tmp_path, "first", empty_shards=empty_shards) as (_, first):
+        await wait_until_async(lambda: first[-1] == SHARDS)
+        monkeypatch.setattr(leases, "CLAIM_DELAY_S", 600.0)
+        async with run_member(tmp_path, "second", empty_shards=empty_shards) as (_, second):
+            await wait_until_async(lambda: len(second[-1]) == 2 and first[-1] == SHARDS - second[-1])
+            change_count = len(first)
+            empty_shards |= second[-1]
+            await asyncio.sleep(10 * leases.REBALANCE_INTERVAL_S)
+            assert len(first) == change_count

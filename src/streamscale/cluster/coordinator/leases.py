@@ -44,6 +44,7 @@ class ShardLeases:
     """shards is a live view of all shards. on_change is called with the set of shards to run.
 
     get_isolation returns PeerStatus.is_isolated by coordinator ID, for this coordinator and the peers that it reaches.
+    Only shards with jobs are balanced, since a coordinator that started after a deletion does not know the empty shard.
     """
 
     def __init__(
@@ -55,6 +56,7 @@ class ShardLeases:
         is_run_by_peer: Callable[[str], bool],
         should_delay_move: Callable[[str], bool],
         get_isolation: Callable[[], dict[str, bool]],
+        has_jobs: Callable[[str], bool],
     ) -> None:
         self._metadata = metadata
         self._coordinator_id = coordinator_id
@@ -64,6 +66,7 @@ class ShardLeases:
         self._is_run_by_peer = is_run_by_peer
         self._should_delay_move = should_delay_move
         self._get_isolation = get_isolation
+        self._has_jobs = has_jobs
         self._isolation: dict[str, bool] = {}  # of the registered coordinators among them
         self._changed = asyncio.Event()
         self._coordinators = PrefixMirror(metadata, COORDINATOR_PREFIX, self._handle_membership_change)
@@ -159,14 +162,23 @@ class ShardLeases:
     def _postpone_rebalance(self) -> None:
         self._rebalance_at_s = max(self._rebalance_at_s, time.monotonic() + REBALANCE_INTERVAL_S)
 
+    def _count_used_shards(self, shards: Collection[str]) -> int:
+        return sum(map(self._has_jobs, shards))
+
     def _get_fair_share(self, coordinator_count: int) -> int:
-        return math.ceil(len(self._shards) / max(1, coordinator_count))
+        return math.ceil(self._count_used_shards(self._shards) / max(1, coordinator_count))
+
+    def _exceeds_share(self, coordinator_count: int) -> bool:
+        """The second condition keeps the deletion of one job from rolling back others."""
+        exceeds_used_share = self._count_used_shards(self._revisions) > self._get_fair_share(coordinator_count)
+        return exceeds_used_share and len(self._revisions) > math.ceil(len(self._shards) / coordinator_count)
 
     def _may_claim_shard(self, free_s: float) -> bool:
         registered_count = len(self._coordinators.entries)
         if self._isolation.get(self._coordinator_id) and sum(self._isolation.values()) < registered_count:
             return free_s > ISOLATED_CLAIM_DELAY_S
-        return len(self._running) < self._get_fair_share(registered_count) or free_s > CLAIM_DELAY_S
+        is_below_share = self._count_used_shards(self._running) < self._get_fair_share(registered_count)
+        return is_below_share or free_s > CLAIM_DELAY_S
 
     def _is_replaceable(self, shard: str, entry: Entry) -> bool:
         """A key can name this coordinator after a restart, or after a write that timed out and applied."""
@@ -217,8 +229,8 @@ class ShardLeases:
             # A peer that reaches this coordinator would have adopted them by now.
             for shard, revision in list(self._revisions.items()):
                 await self._release_shard(shard, revision)
-        elif len(self._revisions) > self._get_fair_share(list(self._isolation.values()).count(is_isolated)):
-            shard, revision = max(self._revisions.items())
+        elif self._exceeds_share(max(1, list(self._isolation.values()).count(is_isolated))):
+            shard, revision = max(item for item in self._revisions.items() if self._has_jobs(item[0]))
             if time.monotonic() >= self._rebalance_at_s + MAX_REBALANCE_DELAY_S or not self._should_delay_move(shard):
                 await self._release_shard(shard, revision)
 

@@ -98,6 +98,7 @@ class _Service:
             self._peers.is_run_by_peer,
             lambda shard: self._core.has_lagging_job(shard, self._get_time_s()) or self._core.has_rescaling_job(shard),
             partial(self._peers.get_isolation, config.coordinator_id),
+            lambda shard: bool(self._core.job_names.get(shard)),
         )
         self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
         self._tasks = asyncio.TaskGroup()
