@@ -39,3 +39,42 @@ def test_backlog_before_the_first_read_uses_the_record_size_of_each_partition(tm
     (reader,) = job.readers
     reader.poll_end_offsets()
     assert sum(map(reader.get_backlog, reader.partitions)) == pytest.approx(1000, rel=0.02)
+
+
+@pytest.mark.parametrize("first_length", [0, 1000])
+def test_backlog_before_the_first_read_follows_a_change_of_the_record_size(tmp_path, first_length):
+    def append_records(length, count):
+        with (tmp_path / "events.jsonl").open("a") as file:
+            file.write((json.dumps({"padding": "x" * length}) + "\n") * count)
+
+    append_records(first_length, 1)
+    job = SourceJob(lambda: JsonLinesSource(tmp_path))
+    job.read_records()
+    job.restart()
+    (reader,) = job.readers
+    for length, count in ((first_length, 1), (1000, 999)):
+        append_records(length, count)
+        reader.poll_end_offsets()
+        backlog = sum(map(reader.get_backlog, reader.partitions))
+    assert backlog == pytest.approx(1000, rel=0.02)
+
+
+@pytest.mark.parametrize("lengths", [(100, 1000), (1000, 100)])
+def test_backlog_and_arrivals_use_the_record_sizes_of_their_own_ranges(tmp_path, lengths):
+    def append_records(length, count):
+        with (tmp_path / "events.jsonl").open("a") as file:
+            file.write((json.dumps({"padding": "x" * length}) + "\n") * count)
+
+    append_records(0, 1)
+    job = SourceJob(lambda: JsonLinesSource(tmp_path))
+    job.read_records()
+    job.restart()
+    (reader,) = job.readers
+    (partition,) = reader.partitions
+    reader.poll_end_offsets()
+    counts = [1_000_000 // length for length in lengths]
+    for length, count in zip(lengths, counts, strict=True):
+        append_records(length, count)
+        reader.poll_end_offsets()
+        assert reader.take_arrivals(partition) == pytest.approx(count, rel=0.02)
+    assert reader.get_backlog(partition) == pytest.approx(sum(counts), rel=0.15)

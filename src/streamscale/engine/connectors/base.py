@@ -138,7 +138,7 @@ class Source(ABC):
         """Return a problem with the input that makes the job unhealthy without stopping it, or an empty string."""
         return ""
 
-    def sample_record_size(self, partition: str) -> float | None:
+    def sample_record_size(self, offsets: OffsetRange) -> float | None:
         """Return about how many offsets a record spans, or None if that is unknown. Used only before the first read."""
         return None
 

@@ -25,7 +25,8 @@ from streamscale.engine.connectors.submitted_files import list_submitted_files
 from streamscale.engine.context import SubmittedFile, get_context
 from streamscale.errors import InvalidInputError
 
-_SAMPLE_BYTES = 1 << 18
+_SAMPLE_BLOCK_BYTES = 1 << 14
+_SAMPLE_BLOCK_COUNT = 16  # evenly spaced
 
 
 class JsonLinesSource(JsonSource):
@@ -130,10 +131,13 @@ class JsonLinesSource(JsonSource):
 
         return set(filter(is_alias, candidates))
 
-    def sample_record_size(self, partition: str) -> float | None:
+    def sample_record_size(self, offsets: OffsetRange) -> float | None:
+        partition, start, end = offsets
+        step = max(_SAMPLE_BLOCK_BYTES, -((start - end) // _SAMPLE_BLOCK_COUNT))
         if (file := self._directory.files.get(partition)) and file.is_open:
             with suppress(OSError, InputDeletedError):  # The next read reports it.
-                sample = os.pread(file.descriptor, _SAMPLE_BYTES, file.get_read_offset())
+                blocks = [(min(_SAMPLE_BLOCK_BYTES, end - offset), offset) for offset in range(start, end, step)]
+                sample = b"".join([os.pread(file.descriptor, *block) for block in blocks])
                 return len(sample) / max(1, sample.count(b"\n"))
         return None
 

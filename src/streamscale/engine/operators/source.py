@@ -117,7 +117,7 @@ class SourceReader:
         self._steps: tuple[Array, Array] | None = None
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
-        self._sampled_record_sizes: dict[str, float | None] = {}  # by partition
+        self._sampled_record_sizes: dict[str, tuple[OffsetRange, float]] = {}  # by partition
         source.release_partitions(names)
         source.start_attempt()
         restored = self._register_partitions(names, owned, first_epoch=0)
@@ -371,9 +371,12 @@ class SourceReader:
         """An attempt that starts during a sink's outage reports metrics for long before it reads a record."""
         if self._recent_records >= 1 or not offset_count:
             return self._estimate_records(offset_count)
-        sizes, name = self._sampled_record_sizes, partition.name
-        sizes[name] = sizes.get(name) or self._source.sample_record_size(name)
-        return offset_count / (sizes[name] or 1)
+        end = partition.end_offset or 0
+        offsets = OffsetRange(partition.name, max(0, end - round(offset_count)), end)
+        sampled_offsets, size = self._sampled_record_sizes.get(partition.name, (None, 1.0))
+        if offsets != sampled_offsets and (new_size := self._source.sample_record_size(offsets)):
+            self._sampled_record_sizes[partition.name] = offsets, (size := new_size)
+        return offset_count / size
 
     def _estimate_records(self, offset_count: float) -> float:
         return offset_count * self._recent_records / self._recent_offsets
