@@ -69,3 +69,13 @@ def test_two_peaks_are_no_batches():
 
 def test_single_flush_among_batches_does_not_raise_their_rate():
     assert filter_rates(([100] * 9 + [1100]) * 4 + [100] * 9 + [100_000, 100, 100])[-1] == 200
+
+
+def test_demand_of_short_and_long_writes_does_not_exceed_their_peak_rate():
+    rates = ([30, 30, 530] * 3 + [30, 30] + [530] * 7) * 3
+    assert max(filter_rates(rates)) <= max(rates)
+
+
+def test_step_to_the_peak_rate_of_the_batches_counts_those_that_continue():
+    rates = [100, 100, 400] * 4 + [400, 400, 700] * 4
+    assert sum(filter_rates(rates)[-12:]) == sum(rates[-12:])

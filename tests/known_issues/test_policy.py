@@ -1,6 +1,5 @@
 import pytest
 
-from streamscale.autoscaler.batches import BatchFilter
 from streamscale.autoscaler.decision import Environment
 from streamscale.autoscaler.settings import JobSettings
 from tests.autoscaler.fluid_job import FluidJob
@@ -67,13 +66,3 @@ def test_rising_cost_with_models_gets_at_most_three_times_the_steady_size():
         cost_s += 0.018 / 8
         job.run_for(1)
     assert max(job.run_for(100).sizes) <= 3 * 6
-
-
-@pytest.mark.xfail(reason="An intermittent producer is counted twice", strict=True, raises=AssertionError)
-def test_demand_of_short_and_long_writes_does_not_exceed_their_peak_rate():
-    rates = ([30, 30, 530] * 3 + [30, 30] + [530] * 7) * 3
-    state, demand_rates = BatchFilter(), []
-    for time_s, rate in enumerate(rates):
-        state, samples = state.filter_sample((time_s, 1, rate), timeout_s=60)
-        demand_rates += [each for _, _, each in samples]
-    assert max(demand_rates) <= max(rates)

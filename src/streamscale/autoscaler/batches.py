@@ -20,6 +20,7 @@ class BatchFilter(msgspec.Struct, frozen=True):
     peak: tuple[Sample, ...] = ()  # the samples of one that has not ended
     batch_time_s: float | None = None  # the end of the last batch
     batches: tuple[tuple[float, float], ...] = ()  # (interval_s since the previous batch, record count)
+    max_rate: float = 0.0  # of the samples of all batches
 
     def filter_sample(self, sample: Sample, timeout_s: float) -> tuple["BatchFilter", list[Sample]]:
         """Return the next state and the samples of the demand, oldest first. timeout_s is the longest interval."""
@@ -27,7 +28,7 @@ class BatchFilter(msgspec.Struct, frozen=True):
         state = self._expire_batches(time_s, timeout_s)
         batch_rate, peak = state._compute_batch_rate(), (*state.peak, sample)
         if batch_rate and duration_s >= MIN_MEASURED_S:  # it can contain batches, like the mean over a stall
-            demand_rate = max(rate, min(rate, state.steady_rate) + batch_rate)
+            demand_rate = max(rate, state._add_batch_rate(min(rate, state.steady_rate), batch_rate))
             return replace(state, peak=()), [(time_s, duration_s, demand_rate)]
         if 0 < PEAK_RATIO * state.steady_rate < rate - OUTLIER_DEVIATIONS * math.sqrt(rate / duration_s):
             if sum([each_s for _, each_s, _ in peak]) < MIN_MEASURED_S:
@@ -35,12 +36,16 @@ class BatchFilter(msgspec.Struct, frozen=True):
         elif state.peak:
             peak = (*[(end_s, each_s, state.steady_rate) for end_s, each_s, _ in state.peak], sample)
             state = state._add_batch()
-        samples = [(end_s, each_s, each + batch_rate) for end_s, each_s, each in peak] if batch_rate else [sample]
-        return replace(state, steady_rate=rate, peak=()), samples
+        samples = [(end_s, each_s, state._add_batch_rate(each, batch_rate)) for end_s, each_s, each in peak]
+        return replace(state, steady_rate=rate, peak=()), samples if batch_rate else [sample]
 
     def get_steady_rate(self, total_rate: float) -> float:
         """Return the part of total_rate that arrives between the batches."""
         return min(self.steady_rate, total_rate) if self._compute_batch_rate() else total_rate
+
+    def _add_batch_rate(self, rate: float, batch_rate: float) -> float:
+        """A mean cannot exceed the highest measured rate. A sample at that rate can be a long write of the batches."""
+        return max(rate, min(rate + batch_rate, self.max_rate))
 
     def _compute_batch_rate(self) -> float:
         """The largest batch can be a single flush, so it counts like the second largest."""
@@ -54,7 +59,8 @@ class BatchFilter(msgspec.Struct, frozen=True):
         if self.batch_time_s is not None and time_s > self.batch_time_s:
             record_count = sum([(rate - self.steady_rate) * duration_s for _, duration_s, rate in self.peak])
             batches = (*batches, (time_s - self.batch_time_s, record_count))[-MAX_BATCH_COUNT:]
-        return replace(self, batch_time_s=time_s, batches=batches)
+        max_rate = max(self.max_rate, *[rate for _, _, rate in self.peak])
+        return replace(self, batch_time_s=time_s, batches=batches, max_rate=max_rate)
 
     def _expire_batches(self, time_s: float, timeout_s: float) -> "BatchFilter":
         if self.batch_time_s is None or self.peak:
