@@ -96,6 +96,7 @@ class FollowedFile:
         self.is_truncated = False
         self.is_awaited = False  # it was missing during a rotation, and the reader got a provisional end offset
         self.has_left_unobserved = False  # it had been read to its end, and left while PooledFile had closed it
+        self.is_being_replaced = False  # it was deleted, and what is being written under its name equals its start
         self.is_final = False  # it will not grow, so a half-written last line is read
         self.entry: Entry | None = None  # as of the latest listing, if the file was in it
         self.status = FileStatus()
@@ -289,7 +290,7 @@ class FollowedFile:
 
         is_latest says that no later file of its series has a record, so its writer may not have reopened its log.
         """
-        self.is_final = not self.is_selected and (
+        self.is_final = not (self.is_selected or self.is_being_replaced) and (
             not self.has_changed_recently() or os.fstat(self.descriptor).st_nlink == 0
         )
         if self.is_final and self.status.end_offset < self.status.size_bytes:

@@ -38,6 +38,7 @@ from streamscale.engine.connectors.file_copies import (
     is_single_line,
     is_stale_version,
     is_superseded,
+    is_unfinished_replacement,
     matches_proof,
     may_be_copy,
     may_be_other_log,
@@ -252,7 +253,17 @@ class InputDirectory:
                 break
         for file in self.files.values():
             file.open_process_path()
+            self._await_longer_copy(file, unattached)
         return unattached
+
+    def _await_longer_copy(self, file: FollowedFile, unattached: list[Entry]) -> None:
+        """Keep a deleted file unfinished while a copy of it is being written under its name."""
+        is_deleted = file.is_open and not (file.entry or file.proof.moved_path or file.proof.archive)
+        candidates = unattached if is_deleted and file.has_changed_recently() else []
+        entry = next((each for each in candidates if each.name == file.proof.name == file.partition.file_name), None)
+        file.is_being_replaced = bool(entry and is_unfinished_replacement(file, entry))
+        if entry and file.is_being_replaced:
+            self._defer_entry(entry)
 
     def _may_have_successor(self, file: FollowedFile) -> bool:
         """Return whether the proof of file may cover only a header, and another generation may have its name."""
@@ -605,6 +616,8 @@ class InputDirectory:
             related = [entry for each in dict.fromkeys([name, *first_names]) for entry in by_name.get(each, ())]
             # A rotated file does not return to the name of its successor by being copied.
             candidates = [each for each in related if each.name == name or each.name not in first_names]
+            if name == f"{file.partition.file_name}~":  # An editor removes its backup once the copy is complete.
+                candidates = related
             if file.is_truncated:
                 candidates = entries
             elif not (file.is_open or file.is_finished):
