@@ -40,3 +40,31 @@ def test_new_log_with_the_header_of_a_deleted_one_is_read_while_it_is_open(tmp_p
     with log.path.open("wb", buffering=0) as file:
         file.write(encode_ids(ids))
         assert (read_all_ids(log), get_warnings(log)) == (ids, "")
+
+
+@pytest.mark.parametrize("is_listed_between", [False, True])
+@pytest.mark.parametrize(("count", "index"), [(5, 0), (5, 2), (5, 4), (1000, 500), (20000, 0), (20000, 10000)])
+def test_edited_file_that_is_read_again_is_reported(tmp_path, count, index, is_listed_between):
+    log, edited = start_log(tmp_path, range(count)), [value for value in range(count) if value != index]
+    if is_listed_between:
+        log.path.unlink()
+        read_all_ids(log)
+    log.replace_file(log.path.name, *edited)
+    assert read_all_ids(log) == edited
+    assert "'events.jsonl' is new, and is read whole, but appears to be an edited copy" in get_warnings(log)
+
+
+@pytest.mark.parametrize(
+    ("first_ids", "second_ids"),
+    [
+        ([-1, -2, 0], [-1, -2, 1]),
+        ([-1, -2, 0, 1, 2, -3], [-1, -2, 3, 4, 5, -3]),
+        ([1, 2, 3] * 5, [3, 2, 1] * 4),
+    ],
+)
+def test_batch_that_shares_headers_or_frequent_lines_with_its_predecessor_is_not_reported(
+    tmp_path, first_ids, second_ids
+):
+    log = start_log(tmp_path, first_ids)
+    log.replace_file(log.path.name, *second_ids)
+    log.assert_remaining_ids(second_ids)

@@ -19,6 +19,7 @@ from streamscale.engine.connectors.compressed_files import (
 )
 from streamscale.engine.connectors.departed_file import close_after_handover
 from streamscale.engine.connectors.directory_listing import list_directory
+from streamscale.engine.connectors.edited_files import DeletedFileSamples
 from streamscale.engine.connectors.file_copies import (
     MAX_HEADER_BYTES,
     contains_entry,
@@ -109,6 +110,7 @@ class InputDirectory:
         self._pattern = pattern
         self._warnings = warnings
         self._comparer = ListingComparer(warnings)
+        self._deleted_samples = DeletedFileSamples()
         self._first_partition = ""
         self._has_checked_moves = False
         # The input names and modification times of the input at the submission; None before the first discovery.
@@ -674,6 +676,8 @@ class InputDirectory:
                 named = (each for each in by_name.get(file.proof.name, ()) if each.name == file.proof.name)
                 file.trace_move(self._directory_identity == previous_identity, next(named, None))
             if not attach_copy(file) and (file.is_finished or file.proof.inode not in by_inode):
+                if file.is_open and file.is_selected and not file.proof.moved_path:
+                    self._deleted_samples.add_file(file)
                 file.detach_file()
         for file, entry in unverified:
             attached.remove(_get_identity(entry))
@@ -920,9 +924,16 @@ class InputDirectory:
             and previous.proof.get_last_name() == added.proof.name
         )
         offset = previous.proof.offset if previous else 0
+        original = self._deleted_samples.take_original(added)
         exceeds_header = offset > MAX_HEADER_BYTES and has_several_lines(added.descriptor, offset)
         if previous and (has_left or exceeds_header) and previous.verify_proof(added.descriptor):
             problem = f"is new, and is read whole, but repeats the {offset} bytes of a removed or rotated file"
+            self._warnings.add_warning(added.proof.name, problem)
+        elif original:
+            problem = (
+                "is new, and is read whole, but appears to be an edited copy of the file that it replaced, "
+                f"of which {original.proof.offset} bytes had been read"
+            )
             self._warnings.add_warning(added.proof.name, problem)
 
     def _is_selected(self, entry: Entry) -> bool:
