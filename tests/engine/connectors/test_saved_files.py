@@ -68,3 +68,12 @@ def test_batch_that_shares_headers_or_frequent_lines_with_its_predecessor_is_not
     log = start_log(tmp_path, first_ids)
     log.replace_file(log.path.name, *second_ids)
     log.assert_remaining_ids(second_ids)
+
+
+def test_longer_copies_that_are_written_after_a_deletion_are_not_reported(tmp_path):
+    log = start_log(tmp_path, range(3))
+    for count in (4, 5, 6):
+        log.path.unlink()
+        log.append_ids(*range(count))
+        assert read_all_ids(log) == [count - 1]
+    log.assert_remaining_ids([])

@@ -124,6 +124,10 @@ class DirectoryWatcher:
             if input_name or originals:
                 self._new_archives[name] = self._event_count
         elif input_name and self._find_input_name(name) and not (is_transferred and input_name != name):
+            # As after a replacement by a rename, a predecessor that every worker listed may have continued a partition.
+            self._removed = [
+                each for each in self._removed if each.name != name or each.poll_count < 2 or each.is_empty
+            ]
             self._files[name] = UnopenedFile(name, input_name, self._event_count, is_copy=input_name != name)
             if (
                 is_transferred
