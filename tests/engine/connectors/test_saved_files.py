@@ -77,3 +77,12 @@ def test_longer_copies_that_are_written_after_a_deletion_are_not_reported(tmp_pa
         log.append_ids(*range(count))
         assert read_all_ids(log) == [count - 1]
     log.assert_remaining_ids([])
+
+
+def test_edited_file_whose_backup_remains_is_reported(tmp_path, monkeypatch):
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)  # The backup is still open at the discovery.
+    log = start_log(tmp_path, range(5))
+    log.path.rename(f"{log.path}~")
+    log.append_ids(0, 1, 3, 4)
+    assert read_all_ids(log) == [0, 1, 3, 4]
+    assert "appears to be an edited copy" in get_warnings(log)

@@ -2,6 +2,7 @@
 
 import os
 from collections import Counter
+from contextlib import suppress
 
 from streamscale.engine.connectors.followed_file import FollowedFile
 
@@ -17,15 +18,17 @@ class DeletedFileSamples:
         self._samples: dict[str, tuple[FollowedFile, list[Counter[int]]]] = {}  # by name
 
     def add_file(self, file: FollowedFile) -> None:
-        self._samples.pop(file.proof.name, None)
-        self._samples[file.proof.name] = file, _sample_lines(file.descriptor, file.proof.offset)
+        """file is open, and was deleted or renamed to an editor's backup."""
+        self._samples.pop(name := file.proof.name.removesuffix("~"), None)
+        with suppress(OSError):  # NFS does not keep a file that another host deleted.
+            self._samples[name] = file, _sample_lines(file.descriptor, file.proof.offset)
         if len(self._samples) > _MAX_FILE_COUNT:
             del self._samples[next(iter(self._samples))]
 
     def take_original(self, added: FollowedFile) -> FollowedFile | None:
         """Return the file that had the name of added, if added has most lines of its start or of its end."""
         file, samples = self._samples.pop(added.proof.name, (None, []))
-        if file is None or file.entry or file.proof.archive:
+        if file is None or file.proof.archive or (file.entry and not file.entry.name.endswith("~")):
             return None
         lines = set[int]().union(*_sample_lines(added.descriptor, added.size_bytes))
         for sample in samples:

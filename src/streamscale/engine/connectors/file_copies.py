@@ -198,7 +198,7 @@ def is_being_rewritten(file: FollowedFile, entry: Entry) -> bool:
 def is_unfinished_replacement(file: FollowedFile, entry: Entry) -> bool:
     """Return whether entry may become a longer copy of the open file that it has just replaced, as in `tar x`."""
     size_bytes = entry.stat().st_size
-    with suppress(FileNotFoundError, PermissionError), open_entry(entry) as descriptor:
+    with suppress(OSError), open_entry(entry) as descriptor:
         is_partial = size_bytes < file.size_bytes and has_equal_start(descriptor, file.descriptor, size_bytes)
         return is_partial and (has_writer(descriptor) or file.verify_proof(descriptor))
     return False

@@ -676,7 +676,7 @@ class InputDirectory:
                 named = (each for each in by_name.get(file.proof.name, ()) if each.name == file.proof.name)
                 file.trace_move(self._directory_identity == previous_identity, next(named, None))
             if not attach_copy(file) and (file.is_finished or file.proof.inode not in by_inode):
-                if file.is_open and file.is_selected and not file.proof.moved_path:
+                if file.is_open and (file.is_selected or file.proof.name.endswith("~")) and not file.proof.moved_path:
                     self._deleted_samples.add_file(file)
                 file.detach_file()
         for file, entry in unverified:
@@ -924,6 +924,9 @@ class InputDirectory:
             and previous.proof.get_last_name() == added.proof.name
         )
         offset = previous.proof.offset if previous else 0
+        latest = self.get_latest_file(name.file_name)
+        if latest and latest.is_open and latest.proof.name == f"{added.proof.name}~":
+            self._deleted_samples.add_file(latest)
         original = self._deleted_samples.take_original(added)
         exceeds_header = offset > MAX_HEADER_BYTES and has_several_lines(added.descriptor, offset)
         if previous and (has_left or exceeds_header) and previous.verify_proof(added.descriptor):
