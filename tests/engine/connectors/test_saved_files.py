@@ -1,10 +1,15 @@
 """Input files that are edited, replaced or removed as ordinary tools do it."""
 
+import gc
 import json
+import os
+import shutil
+from functools import partial
 
 import pytest
 
 from streamscale.engine.connectors import followed_file
+from streamscale.engine.connectors.departed_file import agent_link
 from tests.engine.connectors.test_file_copies import remove_timeouts, start_log  # noqa: F401
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
 
@@ -86,3 +91,23 @@ def test_edited_file_whose_backup_remains_is_reported(tmp_path, monkeypatch):
     log.append_ids(0, 1, 3, 4)
     assert read_all_ids(log) == [0, 1, 3, 4]
     assert "appears to be an edited copy" in get_warnings(log)
+
+
+@pytest.mark.parametrize("is_replaced_by_copy", [False, True])
+def test_job_continues_after_its_directory_is_removed_and_created(tmp_path, monkeypatch, request, is_replaced_by_copy):
+    def hold_file(path, _inode):
+        request.addfinalizer(partial(os.close, os.open(path, os.O_PATH)))
+
+    monkeypatch.setattr(agent_link, "pid", os.getpid())
+    monkeypatch.setattr(agent_link, "hold_file", hold_file)
+    (directory := tmp_path / "input").mkdir()
+    log = start_log(directory, range(3))
+    shutil.rmtree(directory)
+    for _ in range(2):
+        with pytest.raises(NotADirectoryError):
+            read_all_ids(log)
+        log.restart()
+        gc.collect()  # It closes the files of the failed attempt.
+    directory.mkdir()
+    log.append_ids(*range(0 if is_replaced_by_copy else 3, 6))
+    assert read_all_ids(log) == [3, 4, 5]

@@ -4,6 +4,7 @@ import errno
 import os
 import time
 from collections.abc import Container
+from contextlib import suppress
 from io import FileIO
 from typing import NamedTuple
 
@@ -223,6 +224,15 @@ class FollowedFile:
             entry = find_held_entry(self.proof.agent_pid, self.proof.inode)
             if entry and self._open_file(entry):
                 self.is_finished, self._is_traceable = False, True
+
+    def hold_deleted_file(self) -> None:
+        """If the unfinished file was deleted, keep it readable beyond this attempt."""
+        if not self.is_finished:
+            self.open_held_file()
+        with suppress(OSError):
+            if self._file and not self._file.stat().st_nlink:
+                self.detach_file()
+                self.update_process_path()
 
     def detach_file(self) -> None:
         """Record that the file is not in the directory. It stays readable while it is open."""

@@ -748,7 +748,7 @@ class InputDirectory:
         Only the owner of a related partition has the proof that tells whether a file is new.
         """
         self._watched_versions = {self.path: _read_version(self.path)}
-        directory, entries = _stat_directory(self.path), self._list_entries()
+        directory, entries = self._stat_directory(), self._list_entries()
         self._is_primary = is_primary
         if self._initial_files is None:
             unlisted = [] if self._first_partition else entries  # An earlier listing made such files partitions.
@@ -1100,8 +1100,15 @@ class InputDirectory:
         problem = f"may be a generation of {input_name!r}, but is not read, because pattern omits it"
         self._warnings.add_warning(entry.name, problem)
 
+    def _stat_directory(self) -> os.stat_result:
+        if not os.path.isdir(self.path):
+            for file in self.files.values():
+                file.hold_deleted_file()  # The error ends the attempt, and a later one must read it to its end.
+            raise NotADirectoryError(f"the source directory {self.path} is missing or is not a directory")
+        return os.stat(self.path)
+
     def _list_entries(self) -> list[Entry]:
-        _stat_directory(self.path)
+        self._stat_directory()
         entries, missing_names = list_directory(self.path)
         self._pending_files = [(name, 0) for name in missing_names]
         self._listed_inodes = {entry.stat().st_ino for entry in entries}
@@ -1112,12 +1119,6 @@ def _list_relation_keys(name: PartitionName) -> list[Hashable]:
     """Return what a file shares with the partitions that it may belong to, the most specific first."""
     series = get_series(name.file_name)
     return [(name.fingerprint, name.inode), (name.fingerprint, series), (name.fingerprint,), series]
-
-
-def _stat_directory(path: str) -> os.stat_result:
-    if not os.path.isdir(path):
-        raise NotADirectoryError(f"the source directory {path} is missing or is not a directory")
-    return os.stat(path)
 
 
 def _read_version(path: str) -> tuple[int, int, int] | None:
