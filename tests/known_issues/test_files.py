@@ -222,3 +222,28 @@ def test_unread_generations_of_a_mirror_without_times_are_read_in_order(tmp_path
         log.replace_file(name, value)
         time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
     assert read_all_ids(log) == [0, 1, 2]
+
+
+@pytest.mark.xfail(
+    reason="A file that is saved under its own name can be misjudged", strict=True, raises=AssertionError
+)
+def test_longer_copy_whose_write_exceeds_the_timeout_is_continued(tmp_path):
+    log = start_log(tmp_path, range(10))
+    log.path.unlink()
+    with log.path.open("a"):
+        log.append_ids(*range(5))
+        ids = read_all_ids(log)
+        log.append_ids(*range(5, 11))
+    assert ids + read_all_ids(log) == [10]
+
+
+@pytest.mark.xfail(
+    reason="A file that is saved under its own name can be misjudged", strict=True, raises=AssertionError
+)
+def test_deletion_of_a_longer_copy_that_was_read_is_not_reported(tmp_path):
+    log = start_log(tmp_path, range(3))
+    log.path.unlink()
+    log.append_ids(*range(4))
+    read_all_ids(log)
+    log.path.unlink()
+    log.assert_remaining_ids([])
