@@ -307,3 +307,16 @@ async def test_drained_agent_rejoins_at_its_address_only_after_a_restart(start_p
         await wait_until_async(lambda: NODE_PREFIX + "b" in manager.mirror.entries)
         manager.request_nodes(4, (), time.time())
         assert sorted(manager.nodes) == list(expected_ids)
+
+
+@pytest.mark.parametrize(("instance_id", "expected_ids"), [("", "yz"), ("restarted", "ayz")])
+async def test_drained_agent_that_restarts_before_its_release_rejoins(start_pool, instance_id, expected_ids):
+    async with start_pool() as manager:
+        await manager.drain_node("a")
+        value = encode_record(NodeRecord("a", "new", NodeCapacity(2, 1, 1), instance_id=instance_id))
+        await manager._provider.metadata.put(NODE_PREFIX + "a", value)
+        await wait_until_async(lambda: manager.mirror.entries[NODE_PREFIX + "a"].value == value)
+        manager.release_nodes(["a"])
+        await wait_until_async(lambda: not get_states(manager))
+        manager.request_nodes(3, (), time.time())
+        assert sorted(manager.nodes) == list(expected_ids)

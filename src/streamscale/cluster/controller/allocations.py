@@ -29,6 +29,7 @@ class Allocation(msgspec.Struct, frozen=True):
     state: Literal["starting", "ready", "releasing", "released"] = "starting"
     is_draining: bool = False
     released_at_s: float | None = None
+    drained_instance_id: str | None = None  # of the agent process that was registered when the drain was requested
 
     @property
     def key(self) -> str:

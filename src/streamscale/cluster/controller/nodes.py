@@ -166,7 +166,10 @@ class NodeManager:
             await asyncio.wait([node.operation])
         if node is None:
             raise NotFoundError(f"the cluster holds no node {node_id!r}")
-        node.operation = self._tasks.create_task(self.allocations.save_allocation(node, is_draining=True))
+        instance_id = self._agents[node_id].instance_id if node_id in self._agents else None
+        node.operation = self._tasks.create_task(
+            self.allocations.save_allocation(node, is_draining=True, drained_instance_id=instance_id)
+        )
         await asyncio.shield(node.operation)
 
     def reconcile_nodes(self, used_node_ids: Collection[str], now_s: float) -> None:
@@ -306,9 +309,11 @@ class NodeManager:
         self.allocations.record_release(node)
         # A stopped agent stays registered until its lease expires. Only a later registration is a running agent.
         registration = self.mirror.entries.get(NODE_PREFIX + node.allocation.node_id)
-        is_reusable = self._provider.is_pool and not node.allocation.is_draining
+        agent = self._agents.get(node.allocation.node_id)
+        has_restarted = agent is not None and node.allocation.drained_instance_id not in (None, agent.instance_id)
+        is_reusable = self._provider.is_pool and (has_restarted or not node.allocation.is_draining)
         if registration and registration.revision < node.revision and not is_reusable:
-            agent = self._agents.pop(node.allocation.node_id, None)
+            self._agents.pop(node.allocation.node_id, None)
             if not self._provider.is_pool:
                 self._stopped_at_s[node.allocation.node_id] = time.time()
             elif agent:
