@@ -10,7 +10,7 @@
   added the partition to its reader. It now does, because later records wait for that, and it also checks their order.
 - **Cost:** One or two metadata requests per epoch and source, and with several readers one more exchange among them. No wide job was measured.
 
-Each figure is one run on a busy machine, with a scripted broker:
+Each figure is a single run on a busy machine, with a scripted broker:
 
 | Case | Before | After |
 | --- | --- | --- |
@@ -18,8 +18,8 @@ Each figure is one run on a busy machine, with a scripted broker:
 | Highest freshness of that job | 1.9 s | 2.0 s |
 | The same with two added partitions, and late records at `max_delay_s=0.2` | 3.8 s, 36 | 3.0 s, 0 |
 | The same with a partition added every 3.3 s | 3.8 s, 75 | 8.3 s, 0 |
-| Highest freshness if each metadata reply takes 1.5 s, three readers | 4.1 s | 8.6 s |
+| Highest freshness if each metadata reply takes 1.5 s, three readers | 4.1 s | 8.6 s and 18.2 s |
 
-In the last case, a first version reached 21 s: requests for offsets share the connection, and always waited behind a listing. After two late replies in a row, listings are now 3 s apart.
+In the last case, a first version reached 21 s: requests for offsets share the connection, and always waited behind a listing. After two late replies in a row, listings are now 3 s apart. That helped in only one of two runs; if partitions were added as well, output nearly stopped until the replies were fast again.
 
 A listing is only as current as the broker that answers it. `max_delay_s` must cover the time in which a new partition reaches all brokers.
