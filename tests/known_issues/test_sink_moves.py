@@ -29,19 +29,6 @@ def test_new_table_gets_no_lost_rows_of_the_previous_table(job):
     assert run_sql(job.dsn, "SELECT epoch FROM new_events WHERE worker = 0") == [(3,), (4,)]
 
 
-@pytest.mark.xfail(reason="Replacing a sink that writes in chunks can lose rows", strict=True, raises=AssertionError)
-def test_builtin_sink_completes_a_partly_written_part(postgres_dsn):
-    class InterruptedSink(PostgresSink):
-        def publish(self, part):
-            super().publish(select_key(part, 1))
-            raise ConnectionError("the attempt is interrupted")
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
-    for sink_type in (InterruptedSink, PostgresSink):
-        publish_ids(create_publisher(sink_type(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
-    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
-
-
 @pytest.mark.xfail(reason="A sink that moves right after an upgrade cannot return", strict=True, raises=AssertionError)
 def test_table_of_release_0_4_gets_no_output_of_an_intermediate_file_sink(job, tmp_path):
     job.run_epochs(1)
@@ -50,3 +37,16 @@ def test_table_of_release_0_4_gets_no_output_of_an_intermediate_file_sink(job, t
     replace_sink(job, JsonLinesSink(tmp_path / "files"))
     move_sink(job, "", 1)
     assert job.list_epochs() == [[1, 3]] * WORKER_COUNT
+
+
+@pytest.mark.xfail(reason="Replacing a sink that writes in chunks can lose rows", strict=True, raises=AssertionError)
+def test_builtin_sink_completes_a_part_that_was_written_out_of_order(postgres_dsn):
+    class InterruptedSink(PostgresSink):
+        def publish(self, part):
+            super().publish(select_key(part, 2))
+            raise ConnectionError("the attempt is interrupted")
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    for sink_type in (InterruptedSink, PostgresSink):
+        publish_ids(create_publisher(sink_type(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
+    assert run_sql(postgres_dsn, "TABLE events ORDER BY id") == [(1,), (2,)]

@@ -4,9 +4,10 @@ import dataclasses
 
 import pytest
 
-from streamscale import Sink
+from streamscale import Sink, get_context
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import PostgresSink
+from streamscale.engine.sink_repair import get_dead_letter_variable
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
@@ -122,3 +123,52 @@ def test_retry_of_several_calls_writes_each_record_once(postgres_dsn, lineage, f
             publisher = create_publisher(DividingSink(postgres_dsn, "events"), lineage)
             assert publish_ids(publisher, epoch, 1, 2, 3) == (None if None in keys else epoch)
     assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,), (3,)] * 2
+
+
+def test_builtin_sink_completes_a_partly_written_part(postgres_dsn):
+    class InterruptedSink(PostgresSink):
+        def publish(self, part):
+            super().publish(select_key(part, 1))
+            raise ConnectionError("the attempt is interrupted")
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    for sink_type in (InterruptedSink, PostgresSink):
+        publish_ids(create_publisher(sink_type(postgres_dsn, "events"), Lineage("id")), 1, 1, 2)
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("written_count", range(5))
+@pytest.mark.parametrize("has_receipts", [False, True])
+def test_builtin_sink_writes_the_remaining_chunks_once(postgres_dsn, lineage, monkeypatch, written_count, has_receipts):
+    class ChunkedSink(PostgresSink):
+        def publish(self, part):
+            for key in part.batch.keys[:written_count]:
+                super().publish(select_key(part, key))
+            if part.epoch == 2:
+                raise ConnectionError("the attempt is interrupted")
+
+        def get_receipt_destination_id(self):
+            return super().get_receipt_destination_id() if has_receipts else ""
+
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "2"})
+    run_sql(postgres_dsn, "ALTER TABLE events ADD CHECK (id > 0)")
+    publish_ids(create_publisher(ChunkedSink(postgres_dsn, "events"), lineage), 1, 9)
+    run_sql(postgres_dsn, "TRUNCATE events")
+    publish_ids(create_publisher(ChunkedSink(postgres_dsn, "events"), lineage), 2, 1, 2, 3, 4, -1, 5)
+    publisher = create_publisher(PostgresSink(postgres_dsn, "events"), lineage, lambda: None)
+    publish_ids(publisher, 2, 1, 2, 3, 4, -1, 5)
+    assert [letter.record for letter in publisher.take_dead_letters(2)] == [{"id": -1}]
+    assert publisher.publish_next() == 2
+    for sink_type in (PostgresSink, SubclassedSink):
+        assert publish_ids(create_publisher(sink_type(postgres_dsn, "events"), lineage), 2, 1, 2, 3, 4, -1, 5) == 2
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,), (3,), (4,), (5,)]
+
+
+def test_builtin_sink_adds_nothing_to_a_part_that_a_filter_has_completed(postgres_dsn, lineage):
+    class FilteringSink(PostgresSink):
+        def publish(self, part):
+            super().publish(select_key(part, 1))
+
+    for sink_type in (FilteringSink, PostgresSink):
+        assert publish_ids(create_publisher(sink_type(postgres_dsn, "events"), lineage), 1, 1, 2) == 1
+    assert run_sql(postgres_dsn, "TABLE events") == [(1,)]

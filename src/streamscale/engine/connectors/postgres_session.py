@@ -20,6 +20,7 @@ from streamscale.engine.connectors.base import (
     RestorePendingError,
     SinkBehindError,
 )
+from streamscale.engine.connectors.postgres_chunks import RAISE_BOUND, SELECT_BOUND, encode_bound, select_remainder
 from streamscale.engine.connectors.postgres_row_locks import build_row_locks
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
 from streamscale.engine.connectors.postgres_transactions import IS_NOT_TRANSACTION_ROW, TransactionHistory
@@ -267,7 +268,13 @@ class PostgresSession:
         )
         if is_published and not _completes_part(part):
             return
-        if is_published:
+        if is_published and part.is_for_builtin_sink and (remainder := self._find_remainder(part)):
+            try:
+                self.publish_part(remainder, table, conflict_columns, max_row_count)
+            except RejectedRecordsError as error:
+                offset = len(part.batch) - len(remainder.batch)
+                raise type(error)({offset + index: reason for index, reason in error.reasons.items()}) from None
+        elif is_published:
             # The table may no longer have the part's columns. An earlier release wrote no row for its index.
             values["key_groups"] = [_get_part_cursor(part.part_index)]
             self._commit_message(self._build_advance(part, values, published_check))
@@ -288,6 +295,17 @@ class PostgresSession:
             # A restore may have added the cursors since the check.
             if not self._select_row("SELECT {}", part, intact_check)[0]:
                 raise error
+
+    def _find_remainder(self, part: OutputPart) -> OutputPart | None:
+        """Return the records that remain of a part whose custom sink was interrupted and then replaced."""
+        values = {"term_id": part.term_id, "epoch": part.epoch, "key_groups": [_get_part_cursor(part.part_index)]}
+        has_cursor, bound = self._compose_sql(_HAS_PARTS, part, **values), self._compose_bound_sql(SELECT_BOUND, part)
+        is_complete, encoded_bound = self._select_row("SELECT {}, {}", part, has_cursor, bound)
+        return None if is_complete else select_remainder(part, encoded_bound)
+
+    def _compose_bound_sql(self, text: str, part: OutputPart, **values: int) -> Composable:
+        values |= {"part_index": part.part_index, "call_index": part.call_index}
+        return self._compose_sql(text, part, **values, term_id=part.term_id, name=self._table.as_string())
 
     @contextmanager
     def _report_notices(self, part: OutputPart) -> Iterator[None]:
@@ -410,6 +428,9 @@ class PostgresSession:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
         advance_cursors = self._build_advance(part, self._build_cursor_values(part), self._build_intact_check(part))
+        if part.call_history and records:
+            bound = self._compose_bound_sql(RAISE_BOUND, part, key_group=min(key_groups), value=encode_bound(part))
+            advance_cursors += bound.as_bytes(connection)
         advance_cursors += lock_statements
         record_transaction = b"" if builder.has_row_identity() else self._transactions.build_record(part)
         accepted_statements = []
