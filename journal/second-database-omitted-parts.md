@@ -3,6 +3,8 @@
 - **Found by:** a review of `constructed-part-failover.md`. A regression of `sink-receipts.md`.
 - **Symptom:** A `PostgresSink` subclass passed some parts to another database too. It then repeated its output without end.
 - **Cause:** That database lacked the previous part's cursor, which looked like a loss, and the repetition omitted that part again.
-- **Fix:** Open. An attempt recorded each later part in every database that a worker had verified. An empty one still failed the repetition's first check,
-  and passing it would give a newly added database the job's whole history. Not verifying other databases would hide their failovers. Each needs its own receipt.
-- **Test:** `test_second_database_need_not_get_every_part`, an expected failure.
+- **Fix:** The sink's own database stores a receipt for each part that another one gets, and is verified before those are read. Without receipts or cursors, a database is new.
+  In a repetition the receipts are ahead, so each part is verified against the previous one that the repetition wrote there.
+  An earlier attempt recorded empty parts in every known database, which would have given an added one the job's whole history.
+- **Test:** `tests/engine/connectors/test_postgres_second_database.py`
+- **Cost:** Three queries in the sink's own database for each such call. A sink that only wraps `PostgresSink`s must still pass every part.

@@ -4,7 +4,6 @@ import pytest
 
 from streamscale.connectors import JsonLinesSink
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE, replace_records
-from tests.engine.connectors.test_destination_calls import route_even_epochs
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 
 
@@ -28,8 +27,3 @@ def test_retry_with_a_newly_built_batch_in_every_attempt_completes_the_part(tmp_
 
     publisher = create_publisher(RetryingSink(tmp_path), LINEAGE)
     assert publish_ids(publisher, 1, 1) or publisher.publish_next(), publisher.stall_reason
-
-
-@pytest.mark.xfail(reason="A second database must get every part", strict=True, raises=AssertionError)
-def test_second_database_need_not_get_every_part(object_store, postgres_dsn):
-    assert route_even_epochs(object_store, postgres_dsn, dataclasses.replace) == [(2,), (2,), (4,), (4,)]

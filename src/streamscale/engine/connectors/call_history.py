@@ -1,17 +1,27 @@
 """A custom sink's calls of built-in sinks for one part, through all of one publisher's retries."""
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from streamscale.engine.batch import Array, Batch
 from streamscale.engine.connectors.destination_calls import DestinationCalls
 
 
+class RepetitionProgress(NamedTuple):
+    """What a sink's further databases have received since it started to publish lost output again."""
+
+    stored_epoch: int  # the latest that was not lost, or 0
+    last_parts: dict[str, tuple[str, int, int]]  # by database ID: the term ID, the epoch and the part index
+
+
 class CallHistory:
-    def __init__(self, part_index: int, key_groups: Array, receipt_destination_id: str) -> None:
+    def __init__(self, part_index: int, key_groups: Array, sink: object, receipt_destination_id: str) -> None:
         """The arguments are those of the engine's part and of the custom sink."""
         self.part_index = part_index
         self.key_groups = key_groups  # including those of dead letters
+        self.sink = sink
         self.receipt_destination_id = receipt_destination_id
+        self.repetition: RepetitionProgress | None = None  # if the part belongs to one
         self._record_count = 0
         self._destinations: dict[str, DestinationCalls] = {}
         self._rejections: list[tuple[Mapping[int, str], dict[int, str], Batch]] = []  # reasons, their copy, their batch

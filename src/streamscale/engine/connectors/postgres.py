@@ -19,8 +19,10 @@ from streamscale.engine.connectors.active_parts import (
     write_call,
 )
 from streamscale.engine.connectors.base import OutputPart, RestorePendingError, Sink, SinkBehindError
+from streamscale.engine.connectors.call_history import CallHistory
 from streamscale.engine.connectors.destination_calls import SinkCall
 from streamscale.engine.connectors.extras import require_extra
+from streamscale.engine.connectors.postgres_second_database import build_previous_output
 
 if TYPE_CHECKING:
     from streamscale.engine.connectors.postgres_session import PostgresSession
@@ -58,7 +60,33 @@ class PostgresSink(Sink):
         part = _extend_key_groups(restore_call_state(part))
         if not (history := part.call_history):
             self._publish_indexed_call(part)
-            return
+        elif (own_sink := _find_own_sink(part)) and not self._has_receipts(part):
+            self._publish_to_second_database(part, history, own_sink)
+        else:
+            self._publish_custom_call(part, history)
+
+    def _publish_to_second_database(self, part: OutputPart, history: CallHistory, own_sink: "PostgresSink") -> None:
+        """part.previous describes the database of own_sink, which stores the receipts of this one."""
+        database_id = _database_ids[PostgresSink.get_receipt_destination_id(self)]
+        own_part = dataclasses.replace(part, part_index=history.part_index)
+        with own_sink._use_session(own_part) as session:
+            session.verify_previous_output(own_part, is_idempotent=bool(own_sink._conflict_columns))
+            own_sink._cursors_lost_at_s = None
+            previous = build_previous_output(part, database_id, session.list_receipts(part, database_id))
+
+        def record_receipt() -> None:
+            with own_sink._use_session(own_part) as session:
+                session.record_receipt(own_part, database_id)
+            if history.repetition:
+                history.repetition.last_parts[database_id] = part.term_id, part.epoch, history.part_index
+
+        self._publish_custom_call(dataclasses.replace(part, previous=previous), history)
+        if part.deferred_calls is None:
+            record_receipt()
+        else:
+            part.deferred_calls.append(record_receipt)
+
+    def _publish_custom_call(self, part: OutputPart, history: CallHistory) -> None:
         # The cursors of key groups have no part index, and the cursor of another index belongs to another part.
         call = SinkCall(part.batch, part.key_groups, part.part_index)
         part = dataclasses.replace(part, part_index=history.part_index)
@@ -172,6 +200,16 @@ class PostgresSink(Sink):
         session, self._session = self._session, None
         if session:
             session.close()
+
+
+def _find_own_sink(part: OutputPart) -> PostgresSink | None:
+    """Return the subclass that passes part on, if part.previous describes its database."""
+    sink = part.call_history.sink if part.call_history and part.previous and find_active_part(part) else None
+    if isinstance(sink, PostgresSink) and (
+        type(sink).get_receipt_destination_id is PostgresSink.get_receipt_destination_id
+    ):
+        return sink
+    return None
 
 
 def _extend_key_groups(part: OutputPart) -> OutputPart:

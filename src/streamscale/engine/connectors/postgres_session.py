@@ -22,6 +22,7 @@ from streamscale.engine.connectors.base import (
 )
 from streamscale.engine.connectors.postgres_chunks import RAISE_BOUND, SELECT_BOUND, encode_bound, select_remainder
 from streamscale.engine.connectors.postgres_row_locks import build_row_locks
+from streamscale.engine.connectors.postgres_second_database import RECORD_RECEIPT, SELECT_RECEIPTS
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
 from streamscale.engine.connectors.postgres_transactions import IS_NOT_TRANSACTION_ROW, TransactionHistory
 from streamscale.engine.connectors.rejections import InvalidValuesError, find_rejections
@@ -246,6 +247,13 @@ class PostgresSession:
             with self._report_notices(part):
                 self._connection.execute(rewind + deletion)
 
+    def list_receipts(self, part: OutputPart, database_id: str) -> list[tuple[str, int, int]]:
+        return self._fetch_rows(self._format_query(SELECT_RECEIPTS, part, database_id=database_id))
+
+    def record_receipt(self, part: OutputPart, database_id: str) -> None:
+        values = {"term_id": part.term_id, "part_index": part.part_index, "epoch": part.epoch}
+        self._connection.execute(self._format_query(RECORD_RECEIPT, part, **values, database_id=database_id))
+
     def has_complete_part(self, part: OutputPart) -> bool:
         """Return whether all tables of a custom sink have part, even those that have been renamed since."""
         values = {"term_id": part.term_id, "epoch": part.epoch}
@@ -288,10 +296,10 @@ class PostgresSession:
         else:
             raise self._build_loss_error(part, is_idempotent=bool(conflict_columns))
 
-    def verify_previous_output(self, part: OutputPart) -> None:
+    def verify_previous_output(self, part: OutputPart, is_idempotent: bool = False) -> None:
         intact_check = self._build_intact_check(part)
         if not self._select_row("SELECT {}", part, intact_check)[0]:
-            error = self._build_loss_error(part, is_idempotent=False)
+            error = self._build_loss_error(part, is_idempotent)
             # A restore may have added the cursors since the check.
             if not self._select_row("SELECT {}", part, intact_check)[0]:
                 raise error
@@ -342,10 +350,10 @@ class PostgresSession:
             return SQL("true")
         if not previous.epoch:
             return SQL("true") if previous.is_same_destination else self._compose_sql(_IS_LEGACY_SERVER_UNCHANGED, part)
-        if not previous.part_indexes:
-            return self._compose_sql(_HAS_EPOCH_BETWEEN, part, previous.epoch, sys.maxsize)
-        rows = sorted(set(map(_get_part_cursor, previous.part_indexes)))
-        check = self._compose_sql(_HAS_PARTS, part, term_id=previous.term_id, epoch=previous.epoch, key_groups=rows)
+        if rows := sorted(set(map(_get_part_cursor, previous.part_indexes))):
+            check = self._compose_sql(_HAS_PARTS, part, term_id=previous.term_id, epoch=previous.epoch, key_groups=rows)
+        else:
+            check = self._compose_sql(_HAS_EPOCH_BETWEEN, part, previous.epoch, sys.maxsize)
         if previous.is_same_destination:
             return check
         # A database at another address is a copy of the previous destination only if it has some of that one's output.

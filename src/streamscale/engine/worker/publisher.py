@@ -33,7 +33,7 @@ from streamscale.engine.connectors.base import (
     SinkBehindError,
     Source,
 )
-from streamscale.engine.connectors.call_history import CallHistory
+from streamscale.engine.connectors.call_history import CallHistory, RepetitionProgress
 from streamscale.engine.connectors.file_sinks import FileSink
 from streamscale.engine.connectors.postgres import PostgresSink
 from streamscale.engine.connectors.record_indexes import RecordIndexes, attach_record_indexes
@@ -122,6 +122,7 @@ class Publisher:
         self._repeated_infos: set[OutputInfo] = set()  # the queued parts that a search found
         # By sink: the last epoch of its latest repetition, and what replaces its receipt up to that epoch.
         self._repetition_receipts: dict[str, tuple[int, SinkReceipt]] = {}
+        self._repetition_progress: dict[str, RepetitionProgress] = {}  # by sink
         self._continued_sinks: set[str] = set()  # their destination had earlier output, possibly at another address
         self._stored_epochs: dict[str, int] = {}  # by sink; see DestinationPeriod
         self._departures: dict[str, DestinationPeriod | None] = {}  # by sink; see SinkReceipt.find_departure
@@ -286,8 +287,10 @@ class Publisher:
             # A sink that divides the part by index must get the same records as in the previous attempt.
             self._omit_earlier_rejections(part)
         if not part.is_for_builtin_sink:
-            history = CallHistory(part.part_index, part.key_groups, destination_id)
+            history = CallHistory(part.part_index, part.key_groups, sink, destination_id)
             history = self._call_histories.setdefault(self._parts[0].info, history)
+            is_repetition = part.epoch <= self._repetition_receipts.get(part.sink, (0, None))[0]
+            history.repetition = self._repetition_progress[part.sink] if is_repetition else None
             part = dataclasses.replace(part, batch=attach_record_indexes(part.batch), call_history=history)
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes if len(part.batch) else [])
         if self._rejected_indexes:
@@ -445,6 +448,7 @@ class Publisher:
         stored_epoch = error.first_epoch if any(cursors) or error.first_epoch > receipt.first_epoch else 0
         start = SinkReceipt(stored_epoch, (), sink.get_receipt_destination_id(), receipt.first_epoch)
         self._repetition_receipts[part.sink] = last_epoch, start
+        self._repetition_progress[part.sink] = RepetitionProgress(stored_epoch, {})
         self._rejection_searches.pop(part.sink, None)
         epochs = range(error.first_epoch, part.epoch + 1)
         self._search = error, start_thread(lambda: find_output(self._store, part.job_name, part.sink, epochs))
