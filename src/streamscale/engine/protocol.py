@@ -147,6 +147,7 @@ class Commit(Message):
     # Workers publish their parts up to this epoch, and reply Published for each epoch that had any.
     publish_epoch: int = 0
     receipts: dict[str, SinkReceipt] = {}  # of the sinks that verify their destination
+    unpublished_parts: dict[str, int | None] = {}  # of publish_epoch; see PublicationQueue.get_unpublished_parts
 
 
 class PeerCopy(msgspec.Struct, array_like=True):

@@ -3,6 +3,8 @@
 # Before a term's name in the rewind variable. Without either, only output that the job computes again is withdrawn.
 KEEP_PREFIX = "keep_"
 WITHDRAW_PREFIX = "withdraw_"
+# The end of a stall reason that another sink's reason explains.
+DEFERRAL_REASON = "waits for other sinks before it commits its rejected records as dead letters"
 
 
 def get_dead_letter_variable(sink: str) -> str:

@@ -7,6 +7,7 @@ from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.cluster.records import ProgramRef
 from streamscale.engine.protocol import CheckpointRequest, Commit, OutputLost, PartPublished, StartEpoch
+from streamscale.engine.sink_repair import DEFERRAL_REASON
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
@@ -173,5 +174,17 @@ def test_stalled_job_announces_the_receipt_of_a_sink_that_completes_the_epoch(cl
     attempt.handle_part_published(PartPublished(cluster.summary.attempt, "parent", SinkReceipt(epoch, (0,), "id")))
     cluster.scheduler.run_for(1)
     assert commits[-1].receipts["parent"].epoch == epoch
+    assert (commits[0].unpublished_parts["parent"], list(commits[-1].unpublished_parts)) == (0, ["publish"])
     attempt.handle_stall(Slot("b", 0), "")
     cluster.data.nodes_without_sink.clear()
+
+
+def test_status_names_the_sink_for_which_another_one_waits(cluster):
+    cluster.scheduler.run_for(5)
+    attempt = get_job(cluster).state.attempt
+    reasons = {Slot("a", 1): f"sink 'items' {DEFERRAL_REASON}", Slot("b", 0): "sink 'orders' rejects a record"}
+    for slot, reason in reasons.items():
+        attempt.handle_stall(slot, reason)
+    assert "sink 'orders'" in attempt.describe_stall(cluster.scheduler.now_s)
+    for slot in reasons:
+        attempt.handle_stall(slot, "")

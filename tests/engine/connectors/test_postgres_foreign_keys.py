@@ -51,7 +51,8 @@ class OrderJob(PublishingJob):
         for _ in range(20):
             self.dead_letters += group.take_dead_letters(self.epoch)
             publish_epoch = self.queue.get_publish_epoch(self.epoch)
-            group.apply_commit(Commit(1, self.epoch, 1, publish_epoch, dict(self.queue.receipts)))
+            parts = self.queue.get_unpublished_parts()
+            group.apply_commit(Commit(1, self.epoch, 1, publish_epoch, dict(self.queue.receipts), parts))
             if group.due_time_s == math.inf:
                 return
             epoch = group.publish_next(publisher := group.select_publisher())
@@ -158,3 +159,20 @@ def test_child_does_not_wait_for_parent_rows_that_have_expired(job):
     job.commit_ids(items=[1, 2])
     job.run_worker()
     assert job.get_results() == ([1], [1], [("orders", None), ("items", 2)])
+
+
+def test_child_waits_for_a_parent_on_another_worker(object_store, postgres_dsn, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "99"})
+    job = OrderJob(object_store, postgres_dsn, ("orders", "items"))
+    job.commit_ids(1, orders=[1], items=[1, 7])
+    for index in (1, 0, 1):
+        job.run_worker(index)
+    assert job.get_results() == ([1], [1], [("items", 7)])
+
+
+def test_child_needs_no_announcement_of_a_parent_part_of_its_own_worker(job):
+    allow_dead_letters("items")
+    job.commit_ids(orders=[1], items=[7])
+    job.queue.get_unpublished_parts = lambda: {"orders": 0, "items": 0}
+    job.run_worker()
+    assert job.get_results() == ([1], [], [("items", 7)])

@@ -19,6 +19,7 @@ from streamscale.cluster.coordinator.publication import (
 )
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
 from streamscale.engine.protocol import CancelPrefetch, Commit, EpochDone, PartPublished, SourceBacklog, StartEpoch
+from streamscale.engine.sink_repair import DEFERRAL_REASON
 from streamscale.graph.assignment import Assignment, Slot
 
 STALL_REPORT_DELAY_S = 10.0
@@ -216,7 +217,7 @@ class Attempt:
 
     def describe_stall(self, now_s: float) -> str:
         """Return why the attempt makes no progress, or an empty string if it does."""
-        for slot, reason in self._stall_reasons.items():
+        for slot, reason in sorted(self._stall_reasons.items(), key=lambda item: item[1].endswith(DEFERRAL_REASON)):
             return f"node {slot.node_id}: {reason}"
         if now_s - self.epochs.progress_at_s < STALL_REPORT_DELAY_S or not self.has_checkpoint:
             return ""
@@ -392,7 +393,9 @@ class Attempt:
         publish_epoch = self._publications.get_publish_epoch(self._committed_epoch)
         generation = self._committed_assignment.generation
         receipts = {sink: each for sink, each in self._publications.receipts.items() if each.is_needed_by_workers()}
-        commit = Commit(self._context.attempt, self._committed_epoch, generation, publish_epoch, receipts)
+        commit = Commit(
+            self._context.attempt, self._committed_epoch, generation, publish_epoch, receipts, self._announced_parts
+        )
         self._context.workers.broadcast_command(recipients, commit)
 
     def _release_leaving_workers(self) -> None:

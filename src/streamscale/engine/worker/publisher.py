@@ -41,7 +41,13 @@ from streamscale.engine.connectors.rejections import InvalidValuesError
 from streamscale.engine.context import get_context
 from streamscale.engine.encoding import decode_batch
 from streamscale.engine.program import format_job_traceback
-from streamscale.engine.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
+from streamscale.engine.sink_repair import (
+    DEFERRAL_REASON,
+    KEEP_PREFIX,
+    WITHDRAW_PREFIX,
+    get_dead_letter_variable,
+    get_rewind_variable,
+)
 from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.destination_monitor import DestinationMonitor, find_loss, start_thread
 from streamscale.engine.worker.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
@@ -592,7 +598,7 @@ class Publisher:
             )
         if must_defer:
             self.is_rejecting = True
-            raise _RepairRequiredError("waits for other sinks before it commits its rejected records as dead letters")
+            raise _RepairRequiredError(DEFERRAL_REASON)
         records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)
         for index, reason in sorted(reasons.items()):
             self._rejected_indexes.append(offset := int(indexes[index]))

@@ -19,6 +19,8 @@ class PublisherGroup:
         # Each round of retries starts at the first publisher, so that an outage does not change the order.
         self._skipped_publishers: set[Publisher] = set()  # until the next round
         self._possible_parents: dict[Publisher, Publisher] = {}  # what has published since the key rejected records
+        self._commit = Commit(0, 0, 0)  # the latest
+        self._published_parts: dict[str, tuple[int, int]] = {}  # by sink: the latest one's epoch and index
         self._unreported_epochs: set[int] = set()  # that some sinks have completed
         # Stalled publishers share it, so that their slow failures leave time for the worker's other tasks.
         self._retry_at_s = 0.0
@@ -35,6 +37,7 @@ class PublisherGroup:
             publisher.add_part(part)
 
     def apply_commit(self, command: Commit) -> None:
+        self._commit = command
         for sink, publisher in self._publishers.items():
             publisher.committed_epoch = command.epoch
             publisher.publish_epoch = max(publisher.publish_epoch, command.publish_epoch)
@@ -60,6 +63,9 @@ class PublisherGroup:
         parent = self._possible_parents.pop(publisher, None)
         if (epoch := publisher.publish_next(lambda: self._must_defer_dead_letters(publisher))) is not None:
             self._unreported_epochs.add(epoch)
+        if publisher.new_receipt:
+            sink, receipt = publisher.new_receipt
+            self._published_parts[sink] = receipt.epoch, receipt.part_indexes[0]
         if publisher.stall_reason:
             self._record_stall(publisher)
         else:
@@ -80,8 +86,18 @@ class PublisherGroup:
             return True
         if publisher.has_independent_failure:
             return False
+        if epoch == self._commit.publish_epoch and self._has_unpublished_predecessor(publisher):
+            return True
         # A stalled job starts no epoch, so nothing else verifies the sinks without a due part.
         return any(each.queue_lost_output() for each in self._order if each is not publisher and each not in peers)
+
+    def _has_unpublished_predecessor(self, publisher: Publisher) -> bool:
+        """Return whether another worker has yet to publish a part of a sink that is declared before publisher."""
+        if self._order != list(self._publishers.values()):
+            return False  # Workers that have learned different orders would wait for each other.
+        parts, epoch = self._commit.unpublished_parts, self._commit.publish_epoch
+        sinks = list(self._publishers)[: self._order.index(publisher)]
+        return any(sink in parts and self._published_parts.get(sink) != (epoch, parts[sink]) for sink in sinks)
 
     def _record_stall(self, publisher: Publisher) -> None:
         self._retry_at_s = publisher.retry_at_s
