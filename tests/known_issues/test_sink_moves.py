@@ -50,3 +50,14 @@ def test_builtin_sink_completes_a_part_that_was_written_out_of_order(postgres_ds
     for sink_type in (InterruptedSink, PostgresSink):
         publish_ids(create_publisher(sink_type(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
     assert run_sql(postgres_dsn, "TABLE events ORDER BY id") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(reason="A sink's move can give a part to both destinations", strict=True, raises=AssertionError)
+def test_move_directly_after_a_crash_publishes_each_part_once(job):
+    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
+    first_dsn, outputs = job.dsn, job.commit_epoch()
+    job.publishers[0].publish_next()  # The worker crashes before it reports the receipt.
+    move_sink(job, "_other", 0)
+    job.publishers[0].add_inherited_part(outputs[0])
+    job.publish_part(job.publishers[0])
+    assert [row for dsn in (first_dsn, job.dsn) for row in run_sql(dsn, "SELECT epoch FROM events")] == [(1,)]

@@ -7,7 +7,6 @@ import pytest
 from streamscale import get_context
 from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.lineage import Lineage
-from streamscale.checkpoint.receipts import select_unpublished
 from streamscale.cluster.logged_records import recover_record
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
@@ -16,7 +15,6 @@ from tests.cluster.test_logged_records import NEW_RECORD
 from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.engine.connectors.test_postgres_failover import PublishingJob
 from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
-from tests.engine.connectors.test_postgres_moves import move_sink
 from tests.engine.connectors.test_postgres_table_cursors import RoutingSink
 from tests.engine.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
@@ -92,25 +90,6 @@ def test_retry_can_reorder_the_calls_for_one_table(postgres_dsn):
 @pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)
 def test_large_parts_with_few_shared_rows_do_not_deadlock(postgres_dsn):
     assert count_deadlocks(postgres_dsn, add_unique_names("aab"), add_unique_names("bba")) == 0
-
-
-@pytest.mark.xfail(reason="A sink's move can give a part to both destinations", strict=True, raises=AssertionError)
-def test_move_directly_after_a_repetition_publishes_each_part_once(object_store, postgres_dsn):
-    job = PublishingJob(object_store, postgres_dsn)
-    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
-    job.run_epochs(1)
-    job.create_replica()
-    job.run_epochs(1)
-    job.promote_replica()
-    outputs = job.commit_epoch()
-    job.publish_part(job.publishers[0])
-    move_sink(job, "_other", 0)
-    job.announced_receipts = dict(job.queue.receipts)
-    for output in select_unpublished(outputs, job.queue.receipts):
-        job.publishers[1].add_inherited_part(output)
-        job.publish_part(job.publishers[1])
-    query = "SELECT worker FROM events WHERE epoch = 3"
-    assert sorted(run_sql(postgres_dsn, query) + run_sql(job.dsn, query)) == [(0,), (1,)]
 
 
 @pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)

@@ -38,7 +38,8 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
     def merge_receipt(self, later: Self) -> Self:
         first_epoch, part_indexes = later.first_epoch, later.part_indexes
         if (later.epoch, later.destination_id) == (self.epoch, self.destination_id):
-            first_epoch, part_indexes = min(self.first_epoch, first_epoch), self.part_indexes + part_indexes
+            first_epoch = min(self.first_epoch, first_epoch)
+            part_indexes = tuple(dict.fromkeys(self.part_indexes + part_indexes))
         periods = [*self.periods, *later.periods]
         if not later.destination_id and self.is_needed_by_workers():
             if self.destination_id:

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from streamscale import get_context
-from streamscale.checkpoint.receipts import SinkReceipt
+from streamscale.checkpoint.receipts import SinkReceipt, select_unpublished
 from streamscale.cluster.coordinator.publication import PublicationQueue
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
@@ -226,3 +226,21 @@ def test_returning_sink_publishes_the_lost_rows_of_release_0_4(job, has_failover
     run_sql(job.dsn, "TRUNCATE events, streamscale_cursors")
     job.run_epochs(1)
     assert (job.list_epochs(), job.dead_letters) == ([[1, 2, 4, 6, 7]] * WORKER_COUNT, [])
+
+
+def test_move_directly_after_a_repetition_publishes_each_part_once(object_store, postgres_dsn):
+    job = PublishingJob(object_store, postgres_dsn)
+    job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
+    job.run_epochs(1)
+    job.create_replica()
+    job.run_epochs(1)
+    job.promote_replica()
+    outputs = job.commit_epoch()
+    job.publish_part(job.publishers[0])
+    move_sink(job, "_other", 0)
+    job.announced_receipts = dict(job.queue.receipts)
+    for output in select_unpublished(outputs, job.queue.receipts):
+        job.publishers[1].add_inherited_part(output)
+        job.publish_part(job.publishers[1])
+    query = "SELECT worker FROM events WHERE epoch = 3"
+    assert sorted(run_sql(postgres_dsn, query) + run_sql(job.dsn, query)) == [(0,), (1,)]

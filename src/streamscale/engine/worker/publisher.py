@@ -411,7 +411,9 @@ class Publisher:
         if part.sink in self._repetition_receipts:
             last_epoch, repeated = self._repetition_receipts[part.sink]
             self._repetition_receipts[part.sink] = last_epoch, repeated.merge_receipt(receipt)
-        if self._parts[0].info not in self._repeated_infos:
+        # A repetition includes other workers' parts of the epoch that is being published, which have no receipt yet.
+        infos = (each.info for each in self._parts if each.info.epoch == part.epoch)
+        if any(info not in self._repeated_infos and info.part_index != _PLACEHOLDER_INDEX for info in infos):
             self.new_receipt = part.sink, receipt
 
     def _is_part_of_other_worker(self) -> bool:
