@@ -60,7 +60,7 @@ class SourceActivity:
         # By operator: the longest silence of all of its sources since the last input of this one.
         self._outages_s = stored.outages_s
         # Of the latest report. The second silence precedes its input, if it has any.
-        self._min_silence_s = self._max_silence_s = 0.0
+        self._min_silence_s = self._max_silence_s = self._end_s = 0.0
         self._has_input = self._has_discoveries = False
         self._blocked_at_s = stored.blocked_at_s  # when a partition was last blocked, if within the idle timeout
         for each in stored.inputs:
@@ -77,7 +77,7 @@ class SourceActivity:
         elif self._blocked_at_s is not None and start_s - self._blocked_at_s > timeout_s:
             self._blocked_at_s = None
         inputs, resumptions = self._inputs, self._resumptions
-        self._max_silence_s = end_s - self._arrived_after_s
+        self._max_silence_s, self._end_s = end_s - self._arrived_after_s, end_s
         self._has_input = report.has_input or report.last_active_epoch > self._epoch or not inputs
         if self._has_input:
             added = _Input(self._epoch + 1, end_s, self._max_silence_s if inputs else 0.0)
@@ -94,9 +94,7 @@ class SourceActivity:
             if report.active_ms is not None:
                 time_ms = report.latest_ms if report.outage_ms is None else report.outage_ms
                 self.report = msgspec.structs.replace(report, active_ms=time_ms)
-        while (
-            resumptions and start_s - inputs[0].arrived_by_s - max(resumptions[0].max_silence_s, silence_s) > timeout_s
-        ):
+        while resumptions and self._is_first_input_expired(start_s - timeout_s, silence_s):
             inputs.popleft()
             if resumptions[0] is inputs[0]:
                 resumptions.popleft()
@@ -131,7 +129,9 @@ class SourceActivity:
         for name, each in activities.items():
             report, outage_s = each.report, math.inf
             if len(peers) > 1 and not each._has_input:
-                outage_s = max(each._outages_s.get(operator, each._min_silence_s), max_silence_s)
+                # As in _is_first_input_expired, only the part after its last arrived_by_s counts.
+                elapsed_s = each._end_s - each._inputs[-1].arrived_by_s if each._inputs else math.inf
+                outage_s = max(each._outages_s.get(operator, each._min_silence_s), min(max_silence_s, elapsed_s))
                 each._outages_s[operator] = outage_s
             # A source that has never had a record holds the watermark like an empty partition.
             is_idle = report.active_ms is None and (report.has_append_times or report.latest_ms != NO_WATERMARK_MS)
@@ -142,6 +142,16 @@ class SourceActivity:
             if is_idle and not each._has_discoveries and each._blocked_at_s is None:
                 names.add(name)
         return names
+
+    def _is_first_input_expired(self, until_s: float, silence_s: float) -> bool:
+        """Return whether it arrived before until_s by more than silence_s and than each later outage.
+
+        Its silence counts from arrived_by_s, so the part of an outage before that time is not subtracted.
+        """
+        arrived_by_s = self._inputs[0].arrived_by_s
+        return until_s - arrived_by_s > silence_s and all(
+            until_s > min(arrived_by_s + each.max_silence_s, each.arrived_by_s) for each in self._resumptions
+        )
 
     def _get_end_time_ms(self) -> float:
         """Return the event time of the last record. The watermark of a source with append times passes it."""
