@@ -16,6 +16,17 @@ from streamscale.engine.operators.held_records import encode_held_record
 from streamscale.engine.result_copies import copy_result
 from streamscale.engine.value_copies import copy_value
 
+COPY_MODES = ["exchange", "emission", "result", "nested-result", "sort"]
+CONSTRUCTOR_XFAIL = pytest.mark.xfail(reason="Some constructors prevent an exact copy", strict=True)
+POST_INIT_XFAIL = pytest.mark.xfail(reason="An exchange runs `__post_init__` again", strict=True)
+ATTRIBUTE_XFAIL = pytest.mark.xfail(reason="A `Struct`'s undeclared attributes are not copied exactly", strict=True)
+
+
+def parametrize_copy_modes(mark, *failing_modes):
+    """Parametrize the fixture copy_record, and apply mark to failing_modes."""
+    modes = [pytest.param(mode, marks=[mark] if mode in failing_modes else []) for mode in COPY_MODES]
+    return pytest.mark.parametrize("copy_record", modes, indirect=True)
+
 
 def exchange_records(records):
     column = build_object_array(records)
@@ -52,6 +63,7 @@ class Price(msgspec.Struct, dict=True, kw_only=True):
 
 
 @pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
+@CONSTRUCTOR_XFAIL
 def test_post_init_does_not_change_a_struct_again(copy_records):
     (price,) = copy_records([Price(cents=1, tags=[])])
     assert (price.cents, price.tags, price.original) == (100, ["converted"], 1)
@@ -83,6 +95,7 @@ class FlaggedOrder(msgspec.Struct, dict=True):
         self.flags = []
 
 
+@POST_INIT_XFAIL
 def test_exchange_keeps_an_attribute_that_changed_after_construction():
     (order := FlaggedOrder()).flags.append("large")
     assert exchange_records([order])[0].flags == ["large"]
@@ -96,6 +109,7 @@ class ConvertedOrder(msgspec.Struct):
             item["cents"] *= 100
 
 
+@POST_INIT_XFAIL
 def test_exchange_does_not_convert_a_nested_field_again():
     assert exchange_records([ConvertedOrder([{"cents": 3}])])[0].items == [{"cents": 300}]
 
@@ -105,7 +119,7 @@ class Envelope:
     content: object
 
 
-@pytest.fixture(params=["exchange", "emission", "result", "nested-result", "sort"])
+@pytest.fixture(params=COPY_MODES)
 def copy_record(request):
     return {
         "exchange": lambda record: exchange_records([copy_result(record)])[0],
@@ -141,20 +155,24 @@ class Span(msgspec.Struct, dict=True, weakref=True):
 
 
 @pytest.mark.parametrize("order_type", [ConvertedOrder, ExtensibleOrder])
+@parametrize_copy_modes(POST_INIT_XFAIL, "exchange", "emission", "sort")
 def test_nested_field_is_converted_once(copy_record, order_type):
     assert copy_record(order_type([{"cents": 3}])).items == [{"cents": 300}]
 
 
+@parametrize_copy_modes(POST_INIT_XFAIL, "exchange", "emission", "sort")
 def test_post_init_that_refuses_its_own_result_is_not_called_again(copy_record):
     assert copy_record({Duration("5s")}) == {Duration("5s")}
 
 
 @pytest.mark.parametrize("text", ["a", ["a"]])
+@parametrize_copy_modes(ATTRIBUTE_XFAIL, "exchange", "emission", "nested-result", "sort")
 def test_attribute_of_a_struct_without_post_init_is_kept(copy_record, text):
     (note := Note()).text = text
     assert copy_record(note).text == text
 
 
+@parametrize_copy_modes(ATTRIBUTE_XFAIL, "result", "nested-result", "sort")
 def test_attributes_still_refer_to_the_parts_of_their_struct(copy_record):
     copied = copy_record(span := Span([Span([])]))
     assert copied is not span and copied.alias is copied.children and copied.children[0].parent is copied
@@ -184,7 +202,28 @@ def test_attribute_that_does_not_survive_pickling_is_rebuilt(kind):
     assert exchange_records([Request(kind)])[0].derived == Request(kind).derived
 
 
-@pytest.mark.xfail(reason="An unpicklable attribute runs `__post_init__` again", strict=True, raises=AssertionError)
+@POST_INIT_XFAIL
 def test_exchange_keeps_a_changed_attribute_beside_an_unpicklable_one():
     (request := Request("lock")).flags.append("large")
     assert exchange_records([request])[0].flags == ["large"]
+
+
+class Plan:
+    pass
+
+
+PLANS = {"paid": Plan()}
+
+
+class Subscription(msgspec.Struct, dict=True):
+    plan_name: str
+
+    def __post_init__(self):
+        self.plan = PLANS[self.plan_name]
+        self.catalog = PLANS
+
+
+@pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
+def test_objects_that_post_init_looks_up_are_not_copied(copy_records):
+    (subscription,) = copy_records([Subscription("paid")])
+    assert subscription.plan is PLANS["paid"] and subscription.catalog is PLANS

@@ -13,9 +13,9 @@ import operator
 import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cache, cached_property, partial, reduce
+from functools import cached_property, partial, reduce
 from types import FunctionType, MappingProxyType, MethodType, ModuleType
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 
@@ -64,8 +64,6 @@ _CONVERSION_FUNCTIONS = (str, bytes, int, float, bool, len, range, round, abs, h
 _CONVERSION_METHODS = {*dir(str), "decode", "loads", "dumps", "tolist"}
 _UNORDERED_FUNCTIONS = (len, sorted, set, frozenset, any, all, bool, isinstance)
 _TABLE_TYPES = (dict, MappingProxyType, list, tuple)
-_CACHED_FUNCTION_TYPE = type(cache(len))
-_Element = TypeVar("_Element")
 
 
 class Argument(NamedTuple):
@@ -90,8 +88,6 @@ class CodeAnalysis:
         self._writes: dict[tuple[FunctionType, str, FieldPaths], Description] = {}
         self.values = ValueDescriber(self._describe_function)
         self._slices: dict[object, FunctionSlice] = {}
-        self._possible_results: dict[object, list[object]] = {}
-        self._resolving_functions: set[FunctionType] = set()  # within list_possible_results
         self._active_functions: list[FunctionType] = []
         self._bindings: list[object] = []  # They keep the IDs in the keys of _slices unique.
 
@@ -172,23 +168,6 @@ class CodeAnalysis:
                 return self.slice_call(method, arguments, paths)
         known = [(each.keyword, None if each.value is UNKNOWN else [each.value]) for each in arguments]
         return FunctionSlice(self.values.describe_value((function, known)), (WHOLE,) * len(arguments))
-
-    def list_possible_results(self, function: FunctionType, arguments: Sequence[Argument]) -> list[object]:
-        """Return the known values, and entries of known tables, that a call of the job's function can return."""
-        positional = iter(function.__code__.co_varnames[: function.__code__.co_argcount])
-        bindings = {argument.keyword or next(positional, ""): argument for argument in arguments}
-        key = (function, *((name, *map(id, each.possible_values)) for name, each in bindings.items()))
-        if key not in self._possible_results:
-            self._possible_results[key] = []
-            self._bindings.append(bindings)
-            for name, parameter in inspect.signature(function, follow_wrapped=False).parameters.items():
-                bindings.setdefault(name, Argument(name, parameter.default))
-            if function not in self._resolving_functions and (node := find_function_node(function.__code__)):
-                self._resolving_functions.add(function)
-                results = _FunctionSlicer(self, node, get_namespace(function), bindings).list_possible_results()
-                self._resolving_functions.remove(function)
-                self._possible_results[key] = list({id(each): each for each in results}.values())
-        return self._possible_results[key]
 
     def _slice_bound_call(
         self, function: object, bound: list[Argument], arguments: Sequence[Argument], paths: FieldPaths
@@ -312,89 +291,31 @@ class _FunctionSlicer(ExpressionSlicer):
                 return compute_digest(description, orders)
         return description
 
-    def list_possible_results(self) -> list[object]:
-        returns = (node.value for node in self._nodes if isinstance(node, ast.Return) and node.value)
-        return [value for each in returns for value in self._list_possible_values(each)]
-
     def _list_possible_values(self, node: ast.AST) -> list[object]:
         """Return the value of node if it is known, or else all values of the table in which it is looked up."""
         match node:
             case _ if (value := self.resolve_value(node)) is not UNKNOWN:
                 return [value]
-            case ast.Subscript(ast.Dict(_, operands)) | ast.BoolOp(_, operands):
-                return [value for each in operands for value in self._list_possible_values(each)]
             case ast.Subscript(table) | ast.Call(ast.Attribute(table, "get")):
                 tables = (each for each in self._list_possible_values(table) if isinstance(each, _TABLE_TYPES))
                 items = [item for each in tables for item in (each.values() if isinstance(each, Mapping) else each)]
                 defaults = node.args[1:] if isinstance(node, ast.Call) else []
                 return items + [value for each in defaults for value in self._list_possible_values(each)]
-            case ast.IfExp(_, first, second) | ast.BinOp(first, ast.BitOr(), second):
+            case ast.IfExp(_, first, second):
                 return self._list_possible_values(first) + self._list_possible_values(second)
-            case ast.Dict(keys, operands):  # A merge has the order of its operands.
-                merged = (each for key, each in zip(keys, operands, strict=True) if key is None)
-                return [value for each in merged for value in self._list_possible_values(each)]
-            case ast.Call(ast.Attribute(table, "copy")) | ast.NamedExpr(_, table) | ast.Await(table):
-                return self._list_possible_values(table)
-            case ast.Attribute(owner, name):
-                owners = (each for each in self._list_possible_values(owner) if not isinstance(each, Mapping))
-                return [value for each in owners if (value := get_member(each, name)) is not UNKNOWN]
-            case ast.Call():
-                return self._list_possible_call_results(node)
+            case ast.BoolOp(_, operands):
+                return [value for each in operands for value in self._list_possible_values(each)]
             case ast.Name(name):
                 if name not in self._possible_values:
                     values = self._possible_values[name] = list(self._bindings.get(name, Argument()).possible_values)
-                    if not values and name in self._initial_values:
-                        values.append(self._initial_values[name])
-                    for _, prefix, assigned in (alias for alias in self._aliases if alias[0] == name):
-                        known_ids = set(map(id, values))
-                        values += [
-                            each for each in self._list_possible_parts(assigned, prefix) if id(each) not in known_ids
-                        ]
+                    for target, prefix, assigned in self._assignments:
+                        if isinstance(target, ast.Name) and target.id == name and not prefix:
+                            known_ids = set(map(id, values))
+                            values += [
+                                each for each in self._list_possible_values(assigned) if id(each) not in known_ids
+                            ]
                 return self._possible_values[name]
         return []
-
-    def _list_possible_call_results(self, node: ast.Call) -> list[object]:
-        function: Any = self.resolve_value(node.func)
-        arguments = []
-        if isinstance(function, MethodType):
-            arguments.append(Argument(None, function.__self__, possible_values=[function.__self__]))
-            function = function.__func__
-        if isinstance(function, (FunctionType, _CACHED_FUNCTION_TYPE)):
-            function = inspect.unwrap(function)
-        if not (isinstance(function, FunctionType) and is_job_code(function)):
-            return []
-        for keyword, value in (
-            *((None, each) for each in node.args),
-            *((each.arg, each.value) for each in node.keywords),
-        ):
-            arguments.append(Argument(keyword, possible_values=self._list_possible_values(value)))
-        return self._analysis.list_possible_results(function, arguments)
-
-    def _list_possible_parts(self, node: ast.AST, path: FieldPath) -> list[object]:
-        """Return the values that iteration and unpacking can reach along path in the value of node."""
-        function = self.resolve_value(getattr(node, "func", None))
-        match node, path:
-            case (ast.Call(ast.Attribute(table, "values")), (_, *rest)) | (
-                ast.Call(ast.Attribute(table, "items")),
-                (_, 1, *rest),
-            ):
-                tables = (each for each in self._list_possible_values(table) if isinstance(each, Mapping))
-                values = [value for each in tables for value in each.values()]
-            case ast.Call(_, [first, *_]), (_, *_) if any(function is each for each in (sorted, reversed, list, tuple)):
-                return self._list_possible_parts(first, path)
-            case ast.Call(_, [first, *_]), (_, 1, *rest) if function is enumerate:
-                return self._list_possible_parts(first, (EACH, *rest))
-            case ast.Call(_, operands), (_, int(index), *rest) if function is zip and index < len(operands):
-                return self._list_possible_parts(operands[index], (EACH, *rest))
-            case ast.Tuple(operands) | ast.List(operands), (index, *rest):
-                selected = _select_elements(operands, index)
-                return [value for each in selected for value in self._list_possible_parts(each, tuple(rest))]
-            case _:
-                values, rest = self._list_possible_values(node), list(path)
-        for index in rest:
-            sequences = (each for each in values if isinstance(each, list | tuple))
-            values = [value for each in sequences for value in _select_elements(each, index)]
-        return values
 
     def _list_iterables(self, node: ast.AST) -> list[ast.expr]:
         """Return the operands whose order node can depend on. A function of the job is analyzed by itself."""
@@ -406,8 +327,6 @@ class _FunctionSlicer(ExpressionSlicer):
             case ast.Call() if getattr(node.func, "attr", None) != "update":
                 function = self.resolve_value(node.func)
                 is_analyzed = isinstance(function, FunctionType) and is_job_code(function)
-                if is_analyzed and _is_variadic(function):  # It is analyzed without its arguments.
-                    return [*node.args, *(keyword.value for keyword in node.keywords if keyword.arg)]
                 keeps_ties = function is sorted and any(keyword.arg == "key" for keyword in node.keywords)
                 is_unordered = any(function is each for each in _UNORDERED_FUNCTIONS) and not keeps_ties
                 return [] if is_analyzed or is_unordered else node.args
@@ -709,15 +628,6 @@ class _FunctionSlicer(ExpressionSlicer):
             indexed = enumerate(elements, start=function is enumerate)
             return merge_paths(*(prefix_paths((EACH, index), paths) for index, paths in indexed))
         return WHOLE if any(operands) or any(map(self._find_read_paths, node.keywords)) else NOTHING
-
-
-def _select_elements(elements: Sequence[_Element], index: object) -> Sequence[_Element]:
-    return elements[index : index + 1] if isinstance(index, int) else elements
-
-
-def _is_variadic(function: object) -> bool:
-    flags = inspect.CO_VARARGS | inspect.CO_VARKEYWORDS
-    return isinstance(function, FunctionType) and bool(function.__code__.co_flags & flags)
 
 
 def _list_outer_names(node: FunctionNode) -> set[str]:

@@ -11,20 +11,14 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from streamscale.engine.exact_reductions import reduce_exactly
-from streamscale.engine.inherited_reductions import find_standard_base, has_custom_constructor
-
 # Their constructors restore a pickled value exactly. Those of other libraries can lose an identity, as of a registry.
 _COPIED_PACKAGES = frozenset({*sys.stdlib_module_names, "numpy", "pandas"})
 
 
-def copy_instance(value: Any, copy_part: Callable[[Any], Any] | None = None) -> Any:
-    """The copy shares each object that needs such a constructor.
-
-    copy_part copies each object that needs reduce_exactly, so that pickle's refusal of an attribute affects no other.
-    """
+def copy_instance(value: Any, copy_struct: Callable[[Any], Any]) -> Any:
+    """The copy shares each object that needs such a constructor. copy_struct copies a Struct with __post_init__."""
     pickler = _Pickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
-    pickler.references, pickler.copy_part = [], copy_part
+    pickler.references, pickler.copy_struct = [], copy_struct
     pickler.dump(value)
     if not pickler.references:
         return pickle.loads(stream.getvalue())
@@ -39,16 +33,16 @@ class _Reference:
 
 class _Pickler(pickle.Pickler):
     references: list[Any]
-    copy_part: Callable[[Any], Any] | None
+    copy_struct: Callable[[Any], Any]
 
     def reducer_override(self, value: Any) -> Any:
         value_type: type = type(value)
-        if _is_shared_type(value_type):
+        if isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__"):
+            self.references.append(self.copy_struct(value))
+        elif _is_shared_type(value_type):
             self.references.append(value)
-        elif ((reduction := reduce_exactly(value)) or _has_post_init(value)) and self.copy_part:
-            self.references.append(self.copy_part(value))
         else:
-            return reduction or NotImplemented
+            return NotImplemented
         return _Reference, (len(self.references) - 1,)
 
 
@@ -61,14 +55,16 @@ class _Unpickler(pickle.Unpickler):
         return super().find_class(module, name)
 
 
-def _has_post_init(value: Any) -> bool:
-    return isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__")
-
-
 @lru_cache(maxsize=1024)
-def _is_shared_type(value_type: Any) -> bool:
+def _is_shared_type(value_type: type) -> bool:
     if value_type is object or issubclass(value_type, BaseException | np.memmap):
         return True
-    if find_standard_base(value_type) and not isinstance(value_type.__new__, FunctionType):
-        return False  # Without its own __new__, a subclass cannot intern its instances.
-    return has_custom_constructor(value_type, _COPIED_PACKAGES)
+    # The default reduction calls only __new__. Any other may call the class.
+    is_default = all(getattr(value_type, name) is getattr(object, name) for name in ("__reduce__", "__reduce_ex__"))
+    return any(
+        name in vars(base) and isinstance(getattr(base, name), FunctionType)
+        for base in value_type.__mro__
+        # The generated constructor of a named tuple changes nothing.
+        if base.__module__.partition(".")[0] not in _COPIED_PACKAGES and "_field_defaults" not in vars(base)
+        for name in (["__new__"] if is_default else ["__new__", "__init__"])
+    )

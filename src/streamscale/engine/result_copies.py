@@ -12,8 +12,6 @@ import msgspec
 
 from streamscale.engine.batch import Batch
 from streamscale.engine.columns import Array, build_object_array
-from streamscale.engine.exact_reductions import has_object_attributes
-from streamscale.engine.inherited_reductions import find_standard_base
 from streamscale.engine.instance_copies import copy_instance
 from streamscale.engine.repeated_objects import RepeatedObjects
 from streamscale.engine.tagged_values import SCALAR_TYPES
@@ -51,7 +49,7 @@ def _copy_column(column: Array) -> Array:
 
 
 def _copy_nested(value: Any, remaining_depth: int) -> Any:
-    value_type: Any = type(value)
+    value_type = type(value)
     if not remaining_depth:
         raise RecursionError
     if value_type is dict:
@@ -68,25 +66,18 @@ def _copy_nested(value: Any, remaining_depth: int) -> Any:
         return value_type([_copy_nested(element, remaining_depth - 1) for element in value])
     # Unpickling calls the constructor of a Struct or an exception, which may change its arguments again.
     if isinstance(value, msgspec.Struct):
-        if has_object_attributes(value):
-            with suppress(Exception):  # If pickle refuses a part, the others are copied one by one.
-                return copy_instance(value)
         struct = copy.copy(value)
         for name in value.__struct_fields__:
             msgspec.structs.force_setattr(struct, name, _copy_nested(getattr(value, name), remaining_depth - 1))
         if hasattr(value, "__dict__"):
             vars(struct).update(_copy_nested(vars(value), remaining_depth - 1))
         return struct
-    if find_standard_base(value_type):
-        with suppress(Exception):
-            return copy_instance(value)
-        return value
     return value if isinstance(value, (Enum, BaseException)) else _copy_if_picklable(value, remaining_depth)
 
 
 def _copy_if_picklable(value: Any, remaining_depth: int) -> Any:
     try:
-        return copy_instance(value, lambda part: _copy_nested(part, remaining_depth - 1))
+        return copy_instance(value, lambda struct: _copy_nested(struct, remaining_depth - 1))
     except RecursionError:
         raise
     except Exception:  # from any __reduce__ or __setstate__

@@ -5,44 +5,24 @@ With pickle's memo, records that share an object would still share it if, and on
 
 import io
 import pickle
-from contextlib import suppress
 from typing import Any
 
 import msgspec
 
-from streamscale.engine.exact_reductions import Reduction, has_object_attributes, reduce_exactly
-from streamscale.engine.inherited_reductions import reduce_subclass
 from streamscale.engine.tagged_values import SCALAR_TYPES
 
 # Without the memo, a cycle raises ValueError or RecursionError, and CPython raises KeyError from the 48th frozenset.
 _PICKLING_ERRORS = (pickle.PicklingError, AttributeError, KeyError, TypeError, ValueError, RecursionError)
 
 
-class _ObjectPickler(pickle.Pickler):
-    """Pickles one object with the memo, so that its attributes still refer to its other parts."""
-
-    def reducer_override(self, value: Any) -> Any:
-        if type(value) is object:
-            raise pickle.PicklingError("a copy of a sentinel would not equal it")
-        return reduce_exactly(value) or NotImplemented
-
-
 class _RecordPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
-        reduction = reduce_exactly(value)
-        return NotImplemented if reduction is None else verify_reduction(value, reduction)
-
-
-def verify_reduction(value: Any, reduction: Reduction) -> Any:
-    """Return the equivalent of reduction that needs no memo, or an inexact one if its attributes cannot be restored."""
-    if not has_object_attributes(value):
-        return reduction
-    with suppress(Exception):  # from any __reduce__ or __setstate__
-        _ObjectPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(value)
-        pickle.loads(stream.getvalue())
-        return pickle.loads, (stream.getvalue(),)
-    # Only the constructor can rebuild an attribute that pickle refuses.
-    return (_restore_struct, reduction.arguments) if isinstance(value, msgspec.Struct) else reduce_subclass(value)
+        """Unpickling a Struct calls __post_init__ again, so its fields are restored afterwards."""
+        if not (isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__")):
+            return NotImplemented
+        if type(value).__reduce__ is not msgspec.Struct.__reduce__:
+            return NotImplemented
+        return _restore_struct, (type(value), msgspec.structs.asdict(value))
 
 
 def _restore_struct(struct_type: type, fields: dict[str, Any]) -> Any:

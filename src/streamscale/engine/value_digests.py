@@ -13,7 +13,6 @@ from typing import get_args, get_origin
 import numpy as np
 
 from streamscale.engine.function_source import get_member, is_job_code
-from streamscale.engine.library_tables import TABLE_MODULES, read_table_content
 
 # The repr of these modules' objects has their whole value. Those of _NAMESPACE_MODULES have it in their attributes.
 _VALUE_MODULES = {"datetime", "decimal", "fractions", "ipaddress", "numpy", "operator", "pathlib", "uuid", "zoneinfo"}
@@ -36,7 +35,7 @@ def compute_digest(*parts: object) -> str:
 
 
 class ValueDescriber:
-    """An object of a library, other than a table, is only named, so its upgrade changes nothing."""
+    """An object of a library is only named, so its upgrade changes nothing."""
 
     def __init__(self, describe_function: Callable[[FunctionType], object]) -> None:
         self._describe_function = describe_function
@@ -112,8 +111,6 @@ class ValueDescriber:
         if is_job_code(type(value)) or module in _NAMESPACE_MODULES:
             names = [*getattr(value, "__dict__", ()), *getattr(type(value), "__slots__", ())]
             return describe((type(value), {name: get_member(value, name) for name in names}))
-        if module in TABLE_MODULES and (content := read_table_content(value)) is not None:
-            return describe(content)
         if module in _VALUE_MODULES and " at 0x" not in (text := repr(value)):
             return describe(text)
         return type(value).__name__, getattr(value, "__name__", None) if callable(value) else None

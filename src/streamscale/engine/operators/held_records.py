@@ -14,11 +14,7 @@ from typing import Any
 
 import msgspec
 
-from streamscale.engine.exact_reductions import Reduction, create_struct, reduce_exactly
-from streamscale.engine.inherited_reductions import reduce_subclass
-from streamscale.engine.result_copies import copy_result
 from streamscale.engine.tagged_values import get_attributes
-from streamscale.engine.value_copies import verify_reduction
 
 # A class's module, qualified name and fields, and the names of the module's other classes with those fields.
 _ClassDescription = tuple[str, str, tuple[str, ...], tuple[str, ...]]
@@ -29,7 +25,7 @@ class _RecordPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         value_type: type = type(value)
         if (description := _describe_class(value_type)) is None:
-            return _reduce_undescribed(value) or NotImplemented
+            return NotImplemented
         if isinstance(value, Enum):
             return (find_member, (description, value.name)) if value.name in description[2] else NotImplemented
         if dataclasses.is_dataclass(value):
@@ -38,13 +34,6 @@ class _RecordPickler(pickle.Pickler):
             return create_instance, (description, {}), attributes, None, None, set_attributes
         fields = {name: getattr(value, name) for name in description[2]}
         return create_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
-
-
-def _reduce_undescribed(value: Any) -> Any:
-    parts = reduce_subclass(value)
-    if parts and Reduction(*parts).state is None and (reduction := reduce_exactly(value)):
-        return verify_reduction(value, reduction)  # It adds the attributes that the base omits.
-    return parts
 
 
 def encode_held_record(record: Any) -> bytes:
@@ -63,14 +52,8 @@ def create_instance(description: _ClassDescription, fields: dict[str, Any]) -> A
     values |= {name: _create_default(record_class, name, description) for name in added}
     if issubclass(record_class, tuple):
         return tuple.__new__(record_class, [values[name] for name in names])
-    if not issubclass(record_class, msgspec.Struct):
-        instance = object.__new__(record_class)
-    elif record_class.__struct_config__.dict and hasattr(record_class, "__post_init__"):
-        # A later version's __post_init__ can add attributes. It gets copies, since it may convert them again.
-        instance = record_class(**copy_result(values))
-    else:
-        return create_struct(record_class, values)
-    set_attributes(instance, values)
+    instance = record_class(**values) if issubclass(record_class, msgspec.Struct) else object.__new__(record_class)
+    set_attributes(instance, values)  # A Struct's __post_init__ may have changed them.
     return instance
 
 
@@ -78,8 +61,6 @@ def set_attributes(instance: Any, attributes: dict[str, Any]) -> None:
     for name, value in attributes.items():
         if name in getattr(instance, "__struct_fields__", ()):
             msgspec.structs.force_setattr(instance, name, value)
-        elif isinstance(instance, msgspec.Struct):  # object.__setattr__ refuses it
-            getattr(instance, "__dict__", {})[name] = value
         elif hasattr(instance, "__dict__") or hasattr(type(instance), name):  # unless its slot was removed
             object.__setattr__(instance, name, value)
 
