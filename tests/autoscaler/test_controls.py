@@ -169,3 +169,18 @@ def test_slow_sink_at_its_upper_bound_changes_no_other_group():
     assert job.run_for(300).rescales == []
     job.rates = {"events": 4000}
     assert job.run_for(300).get_history("sessions") == [4]
+
+
+def test_lowered_quota_takes_away_the_subtasks_of_a_schedule():
+    schedule = Schedule(start_s=0, end_s=1000, source="events", min_rate=800)
+    job = FluidJob(
+        GRAPH,
+        JobSettings(schedules=(schedule,)),
+        Environment(),
+        parallelism={"events": 1, "work": 1},
+        rates={"events": 50},
+        costs_s={"events": 0.00002, "work": 0.004},
+    )
+    assert job.run_for(100).parallelism["work"] == 4
+    job.update_settings(slot_quota=1)
+    assert job.run_for(100).parallelism["work"] == 1

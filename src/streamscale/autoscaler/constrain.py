@@ -16,6 +16,7 @@ from streamscale.autoscaler.size import JobSize
 from streamscale.graph.fitting import DISK_OVERLOAD_LIMIT, count_subtasks_for_state, iterate_bottleneck_first
 
 SLOT_TOLERANCE = 1e-9  # keeps a sum of scaled reservations within its limit despite rounding
+KEPT_BUSY_FRACTION = 0.5  # of a group's other subtasks, above which it keeps one in a shared slot
 REFUSAL_DESCRIPTIONS = {
     "state_fit": "The state would not fit on fewer subtasks.",
     "slot_quota": "The job needs more slots than its quota.",
@@ -140,12 +141,11 @@ def _needs_shared_slot(groups: Groups, granted: Parallelism, name: str, slot_lim
     """Return whether group name gets one more subtask although no whole slot is left for it.
 
     Without it, a job whose load fits slot_limit would lag for good. So that noise causes no rescales, an existing
-    subtask stays while the steady load needs it.
+    subtask stays while the steady load needs it, unless that is only a planned load.
     """
     group, count = groups[name], granted[name]
-    is_needed = group.load_slots > SATURATED_BUSY_FRACTION * count or count < min(
-        current_count, group.steady_parallelism
-    )
+    is_kept = count < min(current_count, group.steady_parallelism)
+    is_needed = group.load_slots > (KEPT_BUSY_FRACTION if is_kept else SATURATED_BUSY_FRACTION) * count
     return is_needed and sum([min(granted[key], each.load_slots) for key, each in groups.items()]) < slot_limit
 
 
