@@ -60,6 +60,13 @@ def test_command_prints_text_or_json(run_main, command, expected):
     assert isinstance(json.loads(run_main(f"{command} --json")), dict | list)
 
 
+def test_reset_of_bounds_applies_before_the_bounds_of_the_same_command(run_main):
+    run_main("configure job --bounds count=2:")
+    settings = json.loads(run_main("configure job --json --reset bounds --bounds events=1:2"))
+    assert list(settings["bounds"]) == ["events"]
+    run_main("configure job --reset bounds")
+
+
 def test_every_control_can_be_set_and_reset(run_main):
     run_main(
         "configure job --target-utilization 0.6 --freshness-target-s 9 --slot-quota 4 --bounds count=2: --advisory"

@@ -27,7 +27,11 @@ def add_parser(subparsers: Subparsers) -> None:
 
 def run_configure(arguments: argparse.Namespace) -> None:
     resets = {RESETTABLE_SETTINGS[name]: None for name in arguments.reset}
-    _update_settings(arguments, {**resets, **build_settings_patch(arguments)})
+    patch = build_settings_patch(arguments)
+    if "bounds" in resets and "bounds" in patch:  # A merge patch keeps the operators that it does not name.
+        previous = create_client(arguments).get_job(arguments.job).settings.bounds
+        patch["bounds"] = dict.fromkeys(previous) | patch["bounds"]
+    _update_settings(arguments, resets | patch)
 
 
 def _update_settings(arguments: argparse.Namespace, patch: dict[str, object]) -> None:
