@@ -86,7 +86,7 @@ class _Session:
     def __init__(self, path: Path, lock_directory: Path, busy_timeout_s: float) -> None:
         self._path = path
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
-        self._database = _Connection(path, REQUEST_TIMEOUT_S, isolation_level=None, check_same_thread=False)
+        self._database = _Connection(path, timeout=REQUEST_TIMEOUT_S, isolation_level=None, check_same_thread=False)
         self._database.lock_directory, self._database.busy_timeout_s = lock_directory, busy_timeout_s
         (version,) = self._database.execute("PRAGMA user_version").fetchone()
         if version != _FORMAT_VERSION:
