@@ -5,9 +5,11 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+from packaging.requirements import Requirement
 
 CHECKOUT = Path(__file__).parents[1]
 
@@ -40,3 +42,10 @@ def test_installed_package_runs_the_demo(tmp_path, origin):
     assert report["events_appended"] > 0
     assert set(report["violations"].values()) == {0}
     assert (tmp_path / "report/report.html").exists()
+
+
+def test_msgspec_is_new_enough_that_its_decode_errors_are_value_errors():
+    """Malformed records become dead letters only then."""
+    dependencies = tomllib.loads((CHECKOUT / "pyproject.toml").read_text())["project"]["dependencies"]
+    (requirement,) = [each for each in map(Requirement, dependencies) if each.name == "msgspec"]
+    assert list(requirement.specifier.filter(["0.19.0", "0.20.0", "0.21.0"])) == ["0.21.0"]
