@@ -1,6 +1,7 @@
 """Creates worker processes: their directories, programs and configuration."""
 
 import asyncio
+import ctypes
 import os
 import secrets
 import shutil
@@ -20,6 +21,15 @@ from streamscale.storage.base import ObjectStore
 from streamscale.transport.credentials import Credentials
 
 MIN_FREE_DISK_BYTES = 16 << 20
+_MFD_CLOEXEC = 1
+
+
+def _create_memory_file(name: bytes) -> int:
+    """Return its descriptor. Builds of Python for an old C library, like conda-forge's, lack os.memfd_create."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name, _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 class WorkerLauncher:
@@ -36,7 +46,7 @@ class WorkerLauncher:
         self._store_url = store.url
         self._fork_client = fork_client
         # In memory, because a write to a disk file can wait for the file system's journal.
-        self._budget_path = f"/proc/{os.getpid()}/fd/{os.memfd_create('slot-budget')}"
+        self._budget_path = f"/proc/{os.getpid()}/fd/{_create_memory_file(b'slot-budget')}"
         self._directory = directory
         self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
 
