@@ -172,7 +172,7 @@ def test_attribute_of_a_struct_without_post_init_is_kept(copy_record, text):
     assert copy_record(note).text == text
 
 
-@parametrize_copy_modes(ATTRIBUTE_XFAIL, "result", "nested-result", "sort")
+@parametrize_copy_modes(ATTRIBUTE_XFAIL, "result", "nested-result")
 def test_attributes_still_refer_to_the_parts_of_their_struct(copy_record):
     copied = copy_record(span := Span([Span([])]))
     assert copied is not span and copied.alias is copied.children and copied.children[0].parent is copied

@@ -88,3 +88,41 @@ def test_assigned_cached_property_is_kept(load_module):
     order = load_module(code).Order()
     order.price -= 10
     assert [each.price for each in release_records(create_context(order))] == [90]
+
+
+@pytest.mark.parametrize("expression", ["[1]", "re.match('a', 'a')", "PLAN"])
+@pytest.mark.parametrize(
+    "definition", ["def __post_init__(self): self.derived = {}", "derived = functools.cached_property(lambda _: {})"]
+)
+def test_derived_attribute_of_a_struct_is_rebuilt(load_module, definition, expression):
+    code = "import functools, re\nPLAN = object()\nclass Order(msgspec.Struct, dict=True):\n id: int\n "
+    order = load_module(code + definition.format(expression)).Order(7)
+    expected = repr(order.derived)
+    (released,) = release_records(create_context(order))
+    assert (released, repr(released.derived)) == (order, expected)
+
+
+# Order(7) with flags=["large"], as builds of 0.5 stored it.
+STRUCT_WITH_ATTRIBUTE = (
+    b"\x80\x04\x95\x9a\x00\x00\x00\x00\x00\x00\x00\x8c)streamscale.engine.operator"
+    b"s.held_records\x94\x8c\x0fcreate_instance\x94\x93\x94(\x8c\x08he"
+    b"ld_job\x94\x8c\x05Order\x94\x8c\x02id\x94\x85\x94)t\x94}\x94h\x05K\x07s\x86\x94R\x94h\x00\x8c\x0e"
+    b"set_attributes\x94\x93\x94h\n}\x94\x8c\x05flags\x94]\x94\x8c\x05large\x94a"
+    b"s\x86R0."
+)
+
+
+def test_stored_attribute_of_a_struct_is_restored(load_module):
+    module = load_module("class Order(msgspec.Struct, dict=True):\n id: int\n def __post_init__(self): self.flags = []")
+    (released,) = release_records(KeyContext("a", [(0, STRUCT_WITH_ATTRIBUTE)]))
+    assert (released, released.flags) == (module.Order(7), ["large"])
+
+
+def test_stored_attribute_is_omitted_if_the_struct_no_longer_has_a_dict(load_module):
+    module = load_module("class Order(msgspec.Struct): id: int")
+    assert list(release_records(KeyContext("a", [(0, STRUCT_WITH_ATTRIBUTE)]))) == [module.Order(7)]
+
+
+def test_class_as_a_value_is_released(define_classes):
+    record = {"type": define_classes(Order="id: int").Order}
+    assert list(release_records(create_context(record))) == [record]

@@ -33,6 +33,8 @@ class _RecordPickler(pickle.Pickler):
             attributes = (get_attributes(value) or {}) | getattr(value, "__dict__", {})
             return create_instance, (description, {}), attributes, None, None, set_attributes
         fields = {name: getattr(value, name) for name in description[2]}
+        if isinstance(value, msgspec.Struct):  # As in an exchange, __post_init__ rebuilds its undeclared attributes.
+            return create_instance, (description, fields)
         return create_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
 
 
@@ -61,6 +63,8 @@ def set_attributes(instance: Any, attributes: dict[str, Any]) -> None:
     for name, value in attributes.items():
         if name in getattr(instance, "__struct_fields__", ()):
             msgspec.structs.force_setattr(instance, name, value)
+        elif isinstance(instance, msgspec.Struct):  # An earlier build stored it, and object.__setattr__ refuses it.
+            getattr(instance, "__dict__", {})[name] = value
         elif hasattr(instance, "__dict__") or hasattr(type(instance), name):  # unless its slot was removed
             object.__setattr__(instance, name, value)
 
@@ -74,6 +78,8 @@ def find_member(description: _ClassDescription, name: str) -> Any:
 
 @cache
 def _list_field_names(record_class: Any) -> tuple[str, ...] | None:
+    if issubclass(record_class, type):  # The __struct_fields__ of Struct's metaclass is a descriptor.
+        return None
     if issubclass(record_class, Enum):
         return tuple(record_class.__members__)
     if dataclasses.is_dataclass(record_class) and record_class.__new__ is object.__new__:
