@@ -219,3 +219,12 @@ def test_masked_or_record_array_is_copied(array):
 def test_mapped_file_is_not_read_for_a_copy(tmp_path):
     table = np.memmap(tmp_path / "table", mode="w+", shape=1)
     assert copy_result(table) is table
+
+
+@pytest.mark.parametrize("is_hard", [False, True])
+def test_masked_array_keeps_its_hard_mask(is_hard):
+    array = np.ma.array([1, 2], mask=[True, False], fill_value=9, hard_mask=is_hard)
+    copied = copy_result(Profile(array)).amount
+    copied[:] = 5
+    assert copied.filled().tolist() == [9 if is_hard else 5, 5]
+    assert (array.hardmask, array.filled().tolist()) == (is_hard, [9, 2])

@@ -41,6 +41,8 @@ class _Pickler(pickle.Pickler):
             self.references.append(self.copy_struct(value))
         elif _is_shared_type(value_type):
             self.references.append(value)
+        elif isinstance(value, np.ma.MaskedArray) and value.hardmask:  # Its reduction omits hardmask.
+            return np.ma.MaskedArray.harden_mask, (value.view().soften_mask(),)
         else:
             return NotImplemented
         return _Reference, (len(self.references) - 1,)
