@@ -257,4 +257,4 @@ class StatusError(Exception):
 
 
 def test_exception_with_slots_is_accepted(copy_record):  # noqa: F811
-    assert type(copy_record(StatusError(404))) is StatusError
+    assert "404" in str(copy_record(StatusError(404)).status)
