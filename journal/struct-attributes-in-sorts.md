@@ -1,9 +1,8 @@
 # `sort_by_time` failed for a `Struct` with an undeclared attribute
 
 - **Found by:** an independent check, r4a 4. It worked in 0.4.
-- **Symptom:** The job failed at each attempt with a `TypeError`, if `__post_init__` or a `cached_property` had set an attribute. It also failed for a `Struct` class as a record's value.
+- **Symptom:** The job failed at each attempt with a `TypeError`, if `__post_init__` or a `cached_property` had set an attribute.
 - **Cause:** The held record included `__dict__`. Pickle refuses some attributes, such as an `re.Match`, and `object.__setattr__` refuses a `Struct` at the release.
-  For a class, the descriptor `__struct_fields__` of its metaclass was taken for the field names.
-- **Fix:** `__dict__` is omitted, as in 0.4 and in an exchange, so the attributes are rebuilt. Those that an earlier 0.5 build stored are restored. A class is pickled by name.
-- **Test:** `test_derived_attribute_of_a_struct_is_rebuilt`, `test_stored_attribute_of_a_struct_is_restored`, `test_class_as_a_value_is_released`
+- **Fix:** `__dict__` is omitted, as in 0.4 and in an exchange, so the attributes are rebuilt. Those that an earlier 0.5 build stored are restored.
+- **Test:** `test_derived_attribute_of_a_struct_is_rebuilt`, `test_stored_attribute_of_a_struct_is_restored`
 - **Cost:** As in 0.4, a change of such an attribute after the construction [is lost](post-init-on-exchanges.md). Storing it would copy the objects that `__post_init__` looks up.

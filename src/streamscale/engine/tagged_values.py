@@ -147,6 +147,8 @@ def _find_slot_names(value_type: type) -> list[str]:
 
 @cache
 def _find_field_names(value_type: Any) -> tuple[str, ...] | None:
+    if issubclass(value_type, type):  # The __struct_fields__ of Struct's metaclass is a descriptor.
+        return None
     if dataclasses.is_dataclass(value_type):
         return tuple(field.name for field in dataclasses.fields(value_type))
     if hasattr(value_type, "__attrs_attrs__"):
