@@ -1,3 +1,4 @@
+import dis
 from functools import partial
 
 import pytest
@@ -82,3 +83,12 @@ def test_timer_without_results_keeps_the_order_of_its_stream(on_timer, may_emit)
     job = Job("job")
     add_timer(add_timer(add_source(job, "a"), "first", on_timer).key_by("other"), "second", yield_state)
     assert ("second" not in find_timer_delays_ms(job)) == may_emit
+
+
+def test_timer_without_results_is_recognized_in_the_bytecode_of_python_3_15(monkeypatch):
+    load, result = list(dis.get_instructions(lambda value: value))[-2:]
+    instructions = [load._replace(opname="LOAD_COMMON_CONSTANT", argval=None), result]
+    monkeypatch.setattr(dis, "get_instructions", lambda _: instructions)
+    job = Job("job")
+    add_timer(add_timer(add_source(job, "a"), "first", lambda _: None).key_by("other"), "second", yield_state)
+    assert "second" in find_timer_delays_ms(job)

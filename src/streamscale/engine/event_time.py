@@ -14,7 +14,12 @@ from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.time_sort import release_records
 from streamscale.engine.operators.timed import TimedOperator
 
-_EMPTY_VALUE_INSTRUCTIONS = (("LOAD_CONST", None), ("LOAD_CONST", ()), ("BUILD_LIST", 0))
+_EMPTY_VALUE_INSTRUCTIONS = (
+    ("LOAD_CONST", None),
+    ("LOAD_COMMON_CONSTANT", None),
+    ("LOAD_CONST", ()),
+    ("BUILD_LIST", 0),
+)
 
 
 class _Order(NamedTuple):
