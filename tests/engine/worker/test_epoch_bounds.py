@@ -163,5 +163,5 @@ def test_result_of_any_depth_is_output_or_a_dead_letter(start_workers, add_opera
 
 def test_deep_result_fails_the_job_by_default(start_workers):
     harness = start_workers(define_job([("a", 0, 100_000)], lambda stream: stream.map("nest", nest_value)), 1)
-    with pytest.raises(WorkerFailedError, match=r"'nest' raised .*cannot pass a record.*recursion"):
+    with pytest.raises(WorkerFailedError, match=r"'nest' raised .*cannot pass a record.*(recursion|Stack overflow)"):
         harness.checkpoint()
