@@ -123,7 +123,8 @@ VALUES = [
 
 @pytest.mark.parametrize("value", VALUES, ids=lambda value: type(value).__name__)
 def test_subclass_keeps_its_value(copy_record, value, request):  # noqa: F811
-    exact_types = {"exchange": (Instant, Planet), "emission": (Instant, Planet), "sort": (Instant, Planet, Line)}
+    edge_types = Instant, Planet, Cents, Percent, Topic
+    exact_types = {"exchange": edge_types, "emission": edge_types, "sort": (Instant, Planet, Line)}
     if not isinstance(value, exact_types.get(request.node.callspec.params["copy_record"], object)):
         request.applymarker(CONSTRUCTOR_XFAIL)
     copied = copy_record({"value": value})["value"]
@@ -131,7 +132,6 @@ def test_subclass_keeps_its_value(copy_record, value, request):  # noqa: F811
     assert getattr(copied, "__dict__", None) == getattr(value, "__dict__", None)
 
 
-@CONSTRUCTOR_XFAIL
 def test_int_subclass_is_committed_with_its_value(start_workers):
     harness = start_workers(define_job([("a", 0, 1)], lambda stream: stream.map("price", lambda n: [Cents(n)])))
     harness.checkpoint(watermark_ms=10_000)

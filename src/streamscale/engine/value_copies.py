@@ -3,12 +3,15 @@
 With pickle's memo, records that share an object would still share it if, and only if, one worker receives both.
 """
 
+import copyreg
+import inspect
 import io
 import pickle
 from typing import Any
 
 import msgspec
 
+from streamscale.engine.base_values import convert_subclass
 from streamscale.engine.tagged_values import SCALAR_TYPES
 
 # Without the memo, a cycle raises ValueError or RecursionError, and CPython raises KeyError from the 48th frozenset.
@@ -18,11 +21,26 @@ _PICKLING_ERRORS = (pickle.PicklingError, AttributeError, KeyError, TypeError, V
 class _RecordPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         """Unpickling a Struct calls __post_init__ again, so its fields are restored afterwards."""
+        if isinstance(value, int | float | str | bytes) and inspect.isfunction(type(value).__new__):
+            return _reduce_scalar(value)
         if not (isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__")):
             return NotImplemented
         if type(value).__reduce__ is not msgspec.Struct.__reduce__:
             return NotImplemented
         return _restore_struct, (type(value), msgspec.structs.asdict(value))
+
+
+def _reduce_scalar(value: Any) -> Any:
+    reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    if type(value) in copyreg.dispatch_table or reduction[0] is not vars(copyreg)["__newobj__"]:
+        return NotImplemented
+    return _restore_scalar, (convert_subclass(value), *reduction[1]), *reduction[2:]
+
+
+def _restore_scalar(base_value: Any, scalar_type: Any, *arguments: Any) -> Any:
+    """Call __new__, which may return a shared instance, but discard its result if it has converted the value again."""
+    scalar = scalar_type.__new__(scalar_type, *arguments)
+    return scalar if convert_subclass(scalar) == base_value else type(base_value).__new__(scalar_type, base_value)
 
 
 def _restore_struct(struct_type: type, fields: dict[str, Any]) -> Any:
