@@ -1,6 +1,6 @@
 # A subclass of `int` was committed with another value
 
-- **Found by:** an independent check, r3j. It is a regression of [the conversion of subclasses in output](output-subclasses.md): 0.4 refused the value.
+- **Found by:** an independent check, r3f 4b. It is a regression of [the conversion of subclasses in output](output-subclasses.md): 0.4 refused the value.
 - **Symptom:** `Cents(1)`, whose `__new__` multiplies by 100, was committed as 10000.
 - **Cause:** Unpickling passes the converted value to `__new__` again.
 - **Fix:** For a subclass of `int`, `float`, `str` or `bytes`, the result of `__new__` is used only if it has the original's value. Otherwise the base class builds it.
