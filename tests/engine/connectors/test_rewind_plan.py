@@ -164,25 +164,27 @@ def test_log_records_a_publication_of_an_attempt_without_a_checkpoint(object_sto
     assert job.log.state.get_job("job").lineage.previous_version_epochs == {"moved": expected_epoch}
 
 
-@pytest.mark.parametrize(
-    ("upstream_names", "operator_names", "expected"),
-    [
-        (["added"], ["events", "added"], []),
-        (["events", "added"], ["events", "added"], [LOST]),
-        (["added"], ["added"], [LOST]),
-    ],
-    ids=["own_source", "union", "replaced_source"],
-)
-def test_rewind_withdraws_output_of_a_sink_that_was_added_with_its_source(
-    object_store, tmp_path, monkeypatch, upstream_names, operator_names, expected
-):
+def find_terms_after_adding_a_source(object_store, monkeypatch, sources, operator_names):
+    """The restored version reads "events" without the sink. The next version adds the sink and the source "added"."""
     monkeypatch.setattr(get_context(), "parallelism", dict.fromkeys(operator_names, 1))
     job = JobLog(object_store)
     deploy_version(job, 1)
     job.commit_checkpoint(3)
     deploy_version(job, 2, "output")
     job.commit(checkpoint=Checkpoint(4, 1, 0, [EpochCut(4, 4, {"added": {0: 1}})]))
-    assert find_job_terms(job, dict.fromkeys(upstream_names, JsonLinesSource(tmp_path))) == expected
+    return find_job_terms(job, sources)
+
+
+@pytest.mark.parametrize(
+    ("upstream_names", "operator_names"),
+    [(["added"], ["events", "added"]), (["events", "added"], ["events", "added"]), (["added"], ["added"])],
+    ids=["changed_source", "union", "replaced_source"],
+)
+def test_rewind_keeps_output_that_a_lost_version_may_have_computed_from_another_source(
+    object_store, tmp_path, monkeypatch, upstream_names, operator_names
+):
+    sources = dict.fromkeys(upstream_names, JsonLinesSource(tmp_path))
+    assert find_terms_after_adding_a_source(object_store, monkeypatch, sources, operator_names) == [LOST]
 
 
 def test_later_term_of_a_submission_has_its_start_positions(monkeypatch):

@@ -33,8 +33,7 @@ def find_unrepeated_terms(
 def _describe_omission(
     common_epoch: int, earlier_time_s: float, sink: str, lineage: Lineage, sources: Mapping[str, Source]
 ) -> str:
-    previous_epoch = lineage.previous_version_epochs.get(sink, 0)
-    if common_epoch < previous_epoch and not _has_only_later_sources(lineage, sources, previous_epoch):
+    if common_epoch < lineage.previous_version_epochs.get(sink, 0):
         return "after the restore, an earlier version of the job read input without publishing to this destination"
     for name, source in sources.items():
         start = lineage.source_starts.get(name)
@@ -42,9 +41,3 @@ def _describe_omission(
         if not is_in_backup and (omitted := source.describe_omitted_input(earlier_time_s)):
             return f"source {name!r} has started after the restore, and does not read {omitted}"
     return ""
-
-
-def _has_only_later_sources(lineage: Lineage, sources: Collection[str], epoch: int) -> bool:
-    """Return whether the job read none of sources up to epoch, nor a removed source, which may have fed their sink."""
-    read_sources = {name for name, start in lineage.source_starts.items() if start.first_epoch < epoch}
-    return bool(sources) and read_sources.isdisjoint(sources) and read_sources.issubset(get_context().parallelism)
