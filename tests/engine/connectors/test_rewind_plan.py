@@ -3,12 +3,13 @@
 import json
 import os
 import re
+from datetime import UTC, datetime
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from streamscale import get_context
+from streamscale import Source, get_context
 from streamscale.checkpoint.lineage import Lineage, generate_term_id
 from streamscale.checkpoint.manifest import Checkpoint, EpochCut
 from streamscale.checkpoint.receipts import SinkReceipt
@@ -88,6 +89,7 @@ def list_kept_terms(monkeypatch, source, submitted_at_s):
 def test_rewind_keeps_output_of_a_file_that_a_submission_omits(tmp_path, monkeypatch, name, submitted_at_s, expected):
     (tmp_path / name).write_text("{}\n")
     os.utime(tmp_path / name, (2000, 2000))
+    monkeypatch.setattr(get_context(), "submitted_files", {str(tmp_path): []})
     assert list_kept_terms(monkeypatch, JsonLinesSource(tmp_path), submitted_at_s) == expected
 
 
@@ -192,3 +194,52 @@ def test_later_term_of_a_submission_has_its_start_positions(monkeypatch):
     source = mock.Mock(describe_omitted_input=lambda time_s: "a file rotated at 2500" if time_s <= 2500 else "")
     reasons = find_unrepeated_terms([BACKED_UP, LOST], "output", Lineage("id").enter_term(RESTORED, 0), {"a": source})
     assert list(reasons) == [BACKED_UP, LOST]
+
+
+class SourceAtEnd(Source):
+    list_partitions = get_end_offsets = read = None
+
+    def get_start_offset(self, partition):
+        return 10
+
+
+class SourceAtZero(Source):
+    list_partitions = get_end_offsets = read = None
+
+
+@pytest.mark.parametrize(
+    ("source_kind", "may_omit_input"),
+    [("custom_end", True), ("custom_zero", False), ("kafka_time", True), ("file", True)],
+)
+@pytest.mark.parametrize("name", ["events", "added"], ids=["in_backup", "added"])
+def test_rewind_keeps_output_of_an_added_source_whose_start_can_change(
+    object_store, tmp_path, monkeypatch, source_kind, may_omit_input, name
+):
+    monkeypatch.setattr(get_context(), "submitted_at_s", 2500)
+    (tmp_path / "a.jsonl.1.gz").touch()
+    os.utime(tmp_path / "a.jsonl.1.gz", (2000, 2000))
+    source = {
+        "custom_end": SourceAtEnd(),
+        "custom_zero": SourceAtZero(),
+        "kafka_time": KafkaSource("unused", "events", start=datetime(2020, 1, 1, tzinfo=UTC)),
+        "file": JsonLinesSource(tmp_path),
+    }[source_kind]
+    job = JobLog(object_store)
+    deploy_version(job, 1, "output")
+    job.commit_checkpoint(2)
+    deploy_version(job, 2, "output")
+    assert find_job_terms(job, {name: source}) == ([LOST] if may_omit_input and name == "added" else [])
+
+
+@pytest.mark.parametrize(("is_submitted", "modified_at_s"), [(True, 2000), (False, 3000)], ids=["submitted", "newer"])
+def test_rewind_withdraws_output_of_a_rotated_file_that_each_start_reads(
+    object_store, tmp_path, monkeypatch, is_submitted, modified_at_s
+):
+    source = JsonLinesSource(tmp_path)
+    (tmp_path / "a.jsonl").write_text("{}\n")
+    monkeypatch.setattr(get_context(), "submitted_at_s", 2500)
+    monkeypatch.setattr(get_context(), "submitted_files", dict([source.list_submitted_files(9)] * is_submitted))
+    os.utime((tmp_path / "a.jsonl").rename(tmp_path / "a.jsonl.1"), (modified_at_s, modified_at_s))
+    job = JobLog(object_store)
+    deploy_version(job, 1, "output")
+    assert find_job_terms(job, {"events": source}) == []

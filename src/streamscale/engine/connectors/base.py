@@ -148,7 +148,8 @@ class Source(ABC):
 
     def describe_omitted_input(self, earlier_time_s: float) -> str:
         """Name input that the job does not read, but may have if it had been submitted at earlier_time_s."""
-        return ""
+        has_default_start = type(self).get_start_offset is Source.get_start_offset
+        return "" if has_default_start else "the records before the offsets that get_start_offset returns"
 
     def get_append_watermark_ms(self) -> int | None:
         """Return an event time that no record appended from now on precedes, if the source knows one.

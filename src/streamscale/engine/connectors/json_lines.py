@@ -55,9 +55,11 @@ class JsonLinesSource(JsonSource):
         return escape_name(self._directory.path), list_submitted_files(self._directory.path, self._pattern, max_count)
 
     def describe_omitted_input(self, earlier_time_s: float) -> str:
-        if earlier_time_s >= get_context().submitted_at_s:
-            return ""  # Within one submission, every start of a source reads the same files.
-        name = find_omitted_file(self._directory.path, self._pattern, earlier_time_s)
+        context = get_context()
+        # submitted_files identifies rotated files, but only in the directories of the job's first submission.
+        if earlier_time_s >= context.submitted_at_s and escape_name(self._directory.path) in context.submitted_files:
+            return ""
+        name = find_omitted_file(self._directory.path, self._pattern, min(earlier_time_s, context.submitted_at_s))
         return f"rotated files, such as {name!r}" if name else ""
 
     def start_attempt(self) -> None:

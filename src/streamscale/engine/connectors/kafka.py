@@ -181,7 +181,8 @@ class KafkaSource(JsonSource):
             self._owned = {number: name for number, name in self._owned.items() if number not in numbers}
 
     def describe_omitted_input(self, earlier_time_s: float) -> str:
-        return "the messages before its start, 'latest'" if self._start == "latest" else ""
+        # A datetime can differ between submissions, as datetime.now() does.
+        return "" if self._start == "earliest" else f"the messages before its start, '{self._start}'"
 
     def get_start_offset(self, partition: str) -> int:
         """Every record of a partition that is added to the topic later is read, whatever start is."""
