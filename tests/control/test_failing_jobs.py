@@ -27,3 +27,17 @@ def test_failing_job_is_rescaled_only_into_its_bounds(cluster, max_parallelism):
     cluster.set_decision("job", 1, 0.5)
     cluster.run_cycles(3)
     assert len(cluster.get_slots("job")) == max_parallelism
+
+
+def test_drain_repeats_a_rescale_that_a_stall_aborted():
+    cluster = start_cluster({"job": (2, 1.0)})
+    cluster.aborts_rescales = True
+    cluster.nodes["n0"] = replace(cluster.nodes["n0"], is_draining=True)
+    for _ in range(STARTUP_S + 3):
+        cluster.run_cycles(int(not cluster.rescales))
+    assert (len(cluster.rescales), cluster.get_slots("job")[0].node_id) == (1, "n0")
+    cluster.set_view(cluster.views["job"], is_running=False, is_failing=True)
+    cluster.aborts_rescales = False
+    cluster.run_cycles(5)
+    assert [action.is_drain for action in cluster.rescales] == [True, True]
+    assert (list(cluster.nodes), cluster.get_slots("job")[0].node_id) == (["n1"], "n1")
