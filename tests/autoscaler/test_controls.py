@@ -184,3 +184,5 @@ def test_lowered_quota_takes_away_the_subtasks_of_a_schedule():
     assert job.run_for(100).parallelism["work"] == 4
     job.update_settings(slot_quota=1)
     assert job.run_for(100).parallelism["work"] == 1
+    job.update_settings(slot_quota=None)
+    assert job.run_for(30).parallelism["work"] == 4

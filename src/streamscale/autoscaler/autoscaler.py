@@ -61,6 +61,10 @@ class JobAutoscaler:
         previous, self._steady_decision = self._config, None
         self._config = build_config(previous.graph, settings, previous.environment)
         self._headroom = choose_headroom(self._config, self._risk.freshness)
+        if (settings.slot_quota or math.inf) > (previous.settings.slot_quota or math.inf):
+            # The previous quota may have forced a scale-down, which then does not delay a scale-up.
+            changes = {name: change for name, change in self._damping.changes.items() if change.direction >= 0}
+            self._damping = replace(self._damping, changes=changes)
         if settings.policy != previous.settings.policy:
             self._flink_policy = FlinkRulesPolicy(self._config)
         self._flink_policy.update_config(self._config)
