@@ -44,8 +44,16 @@ def test_installed_package_runs_the_demo(tmp_path, origin):
     assert (tmp_path / "report/report.html").exists()
 
 
+def get_specifier(name):
+    dependencies = tomllib.loads((CHECKOUT / "pyproject.toml").read_text())["project"]["dependencies"]
+    return next(each.specifier for each in map(Requirement, dependencies) if each.name == name)
+
+
 def test_msgspec_is_new_enough_that_its_decode_errors_are_value_errors():
     """Malformed records become dead letters only then."""
-    dependencies = tomllib.loads((CHECKOUT / "pyproject.toml").read_text())["project"]["dependencies"]
-    (requirement,) = [each for each in map(Requirement, dependencies) if each.name == "msgspec"]
-    assert list(requirement.specifier.filter(["0.19.0", "0.20.0", "0.21.0"])) == ["0.21.0"]
+    assert not list(get_specifier("msgspec").filter(["0.19.0", "0.20.0"]))
+
+
+@pytest.mark.parametrize(("name", "version"), [("aiohttp", "3.10.0"), ("msgspec", "0.21.1")])
+def test_version_with_which_the_api_answers_500_is_excluded(name, version):
+    assert version not in get_specifier(name)
