@@ -24,14 +24,16 @@ from tests.support.services import run_sql
 class OrderJob(PublishingJob):
     """Has two workers. Each part's index is that of its worker."""
 
-    def __init__(self, store, dsn, names):
+    def __init__(self, store, dsn, names, **dsns):
         super().__init__(store, dsn)
         run_sql(dsn, "CREATE TABLE orders (id int PRIMARY KEY CHECK (id > 0))")
         run_sql(dsn, "CREATE TABLE items (id int REFERENCES orders)")
-        self.groups = [PublisherGroup({name: self.create_publisher(name) for name in names}) for _ in range(2)]
+        self.dsns = dict.fromkeys(names, dsn) | dsns
+        self.groups = [PublisherGroup({name: self.create_publisher(name) for name in self.dsns}) for _ in range(2)]
 
     def create_publisher(self, name):
-        return Publisher("job", 1, {name: PostgresSink(self.dsn, name)}, self.store, Lineage("id"), lambda: None, {})
+        sinks = {name: PostgresSink(self.dsns[name], name)}
+        return Publisher("job", 1, sinks, self.store, Lineage("id"), lambda: None, {})
 
     def commit_ids(self, item_worker=0, **ids_by_sink):
         self.epoch, outputs = self.epoch + 1, []
@@ -176,3 +178,16 @@ def test_child_needs_no_announcement_of_a_parent_part_of_its_own_worker(job):
     job.queue.get_unpublished_parts = lambda: {"orders": 0, "items": 0}
     job.run_worker()
     assert job.get_results() == ([1], [], [("items", 7)])
+
+
+def test_rejection_does_not_query_a_sink_of_another_database(object_store, postgres_server, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "99"})
+    run_sql(other_dsn := postgres_server.create_database(), "CREATE TABLE alerts (id int)")
+    job = OrderJob(object_store, postgres_server.create_database(), ("orders", "items"), alerts=other_dsn)
+    job.commit_ids(orders=[1], alerts=[1])
+    job.run_worker()
+    verified_sinks = set()
+    monkeypatch.setattr(PostgresSink, "verify_previous_output", lambda _, part: verified_sinks.add(part.sink))
+    job.commit_ids(items=[1, 7])
+    job.run_worker()
+    assert (job.get_results(), verified_sinks) == (([1], [1], [("items", 7)]), {"orders"})

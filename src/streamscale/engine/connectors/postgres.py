@@ -202,6 +202,11 @@ class PostgresSink(Sink):
             session.close()
 
 
+def find_database_id(sink: Sink) -> str | None:
+    """Return an ID of the address of the PostgreSQL database that the receipts of sink describe, if there is one."""
+    return _database_ids.get(sink.get_receipt_destination_id())
+
+
 def _find_own_sink(part: OutputPart) -> PostgresSink | None:
     """Return the subclass that passes part on, if part.previous describes its database."""
     sink = part.call_history.sink if part.call_history and part.previous and find_active_part(part) else None

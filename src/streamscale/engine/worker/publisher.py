@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from functools import cached_property, partial
 from typing import NamedTuple
 
@@ -35,7 +36,7 @@ from streamscale.engine.connectors.base import (
 )
 from streamscale.engine.connectors.call_history import CallHistory, RepetitionProgress
 from streamscale.engine.connectors.file_sinks import FileSink
-from streamscale.engine.connectors.postgres import PostgresSink
+from streamscale.engine.connectors.postgres import PostgresSink, find_database_id
 from streamscale.engine.connectors.record_indexes import RecordIndexes, attach_record_indexes
 from streamscale.engine.connectors.rejections import InvalidValuesError
 from streamscale.engine.context import get_context
@@ -183,6 +184,13 @@ class Publisher:
         for name, monitor in self._monitors.items():
             if monitor.is_restore_pending and 0 in get_context().subtask_indexes.get(name, ()):
                 self._report_total_loss(name)
+
+    def find_database_id(self) -> str | None:
+        """Return None unless the only sink is known to write to PostgreSQL."""
+        with suppress(Exception):  # The sink reports its error when it publishes.
+            (sink,) = self._sinks.values()
+            return find_database_id(sink)
+        return None
 
     def queue_lost_output(self) -> bool:
         """Verify the destinations at once, for another sink's rejected records. Return whether output is missing."""

@@ -89,7 +89,12 @@ class PublisherGroup:
         if epoch == self._commit.publish_epoch and self._has_unpublished_predecessor(publisher):
             return True
         # A stalled job starts no epoch, so nothing else verifies the sinks without a due part.
-        return any(each.queue_lost_output() for each in self._order if each is not publisher and each not in peers)
+        return any(each.queue_lost_output() for each in self._list_related_publishers(publisher) if each not in peers)
+
+    def _list_related_publishers(self, publisher: Publisher) -> list[Publisher]:
+        """Omit the sinks of other PostgreSQL databases: no foreign key refers to them, and a query there can hang."""
+        others, database_id = [each for each in self._order if each is not publisher], publisher.find_database_id()
+        return [each for each in others if database_id is None or each.find_database_id() in (database_id, None)]
 
     def _has_unpublished_predecessor(self, publisher: Publisher) -> bool:
         """Return whether another worker has yet to publish a part of a sink that is declared before publisher."""
