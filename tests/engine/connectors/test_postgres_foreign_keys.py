@@ -191,3 +191,25 @@ def test_rejection_does_not_query_a_sink_of_another_database(object_store, postg
     job.commit_ids(items=[1, 7])
     job.run_worker()
     assert (job.get_results(), verified_sinks) == (([1], [1], [("items", 7)]), {"orders"})
+
+
+def test_child_retries_if_another_worker_restores_the_parent_before_its_verification(job, monkeypatch):
+    def verify_after_repetition(sink, part):
+        if part.sink == "orders":
+            monkeypatch.setattr(PostgresSink, "verify_previous_output", verify_previous_output)
+            job.run_worker()
+        verify_previous_output(sink, part)
+
+    allow_dead_letters("items")
+    job.commit_ids(orders=[1])
+    job.run_worker()
+    job.create_replica()
+    job.commit_ids(orders=[2])
+    job.run_worker()
+    job.promote_replica()
+    job.commit_ids(1, items=[2], orders=[3])
+    job.queue.get_unpublished_parts = dict  # As for a repeated part, no announcement makes the child wait.
+    verify_previous_output = PostgresSink.verify_previous_output
+    monkeypatch.setattr(PostgresSink, "verify_previous_output", verify_after_repetition)
+    job.run_worker(1)
+    assert job.get_results() == ([1, 2, 3], [2], [])

@@ -107,6 +107,7 @@ class Publisher:
         # Whether no other sink's output can end the failure of that call.
         self.has_independent_failure = False
         self._must_defer_dead_letters: Callable[[], bool] = lambda: False
+        self._has_shared_database: Callable[[], bool] = lambda: False  # with another sink of the job
         self.receipts: Mapping[str, SinkReceipt] = {}  # see Commit
         # The results of the latest publish_next or verify_idle_sinks call, for PartPublished and OutputLost.
         self.new_receipt: tuple[str, SinkReceipt] | None = None
@@ -224,12 +225,16 @@ class Publisher:
     def get_next_part_info(self) -> OutputInfo:
         return self._parts[0].info
 
-    def publish_next(self, must_defer_dead_letters: Callable[[], bool] = lambda: False) -> int | None:
+    def publish_next(
+        self,
+        must_defer_dead_letters: Callable[[], bool] = lambda: False,
+        has_shared_database: Callable[[], bool] = lambda: False,
+    ) -> int | None:
         """Try to publish the oldest part. Return its epoch if that epoch is now complete."""
         info, self.new_receipt = self._parts[0].info, None
         self.is_rejecting = self.is_committing_dead_letters = False
         self.has_independent_failure = _is_builtin_sink(self._sinks[info.sink])
-        self._must_defer_dead_letters = must_defer_dead_letters
+        self._must_defer_dead_letters, self._has_shared_database = must_defer_dead_letters, has_shared_database
         if not self._repeated_infos:
             self.lost_since_s = math.inf
         try:
@@ -267,7 +272,7 @@ class Publisher:
                 del self._repetitions[sink]
         return epoch
 
-    def _publish_oldest_part(self) -> bool:
+    def _publish_oldest_part(self, are_parents_verified: bool = False) -> bool:
         """Return False if dead letters must be committed first: a published part does not report them again."""
         if self._search:
             self._queue_repeated_parts(*self._search)
@@ -318,7 +323,14 @@ class Publisher:
             if self._is_part_of_other_worker():
                 return True  # That worker commits the dead letters.
             self.has_independent_failure = isinstance(error, InvalidValuesError)
-            self._reject_records(part, indexes, _convert_reasons(part, indexes, error.reasons))
+            reasons = _convert_reasons(part, indexes, error.reasons)
+            must_defer = self._must_defer_dead_letters()  # It also queues the lost output that the records may need.
+            is_final = are_parents_verified or self.has_independent_failure or not self._has_shared_database()
+            if _allows_dead_letters(part.sink, part.epoch) and not (must_defer or is_final):
+                # Another worker may have repeated the parents between the rejection and their verification.
+                self.has_independent_failure = part.is_for_builtin_sink
+                return self._publish_oldest_part(are_parents_verified=True)
+            self._reject_records(part, indexes, reasons, must_defer)
             return False
         except SinkBehindError as error:
             if isinstance(error, CursorsLostError):
@@ -596,9 +608,8 @@ class Publisher:
         rewound_epochs = {term: last_epochs.get(term, 0) for term in ahead}
         _require_synchronous_call(self._sinks[part.sink].rewind_cursors, part, rewound_epochs)
 
-    def _reject_records(self, part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> None:
+    def _reject_records(self, part: OutputPart, indexes: Array, reasons: Mapping[int, str], must_defer: bool) -> None:
         """indexes has the index in the committed part of each record of part."""
-        must_defer = self._must_defer_dead_letters()  # It also queues the lost output that the records may need.
         if not _allows_dead_letters(part.sink, part.epoch):
             self.is_rejecting = True
             index, reason = min(reasons.items())

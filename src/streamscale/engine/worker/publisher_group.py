@@ -61,7 +61,10 @@ class PublisherGroup:
         if publisher in self._skipped_publishers:
             self._skipped_publishers.clear()
         parent = self._possible_parents.pop(publisher, None)
-        if (epoch := publisher.publish_next(lambda: self._must_defer_dead_letters(publisher))) is not None:
+        epoch = publisher.publish_next(
+            lambda: self._must_defer_dead_letters(publisher), lambda: self._has_shared_database(publisher)
+        )
+        if epoch is not None:
             self._unreported_epochs.add(epoch)
         if publisher.new_receipt:
             sink, receipt = publisher.new_receipt
@@ -90,6 +93,10 @@ class PublisherGroup:
             return True
         # A stalled job starts no epoch, so nothing else verifies the sinks without a due part.
         return any(each.queue_lost_output() for each in self._list_related_publishers(publisher) if each not in peers)
+
+    def _has_shared_database(self, publisher: Publisher) -> bool:
+        database_id = publisher.find_database_id()
+        return database_id is not None and sum(each.find_database_id() == database_id for each in self._order) > 1
 
     def _list_related_publishers(self, publisher: Publisher) -> list[Publisher]:
         """Omit the sinks of other PostgreSQL databases: no foreign key refers to them, and a query there can hang."""
