@@ -3,6 +3,7 @@ import pytest
 from streamscale.cluster.coordinator.publication import PublicationQueue
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.engine.connectors import postgres
+from streamscale.engine.connectors.postgres_session import PostgresSession
 from tests.engine.connectors.test_custom_sink_calls import LINEAGE
 from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
 from tests.engine.connectors.test_postgres_moves import move_sink, replace_sink, store_legacy_server_id
@@ -61,3 +62,27 @@ def test_move_directly_after_a_crash_publishes_each_part_once(job):
     job.publishers[0].add_inherited_part(outputs[0])
     job.publish_part(job.publishers[0])
     assert [row for dsn in (first_dsn, job.dsn) for row in run_sql(dsn, "SELECT epoch FROM events")] == [(1,)]
+
+
+@pytest.mark.xfail(reason="A late chunk of a replaced sink can be repeated", strict=True, raises=AssertionError)
+def test_late_chunk_of_a_replaced_sink_is_not_repeated(postgres_dsn, monkeypatch):
+    def publish_chunks(*keys):
+        class InterruptedSink(PostgresSink):
+            def publish(self, part):
+                for key in keys:
+                    super().publish(select_key(part, key))
+                raise ConnectionError("the attempt is interrupted")
+
+        publish_ids(create_publisher(InterruptedSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
+
+    def find_outdated_remainder(session, part):
+        remainder = find_remainder(session, part)
+        publish_chunks(1, 2)
+        return remainder
+
+    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
+    publish_chunks(1)
+    find_remainder = PostgresSession._find_remainder
+    monkeypatch.setattr(PostgresSession, "_find_remainder", find_outdated_remainder)
+    publish_ids(create_publisher(PostgresSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
+    assert run_sql(postgres_dsn, "TABLE events ORDER BY id") == [(1,), (2,)]

@@ -22,7 +22,11 @@ _OWNER = """(
     SELECT concat_ws('/', 'transaction:chunks', {cluster_id}, {term_id}, identity)
     FROM pg_identify_object('pg_class'::regclass, to_regclass({name}), 0)
 )"""
+# Each call holds this lock in shared mode, because the server completes the statement of a worker that has ended.
+_LOCK_KEY = "hashtext(concat_ws('/', 'streamscale.chunks', {cluster_id}, {job}, {sink})), {part_index}"
+WAIT_FOR_CALLS = f"SELECT pg_advisory_xact_lock({_LOCK_KEY})"
 RAISE_BOUND = f"""
+SELECT pg_advisory_xact_lock_shared({_LOCK_KEY});
 INSERT INTO {{cursors}} AS stored (cluster_id, job, sink, key_group, epoch)
 SELECT {_OWNER}, {{job}}, concat_ws('/', {{part_index}}, {{call_index}}, {{sink}}), {{key_group}}, {{value}}
 WHERE cardinality(current_setting('{KEY_GROUPS_SETTING}')::integer[]) > 0

@@ -20,7 +20,13 @@ from streamscale.engine.connectors.base import (
     RestorePendingError,
     SinkBehindError,
 )
-from streamscale.engine.connectors.postgres_chunks import RAISE_BOUND, SELECT_BOUND, encode_bound, select_remainder
+from streamscale.engine.connectors.postgres_chunks import (
+    RAISE_BOUND,
+    SELECT_BOUND,
+    WAIT_FOR_CALLS,
+    encode_bound,
+    select_remainder,
+)
 from streamscale.engine.connectors.postgres_row_locks import build_row_locks
 from streamscale.engine.connectors.postgres_second_database import RECORD_RECEIPT, SELECT_RECEIPTS
 from streamscale.engine.connectors.postgres_statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
@@ -306,6 +312,7 @@ class PostgresSession:
 
     def _find_remainder(self, part: OutputPart) -> OutputPart | None:
         """Return the records that remain of a part whose custom sink was interrupted and then replaced."""
+        self._connection.execute(self._format_query(WAIT_FOR_CALLS, part, part_index=part.part_index))
         values = {"term_id": part.term_id, "epoch": part.epoch, "key_groups": [_get_part_cursor(part.part_index)]}
         has_cursor, bound = self._compose_sql(_HAS_PARTS, part, **values), self._compose_bound_sql(SELECT_BOUND, part)
         is_complete, encoded_bound = self._select_row("SELECT {}, {}", part, has_cursor, bound)
