@@ -90,7 +90,7 @@ class FiringCeiling:
             and ceiling.time_ms <= reported.input_ms + self._get_step_ms(1)
             and limit_advance(ranges, current, current, ceiling, self._limit) == ceiling
         )
-        self.has_backlog = reported.input_ms > max(planned.input_ms, time_ms)
+        self.has_backlog = reported.input_ms > max(planned.input_ms, current.time_ms)
         max_count = _SHARED_LIMIT_COUNT * self._limit
         if fired_count >= self._limit / 2:
             self._count_factor = max(1, min(self._count_factor, self._count_factor * max_count // max(1, fired_count)))
