@@ -111,3 +111,12 @@ def test_job_continues_after_its_directory_is_removed_and_created(tmp_path, monk
     directory.mkdir()
     log.append_ids(*range(0 if is_replaced_by_copy else 3, 6))
     assert read_all_ids(log) == [3, 4, 5]
+
+
+def test_batch_that_equals_the_one_before_its_predecessor_is_read(tmp_path):
+    log = start_log(tmp_path, range(10))
+    for ids in (range(10, 20), range(10), range(10, 20)):
+        log.append_ids(*ids, name=".transfer")
+        log.path.rename(f"{log.path}~")
+        (tmp_path / ".transfer").rename(log.path)
+        assert read_all_ids(log) == list(ids)

@@ -618,8 +618,8 @@ class InputDirectory:
             related = [entry for each in dict.fromkeys([name, *first_names]) for entry in by_name.get(each, ())]
             # A rotated file does not return to the name of its successor by being copied.
             candidates = [each for each in related if each.name == name or each.name not in first_names]
-            if name == f"{file.partition.file_name}~":  # An editor removes its backup once the copy is complete.
-                candidates = related
+            if name == f"{file.partition.file_name}~" and self.get_latest_file(file.partition.file_name) is file:
+                candidates = related  # An editor removes its backup once the copy is complete.
             if file.is_truncated:
                 candidates = entries
             elif not (file.is_open or file.is_finished):
