@@ -5,10 +5,11 @@ import json
 import os
 import shutil
 from functools import partial
+from unittest import mock
 
 import pytest
 
-from streamscale.engine.connectors import followed_file
+from streamscale.engine.connectors import followed_file, omitted_copies
 from streamscale.engine.connectors.departed_file import agent_link
 from tests.engine.connectors.test_file_copies import remove_timeouts, start_log  # noqa: F401
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
@@ -120,3 +121,21 @@ def test_batch_that_equals_the_one_before_its_predecessor_is_read(tmp_path):
         log.path.rename(f"{log.path}~")
         (tmp_path / ".transfer").rename(log.path)
         assert read_all_ids(log) == list(ids)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_search_for_omitted_copies_is_linear_in_the_file_count(tmp_path, monkeypatch, is_replaced):
+    log, names = start_log(tmp_path, [-1]), [f"device-{index}.jsonl" for index in range(100)]
+    for index, name in enumerate(names):
+        log.append_ids(index, name=name)
+    read_all_ids(log)
+    for index, name in enumerate(names):
+        if is_replaced:
+            log.replace_file(name, index, 100 + index)
+        else:
+            log.append_ids(100 + index, name=name)
+    log.append_ids(-2, name="other.jsonl")
+    is_numbered_name = mock.Mock(wraps=omitted_copies.is_numbered_name)
+    monkeypatch.setattr(omitted_copies, "is_numbered_name", is_numbered_name)
+    assert sorted(read_all_ids(log)) == [-2, *range(100, 200)]
+    assert 0 < is_numbered_name.call_count <= 2 * len(names)

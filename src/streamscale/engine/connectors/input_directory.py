@@ -75,7 +75,7 @@ from streamscale.engine.connectors.line_files import (
     read_fingerprint,
     read_prefix,
 )
-from streamscale.engine.connectors.omitted_copies import list_ambiguous_copies
+from streamscale.engine.connectors.omitted_copies import find_ambiguous_copies
 from streamscale.engine.connectors.pending_files import PendingFiles
 from streamscale.engine.connectors.rewritten_archives import find_file_with_end
 from streamscale.engine.connectors.submitted_files import (
@@ -224,9 +224,9 @@ class InputDirectory:
         for file in self._list_missing_files():
             if file.proof.inode not in self._listed_inodes:
                 file.open_held_file()  # The checkpoint may precede the deletion.
-        for file in filter(self._may_have_successor, self.files.values()):
-            for entry in list_ambiguous_copies(file, entries, self._find_input_name):
-                self._report_omitted_file(entry, file.proof.name)
+        changed_files = list(filter(self._may_have_successor, self.files.values()))
+        for file, entry in find_ambiguous_copies(changed_files, entries, self._find_input_name):
+            self._report_omitted_file(entry, file.proof.name)
         for _ in range(_MAX_LISTING_COUNT):
             if self._list_missing_files() or any(map(self._may_have_successor, self.files.values())):
                 self._decompress_missed_files(entries)

@@ -1,6 +1,7 @@
 """Finds files that the pattern omits, and that may be rotated copies. See journal/header-and-omitted-names.md."""
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from streamscale.engine.connectors.base import InputDeletedError
@@ -12,12 +13,24 @@ from streamscale.engine.connectors.file_copies import (
     matches_proof,
     may_be_copy,
 )
-from streamscale.engine.connectors.file_names import is_numbered_name
+from streamscale.engine.connectors.file_names import is_numbered_name, list_original_names
 from streamscale.engine.connectors.followed_file import FollowedFile
 from streamscale.engine.connectors.line_files import CHECKSUM_BYTES
 
 
-def list_ambiguous_copies(
+def find_ambiguous_copies(
+    files: list[FollowedFile], entries: list[Entry], find_input_name: Callable[[str], str | None]
+) -> Iterator[tuple[FollowedFile, Entry]]:
+    """Yield each of files with each of its ambiguous copies. entries is indexed once, by name and original names."""
+    by_name = defaultdict[str, list[Entry]](list)
+    for entry in entries if files else ():
+        for name in {entry.name, *list_original_names(get_decompressed_name(entry.name) or entry.name)}:
+            by_name[name].append(entry)
+    for file in files:
+        yield from ((file, each) for each in _list_ambiguous_copies(file, by_name[file.proof.name], find_input_name))
+
+
+def _list_ambiguous_copies(
     file: FollowedFile, entries: list[Entry], find_input_name: Callable[[str], str | None]
 ) -> list[Entry]:
     """Return the omitted entries that are either a rotation of file, or another writer's log with its header."""
