@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 
 from streamscale.engine.connectors import followed_file, omitted_copies
+from streamscale.engine.connectors.base import InputDeletedError
 from streamscale.engine.connectors.departed_file import agent_link
 from tests.engine.connectors.test_file_copies import remove_timeouts, start_log  # noqa: F401
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
@@ -139,3 +140,47 @@ def test_search_for_omitted_copies_is_linear_in_the_file_count(tmp_path, monkeyp
     monkeypatch.setattr(omitted_copies, "is_numbered_name", is_numbered_name)
     assert sorted(read_all_ids(log)) == [-2, *range(100, 200)]
     assert 0 < is_numbered_name.call_count <= 2 * len(names)
+
+
+def poll_during_replacement(log, monkeypatch, first_ids):
+    """Delete the log, and poll while a writer has its successor open, which has first_ids."""
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log.path.unlink()
+    with log.path.open("a"):
+        log.append_ids(*first_ids)
+        assert read_all_ids(log) + read_all_ids(log) == []
+
+
+def restart_without_descriptors(log):
+    for reader in log.readers:
+        for file in reader._source._directory.files.values():
+            file.close()
+    log.restart()
+
+
+@pytest.mark.parametrize(
+    ("first_ids", "later_ids", "expected_ids"),
+    [([], [], []), ([], [5, 6], [5, 6]), ([-1], [5, 6], [-1, 5, 6]), ([-1], [0, 1, 2], [2])],
+)
+def test_job_resumes_after_a_stop_during_the_replacement_of_a_read_file(
+    tmp_path, monkeypatch, first_ids, later_ids, expected_ids
+):
+    log = start_log(tmp_path, [-1, 0, 1])
+    poll_during_replacement(log, monkeypatch, first_ids)
+    log.append_ids(*later_ids)
+    restart_without_descriptors(log)
+    log.assert_remaining_ids(expected_ids)
+    log.append_ids(7)
+    log.assert_remaining_ids([7])
+
+
+def test_file_that_continued_in_its_replacement_fails_if_it_is_deleted_during_a_stop(tmp_path, monkeypatch):
+    log = start_log(tmp_path, [-1, 0, 1])
+    poll_during_replacement(log, monkeypatch, [])
+    log.append_ids(-1, 0, 1)
+    assert read_all_ids(log) == []
+    log.append_ids(2)
+    log.path.unlink()
+    restart_without_descriptors(log)
+    with pytest.raises(InputDeletedError):
+        read_all_ids(log)

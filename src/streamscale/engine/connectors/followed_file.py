@@ -76,6 +76,7 @@ class FileProof(msgspec.Struct, array_like=True):
     is_renamed: bool = False  # its inode was once seen under a new name
     agent_pid: int = 0  # of the worker that opened it last; that agent holds the file if it is deleted
     superseding_inode: int = 0  # of a longer copy in which it continued while the original still existed
+    deleted_size_bytes: int | None = None  # of the deleted file, if it stayed unfinished only to await a longer copy
 
     def get_last_name(self) -> str:
         return self.archive.name if self.archive else self.name

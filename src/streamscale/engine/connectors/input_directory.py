@@ -266,6 +266,11 @@ class InputDirectory:
         file.is_being_replaced = bool(entry and is_unfinished_replacement(file, entry))
         if entry and file.is_being_replaced:
             self._defer_entry(entry)
+        if file.is_open and (file.is_being_replaced or file.proof.deleted_size_bytes is not None):
+            size_bytes = file.size_bytes if is_deleted else None
+            if size_bytes != file.proof.deleted_size_bytes:
+                file.proof.deleted_size_bytes = size_bytes
+                self._record_change(file)
 
     def _may_have_successor(self, file: FollowedFile) -> bool:
         """Return whether the proof of file may cover only a header, and another generation may have its name."""

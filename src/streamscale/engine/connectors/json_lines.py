@@ -169,7 +169,10 @@ class JsonLinesSource(JsonSource):
         if file.is_open:
             may_finish = not self._directory.decompressed_entries
             return file.report_end_offset(may_finish, self._directory.get_latest_file(file.partition.file_name) is file)
-        if not file.is_finished and self._directory.is_being_rotated(file):
+        if not file.is_finished and file.proof.deleted_size_bytes == file.proof.offset:
+            if partition in self._unpolled:
+                return file.proof.offset  # The reader accepts the deletion only after it has seen the end offset.
+        elif not file.is_finished and self._directory.is_being_rotated(file):
             file.is_awaited = True
             return file.get_read_offset()
         if file.has_left_unobserved and not file.is_finished:
