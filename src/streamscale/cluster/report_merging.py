@@ -69,10 +69,8 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
     )
     latest_ms, has_input = max(first.latest_ms, second.latest_ms), first.has_input or second.has_input
     outage_ms = min([each.outage_ms for each in (first, second) if each.outage_ms is not None], default=None)
-    listed_epochs = [each.listed_epoch for each in (first, second) if each.listed_epoch is not None]
     return msgspec.structs.replace(
         lowest,
-        listed_epoch=min(listed_epochs, default=None),
         latest_ms=latest_ms,
         has_input=has_input,
         has_steady_lag=first.has_steady_lag or second.has_steady_lag,

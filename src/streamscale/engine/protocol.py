@@ -230,12 +230,10 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     oldest_active_epoch: int = 0
     last_active_epoch: int = 0
     has_blocked_partition: bool = False  # see Source.get_blocked_partitions
-    # The next three are equal in all workers.
+    # The following are equal in all workers.
     max_delay_ms: int = 0
     has_append_times: bool = False  # the watermark then follows the clock, so no partition is idle
     merged_until_ms: int | None = None  # the merge time at which the related sources were last cut
-    # While a worker's partition listing is overdue: the last epoch whose records precede those of unlisted partitions.
-    listed_epoch: int | None = None
 
 
 class EpochDone(Message):

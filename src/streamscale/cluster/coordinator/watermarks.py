@@ -4,7 +4,6 @@ Before an operator passes an idle input, that input's windows and timers up to t
 their sources have not reached them. Otherwise their results would be late.
 """
 
-from collections import deque
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -29,13 +28,10 @@ class _SourceWatermark:
         self.time_ms = time_ms
         self._reported_ms = NO_WATERMARK_MS
         self._limits_ms: dict[str, int] = {}  # by discovered partition
-        self._unlisted_ms = deque[tuple[int, int]]()  # the epochs after SourceTime.listed_epoch, with their watermarks
 
-    def add_report(self, epoch: int, report: SourceTime, discovered: Iterable[str]) -> None:
+    def add_report(self, report: SourceTime, discovered: Iterable[str]) -> None:
         self._limits_ms = {name: self._limits_ms.get(name, self._reported_ms) for name in discovered}
-        self._unlisted_ms.append((epoch, report.latest_ms if report.active_ms is None else report.active_ms))
-        while self._unlisted_ms and (report.listed_epoch is None or self._unlisted_ms[0][0] <= report.listed_epoch):
-            _, self._reported_ms = self._unlisted_ms.popleft()
+        self._reported_ms = report.latest_ms if report.active_ms is None else report.active_ms
         self.time_ms = max(self.time_ms, min([self._reported_ms, *self._limits_ms.values()]))
 
 
@@ -178,7 +174,7 @@ class WatermarkTracker:
             discovered = total.discovered_partitions.get(source, ())
             self._activities[source].add_report(start.epoch, started_at_s, now_s, report, bool(discovered))
             total.source_times[source] = self._activities[source].report  # for close_epoch too
-            self._latest[source].add_report(start.epoch, total.source_times[source], discovered)
+            self._latest[source].add_report(total.source_times[source], discovered)
         for name, schedule in self._schedules.items():
             activities = {source: self._activities[source] for source in self._upstream_sources[name]}
             self._idle_sources[name] = SourceActivity.find_idle_sources(name, activities)
@@ -197,7 +193,7 @@ class WatermarkTracker:
     def close_epoch(self, start: StartEpoch, total: EpochDone) -> tuple[Watermarks, float | None]:
         """Return EpochCut.watermarks, and since when a result has been due. Call it in the order of epochs."""
         for source, report in total.source_times.items():
-            self._closed[source].add_report(start.epoch, report, total.discovered_partitions.get(source, ()))
+            self._closed[source].add_report(report, total.discovered_partitions.get(source, ()))
         watermarks, due_times_s = {}, []
         for name, ranges in total.due_ranges.items():
             watermark = total.in_band_watermarks.get(name, start.watermarks[name])

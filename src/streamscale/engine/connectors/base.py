@@ -88,13 +88,6 @@ class Source(ABC):
         """Return whether discover_partitions could find more than it last did, or None if that is costly to tell."""
         return None
 
-    def get_listing_time_s(self) -> float | None:
-        """Return the monotonic time at which the listing of the last discover_partitions call began.
-
-        None means during that call. The watermark passes no record that was read after that time.
-        """
-        return None
-
     def describe_partition(self, partition: str) -> str:
         """Return the name under which errors, warnings and dead letters show the partition."""
         return partition

@@ -19,7 +19,6 @@ from streamscale.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from streamscale.engine.connectors.kafka_fetcher import TopicFetcher
-    from streamscale.engine.connectors.kafka_listing import PartitionLister
     from streamscale.engine.connectors.kafka_monitor import TopicMonitor
 
 # Each with its required value, and the reason.
@@ -78,7 +77,6 @@ class KafkaSource(JsonSource):
         self.decode_record = decode
         self._metadata_field = metadata_field
         self._uses_message_time = use_message_time
-        self._listed_at_s: float | None = None
         self._initial_partitions: set[str] = set()
         self._owned: dict[int, str] = {}  # by number, without those of a deleted topic
         # A search by time ends at the first open transaction, so older messages can follow the start offset. Until a
@@ -103,26 +101,6 @@ class KafkaSource(JsonSource):
         from streamscale.engine.connectors.kafka_fetcher import TopicFetcher
 
         return TopicFetcher(self._topic, self._config, self._monitor, self.skips_deleted_input)
-
-    @cached_property
-    def _lister(self) -> "PartitionLister":
-        from streamscale.engine.connectors.kafka_listing import PartitionLister
-
-        return PartitionLister(self._monitor)
-
-    def may_have_new_partitions(self) -> bool | None:
-        """With event times, the watermark must not pass the first records of a new partition, so each epoch lists."""
-        return self.merges_by_event_time or None
-
-    def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
-        self._listed_at_s = None
-        if is_primary and self.merges_by_event_time:
-            self._lister.refresh_partitions()
-            self._listed_at_s = self._lister.listed_at_s
-        return super().discover_partitions(known, is_primary)
-
-    def get_listing_time_s(self) -> float | None:
-        return self._listed_at_s
 
     def list_partitions(self) -> list[str]:
         numbers, topic_id, _ = self._monitor.poll_metadata()
@@ -150,10 +128,6 @@ class KafkaSource(JsonSource):
         return partitions
 
     def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
-        # Another worker may have discovered a partition. The client rejects it until its own metadata has it.
-        new_numbers = {self._parse_partition(name) for name, (offset, _) in positions.items() if offset is None}
-        if new_numbers and not new_numbers.issubset(self._monitor.poll_metadata().partition_numbers):
-            self._lister.refresh_partitions()
         for partition, (offset, proof) in positions.items():
             number = self._parse_partition(partition)
             if offset is not None and self._check_topic_id(partition, self._monitor.poll_metadata().topic_id):

@@ -57,21 +57,15 @@ class TopicMonitor:
             self._refresh = self._executor.submit(self._query_metadata)
         if self._refresh is not None and self._refresh.done():
             if self._refresh.exception() is None:
-                self.adopt_metadata(self._refresh.result())
+                self._adopt_metadata(self._refresh.result())
             self._refresh, self._refresh_at_s = None, time.monotonic() + REFRESH_INTERVAL_S
         return self._metadata
 
     def refresh_topic_id(self) -> str:
         """Return the topic's ID as of now, if it has one. Raise if the brokers do not reply."""
         if self._metadata.topic_id:
-            self.adopt_metadata(self._query_metadata())
+            self._adopt_metadata(self._query_metadata())
         return self._metadata.topic_id
-
-    def query_changed_metadata(self) -> TopicMetadata | None:
-        """Return None, without a request to the controller, if no partition was added. Any thread may call it."""
-        cluster = self._query_cluster()
-        is_unchanged = cluster.topics[self._topic].partitions.keys() <= set(self._metadata.partition_numbers)
-        return None if is_unchanged else self._build_metadata(cluster)
 
     def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
         """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s."""
@@ -126,7 +120,7 @@ class TopicMonitor:
         ):
             self.refresh_topic_id()
 
-    def adopt_metadata(self, metadata: TopicMetadata) -> None:
+    def _adopt_metadata(self, metadata: TopicMetadata) -> None:
         previous_id, now_s = self._metadata.topic_id, time.monotonic()
         if now_s - self._replaced_at_s.get(metadata.topic_id, -math.inf) > _MAX_METADATA_LAG_S:
             self._metadata = metadata._replace(topic_id=metadata.topic_id or previous_id)
@@ -164,16 +158,9 @@ class TopicMonitor:
         return {partition.partition: request for partition, request in requests.items()}
 
     def _query_metadata(self) -> TopicMetadata:
-        return self._build_metadata(self._query_cluster())
-
-    def _query_cluster(self) -> Any:
         cluster = self._client.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S)
         if (topic := cluster.topics[self._topic]).error:
             raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {mark_private(topic.error.str())}")
-        return cluster
-
-    def _build_metadata(self, cluster: Any) -> TopicMetadata:
-        topic = cluster.topics[self._topic]
         leaderless = {number for number, each in topic.partitions.items() if each.leader not in cluster.brokers}
         # librdkafka sends describe_topics only to the controller, so without one the request times out.
         if cluster.controller_id not in cluster.brokers:

@@ -29,7 +29,6 @@ from streamscale.engine.operators.source_cut import (
 )
 from streamscale.engine.operators.source_dead_letters import assign_dead_letters
 from streamscale.engine.operators.source_jumps import JumpWait
-from streamscale.engine.operators.source_listings import ListingHistory
 from streamscale.engine.operators.source_merge import EventTimeMerger
 from streamscale.engine.operators.source_partition import (
     Partition,
@@ -44,7 +43,7 @@ from streamscale.engine.ordering import (
     MAX_PARTITION_COUNT,
     OrderedBatch,
 )
-from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule, SourceTime
+from streamscale.engine.protocol import IdleRule, SourceTime
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 
@@ -69,7 +68,6 @@ class _Discovery(NamedTuple):
     time_s: float = 0.0  # Unix time
     latest: MergePosition = START_POSITION
     watermark_ms: int | None = None  # the lowest ReadAhead.watermark_ms of the source's readers
-    epoch: int = 0  # the last that all readers had finished polling
 
 
 class SourceReader:
@@ -103,8 +101,7 @@ class SourceReader:
         self._blocked: Mapping[str, str] = {}
         self._unavailable: Collection[str] = ()
         self._discovered: dict[str, _Discovery] = {}  # each with the last discovery without it
-        self._discovery = _Discovery()  # the last that a listing has followed
-        self._listings = ListingHistory[_Discovery]()
+        self._discovery = _Discovery()
         self._admitted: dict[str, tuple[int, _Discovery]] = {}  # former entries of it, until their first epochs
         self._latest = START_POSITION  # of the related sources, as of the last epoch in which they had records
         self._read_aheads: list[ReadAhead] = []  # of the last proposals
@@ -139,12 +136,8 @@ class SourceReader:
         is_due = start_s >= min(self._discovery_due_s, self._discovery_allowed_s if has_changed else math.inf)
         self._is_discovery_delayed, self._detects_changes = bool(has_changed) and not is_due, has_changed is not None
         if is_due:
-            previous, start_cpu_s = self._discovery, time.thread_time()
+            previous, self._discovery, start_cpu_s = self._discovery, current, time.thread_time()
             names = self._source.discover_partitions(self._names, is_primary)
-            self._discovery = (
-                self._listings.add_discovery(current, start_s, self._source.get_listing_time_s()) or previous
-            )
-            self._listings.update_merge_wait(self._discovery.latest != self._latest, start_s)
             self._discovered = {name: self._discovered.get(name, previous) for name in names}
             self._poll_partitions(self._tombstones)
             if not all(partition.is_deleted for partition in self._tombstones):
@@ -236,8 +229,7 @@ class SourceReader:
 
     def get_discovery_horizon(self) -> MergePosition | None:
         """Return a position that precedes the records of the new partitions that this epoch cannot read."""
-        discoveries = self._list_discoveries() + [self._discovery] * self._listings.holds_merge
-        return min([discovery.latest for discovery in discoveries], default=None)
+        return min([discovery.latest for discovery in self._list_discoveries()], default=None)
 
     def find_crossings(self, combined: CombinedCut, ceilings_ms: dict[str, int]) -> CeilingCrossings:
         """ceilings_ms is a result of find_source_ceilings_ms."""
@@ -282,8 +274,6 @@ class SourceReader:
         if (read_ahead_ms := self._estimate_read_ahead_ms(self.partitions)) is not None:
             steps.read_ahead_ms = read_ahead_ms
         limits_ms = [each.watermark_ms for each in self._list_discoveries() if each.watermark_ms is not None]
-        if self._listings.is_overdue:
-            limits_ms.append(NO_WATERMARK_MS if self._discovery.watermark_ms is None else self._discovery.watermark_ms)
         steps.discovery_limit_ms = min(limits_ms, default=None)
         return steps
 
@@ -294,9 +284,7 @@ class SourceReader:
         return {index: partition.encode_state() for index, partition in changed.items()}
 
     def report_time(self) -> SourceTime:
-        report = self._times.build_report(self.partitions)
-        report.listed_epoch = self._discovery.epoch if self._listings.is_overdue else None
-        return report
+        return self._times.build_report(self.partitions)
 
     def get_unread_since_s(self) -> float | None:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
@@ -351,7 +339,7 @@ class SourceReader:
         horizons = [each.horizon for each in self._read_aheads if each.horizon]
         watermarks_ms = [each.watermark_ms for each in self._read_aheads if each.source_index == self._source_index]
         watermark_ms = min([each for each in watermarks_ms if each is not None], default=None)
-        return _Discovery(time.time(), min([self._latest, *horizons]), watermark_ms, self._epoch - 1)
+        return _Discovery(time.time(), min([self._latest, *horizons]), watermark_ms)
 
     def _list_series_times_ms(self) -> list[Array]:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
