@@ -247,3 +247,10 @@ def test_deletion_of_a_longer_copy_that_was_read_is_not_reported(tmp_path):
     read_all_ids(log)
     log.path.unlink()
     log.assert_remaining_ids([])
+
+
+@pytest.mark.xfail(reason="A new batch can get a false warning of an edit", strict=True, raises=AssertionError)
+def test_status_batches_with_unchanged_rows_are_not_reported(tmp_path):
+    log, second_ids = start_log(tmp_path, [-1, *range(100)]), [-2, *range(80), *range(100, 120)]
+    log.replace_file(log.path.name, *second_ids)
+    log.assert_remaining_ids(second_ids)
