@@ -6,3 +6,5 @@
 - **Fix:** Only the latest partition of a series returns from `NAME~` to `NAME`.
 - **Test:** `test_batch_that_equals_the_one_before_its_predecessor_is_read`.
 - **Cost:** None is known.
+- **Open:** If the backup is overwritten before the third batch is created, that batch can get its inode, and is skipped as after `mv NAME~ NAME`.
+  This is older than the regression, and was seen only in one process. No fix was attempted. `test_batch_with_the_bytes_and_the_inode_of_an_overwritten_backup_is_read` is an expected failure.

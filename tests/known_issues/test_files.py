@@ -254,3 +254,13 @@ def test_status_batches_with_unchanged_rows_are_not_reported(tmp_path):
     log, second_ids = start_log(tmp_path, [-1, *range(100)]), [-2, *range(80), *range(100, 120)]
     log.replace_file(log.path.name, *second_ids)
     log.assert_remaining_ids(second_ids)
+
+
+@pytest.mark.xfail(reason="A generation that equals an earlier one can be skipped", strict=False, raises=AssertionError)
+def test_batch_with_the_bytes_and_the_inode_of_an_overwritten_backup_is_read(tmp_path):
+    """It fails only if the file system reuses the inode."""
+    log = start_log(tmp_path, range(10))
+    for ids in (range(10, 20), range(10)):
+        log.path.rename(f"{log.path}~")
+        log.append_ids(*ids)
+        assert read_all_ids(log) + read_all_ids(log) == list(ids)
