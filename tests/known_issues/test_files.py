@@ -16,6 +16,7 @@ from tests.engine.connectors.test_file_archives import combine_hourly_files
 from tests.engine.connectors.test_file_copies import RotatedLog, start_log
 from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
 from tests.engine.connectors.test_initial_files import submit_job  # noqa: F401
+from tests.engine.connectors.test_saved_files import restart_without_descriptors
 
 
 @pytest.fixture(autouse=True)
@@ -264,3 +265,18 @@ def test_batch_with_the_bytes_and_the_inode_of_an_overwritten_backup_is_read(tmp
         log.path.rename(f"{log.path}~")
         log.append_ids(*ids)
         assert read_all_ids(log) + read_all_ids(log) == list(ids)
+
+
+@pytest.mark.xfail(
+    reason="A file that is saved under its own name can be misjudged", strict=True, raises=InputDeletedError
+)
+def test_job_resumes_after_a_stop_during_the_replacement_of_a_file_without_a_final_newline(tmp_path, monkeypatch):
+    log = start_log(tmp_path, [0])
+    with log.path.open("a") as file:
+        file.write('{"id": 1}')
+    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    log.path.unlink()
+    with log.path.open("a"):
+        ids = read_all_ids(log) + read_all_ids(log)
+    restart_without_descriptors(log)
+    assert ids + read_all_ids(log) == [1]
