@@ -6,4 +6,4 @@
 - **Fix:** The proof stores the size of a deleted file that awaits a copy. If the file is missing later and its offset equals that size, it finishes.
 - **Test:** `test_job_resumes_after_a_stop_during_the_replacement_of_a_read_file` and the next one.
 - **Cost:** The proof has one more field, which is optional.
-- **Open:** If the deleted file ends without a newline, that line is unread during the wait, so the job still fails after such a stop.
+- **Open:** A half-written last line of the deleted file is unread during the wait, so the job still fails after such a stop.

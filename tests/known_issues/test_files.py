@@ -270,13 +270,13 @@ def test_batch_with_the_bytes_and_the_inode_of_an_overwritten_backup_is_read(tmp
 @pytest.mark.xfail(
     reason="A file that is saved under its own name can be misjudged", strict=True, raises=InputDeletedError
 )
-def test_job_resumes_after_a_stop_during_the_replacement_of_a_file_without_a_final_newline(tmp_path, monkeypatch):
+def test_job_resumes_after_a_stop_during_the_replacement_of_a_file_with_a_half_written_line(tmp_path, monkeypatch):
     log = start_log(tmp_path, [0])
     with log.path.open("a") as file:
-        file.write('{"id": 1}')
+        file.write('{"id":')
     monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
     log.path.unlink()
     with log.path.open("a"):
         ids = read_all_ids(log) + read_all_ids(log)
     restart_without_descriptors(log)
-    assert ids + read_all_ids(log) == [1]
+    assert (ids + read_all_ids(log), len(log.dead_letters)) == ([], 1)
