@@ -16,7 +16,7 @@ from streamscale.graph.outline import GraphOutline
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
-PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
 HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.
