@@ -213,3 +213,24 @@ def test_child_retries_if_another_worker_restores_the_parent_before_its_verifica
     monkeypatch.setattr(PostgresSink, "verify_previous_output", verify_after_repetition)
     job.run_worker(1)
     assert job.get_results() == ([1, 2, 3], [2], [])
+
+
+def test_parent_is_verified_with_the_receipt_that_is_not_announced_yet(object_store, postgres_dsn, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "99"})
+    job = OrderJob(object_store, postgres_dsn, ("orders", "items"))
+    job.commit_ids(orders=[1], items=[1])
+    job.run_worker()
+    job.create_replica()
+    job.commit_ids(orders=[2], items=[2])
+    group, commit = job.groups[0], Commit(1, 2, 1, 2, dict(job.queue.receipts), job.queue.get_unpublished_parts())
+    group.apply_commit(commit)
+    parent = group.select_publisher()
+    for _ in range(2):  # The first call finds the connection that create_replica has closed.
+        if parent.get_due_time_s() < math.inf:
+            group.publish_next(parent)
+    assert job.get_results() == ([1, 2], [1], [])
+    job.promote_replica()
+    for _ in range(20):
+        if group.due_time_s < math.inf:
+            group.publish_next(group.select_publisher())
+    assert (job.get_results(), group.take_dead_letters(3)) == (([1, 2], [1, 2], []), [])

@@ -112,6 +112,7 @@ class Publisher:
         # The results of the latest publish_next or verify_idle_sinks call, for PartPublished and OutputLost.
         self.new_receipt: tuple[str, SinkReceipt] | None = None
         self.lost_since_s = math.inf
+        self._own_receipts: dict[str, SinkReceipt] = {}  # by sink: the latest new_receipt, which may be unannounced
         self._job_name = job_name
         self._key_group_count = key_group_count
         self._sinks = sinks
@@ -198,7 +199,10 @@ class Publisher:
         if self._search or self._repeated_infos:
             return bool(self._search)  # The epochs of queued parts order them among those of other sinks.
         is_missing = False
-        for name, receipt in self.receipts.items():
+        for name, announced in self.receipts.items():
+            own = self._own_receipts.get(name, announced)
+            is_newer = own.epoch > announced.epoch and own.destination_id == announced.destination_id
+            receipt = own if is_newer else announced
             if receipt.epoch > self.publish_epoch:
                 continue
             placeholder = OutputRef(OutputInfo(name, receipt.epoch, _PLACEHOLDER_INDEX, 0, 0), b"")
@@ -435,6 +439,7 @@ class Publisher:
         infos = (each.info for each in self._parts if each.info.epoch == part.epoch)
         if any(info not in self._repeated_infos and info.part_index != _PLACEHOLDER_INDEX for info in infos):
             self.new_receipt = part.sink, receipt
+            self._own_receipts[part.sink] = receipt
 
     def _is_part_of_other_worker(self) -> bool:
         """Return whether the oldest part is a repeated one of the epoch that workers are publishing."""
