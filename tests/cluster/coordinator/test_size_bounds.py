@@ -124,3 +124,16 @@ def test_only_possible_oom_kills_keep_epochs_small(is_user_space_kill):
     assert get_record_limit(cluster) < 100
     cluster.scheduler.run_for(30)
     assert (get_record_limit(cluster) > 1000) == is_user_space_kill
+
+
+def test_failures_of_epochs_with_one_record_do_not_slow_the_growth_further():
+    def measure_limit(failure_count):
+        pacer = create_pacer()
+        for _ in range(failure_count):
+            pacer.shrink_epochs()
+        for _ in range(30):
+            limit = pacer.get_record_limits(2)["events"]
+            pacer.record_epoch(build_report(limit, work_s=1e-6 * limit, is_limited=True), span_s=1.0)
+        return limit
+
+    assert measure_limit(6) == measure_limit(2) > 32

@@ -62,7 +62,7 @@ class SizeBounds:
         """An epoch may have been too large. slows_growth is False if only the failure's recurrence suggests that."""
         if not self.is_retrying:
             self._repeat_count = 0
-        elif slows_growth:
+        elif slows_growth and self._retry_limit >= 2:  # An epoch of one record was not too large.
             self._repeat_count = min(_MAX_REPEAT_COUNT, self._repeat_count + 1)
             self._slow_growth_limit = self._retry_limit / 2
         self._retry_limit = max(1.0, min(_RETRY_RECORD_LIMIT, self._retry_limit / _RETRY_RECORD_LIMIT))
