@@ -258,3 +258,15 @@ class StatusError(Exception):
 
 def test_exception_with_slots_is_accepted(copy_record):  # noqa: F811
     assert "404" in str(copy_record(StatusError(404)).status)
+
+
+class MissingNumber(float):
+    instance = None
+
+    def __new__(cls, *_):
+        cls.instance = cls.instance or super().__new__(cls, "nan")
+        return cls.instance
+
+
+def test_interned_nan_keeps_its_identity():
+    assert exchange_records([MissingNumber()])[0] is MissingNumber()

@@ -40,7 +40,9 @@ def _reduce_scalar(value: Any) -> Any:
 def _restore_scalar(base_value: Any, scalar_type: Any, *arguments: Any) -> Any:
     """Call __new__, which may return a shared instance, but discard its result if it has converted the value again."""
     scalar = scalar_type.__new__(scalar_type, *arguments)
-    return scalar if convert_subclass(scalar) == base_value else type(base_value).__new__(scalar_type, base_value)
+    result = convert_subclass(scalar)
+    is_equal = result == base_value or (result != result and base_value != base_value)  # NaN
+    return scalar if is_equal else type(base_value).__new__(scalar_type, base_value)
 
 
 def _restore_struct(struct_type: type, fields: dict[str, Any]) -> Any:
