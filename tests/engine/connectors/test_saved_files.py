@@ -184,3 +184,13 @@ def test_file_that_continued_in_its_replacement_fails_if_it_is_deleted_during_a_
     restart_without_descriptors(log)
     with pytest.raises(InputDeletedError):
         read_all_ids(log)
+
+
+def test_stop_during_a_replacement_reports_a_deleted_file_that_still_had_a_writer(tmp_path, monkeypatch):
+    log = start_log(tmp_path, [-1, 0, 1])
+    with log.path.open("a") as deleted_file:
+        poll_during_replacement(log, monkeypatch, [])
+        deleted_file.write('{"id": 2}\n')
+    restart_without_descriptors(log)
+    with pytest.raises(InputDeletedError):
+        read_all_ids(log)

@@ -17,7 +17,7 @@ from streamscale.engine.connectors.compressed_files import (
     open_entry,
     read_original_time_s,
 )
-from streamscale.engine.connectors.departed_file import close_after_handover
+from streamscale.engine.connectors.departed_file import close_after_handover, has_writer
 from streamscale.engine.connectors.directory_listing import list_directory
 from streamscale.engine.connectors.edited_files import DeletedFileSamples
 from streamscale.engine.connectors.file_copies import (
@@ -267,7 +267,7 @@ class InputDirectory:
         if entry and file.is_being_replaced:
             self._defer_entry(entry)
         if file.is_open and (file.is_being_replaced or file.proof.deleted_size_bytes is not None):
-            size_bytes = file.size_bytes if is_deleted else None
+            size_bytes = file.size_bytes if is_deleted and not has_writer(file.descriptor) else None
             if size_bytes != file.proof.deleted_size_bytes:
                 file.proof.deleted_size_bytes = size_bytes
                 self._record_change(file)
