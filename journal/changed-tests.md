@@ -69,3 +69,21 @@ Each change was judged by the independent check that retested its commit. No tes
 | An independent check, the oracle of random graphs | Mostly: it had the orders of N8 and K6, and failed 12 of 20 seeds | Yes. Below `sort_by_time` without a delay it must use the larger of the time less 1 ms and the watermark |
 
 The other expected failures moved beside their modules with their assertions.
+
+## After 8d4e04fb
+
+Each change was judged by the independent check that retested its commit.
+
+| Test | Was the change justified? | Is the new one as strict? |
+| --- | --- | --- |
+| The expected failures of 53abaaf7 and 326a0f36 | Yes: their fixes were undone | Their assertions are unchanged |
+| `test_calls_for_disjoint_key_groups_run_concurrently`, from 3 to 30 s | Yes | Yes: serial calls still fail it |
+| `test_downtime_counts_after_it_is_confirmed` | Yes: downtime implies a restart | Yes, and a running collector has new tests |
+| `test_job_moves_if_the_request_precedes_the_report_of_its_stall` | Yes | No: it sends the second request itself. **Added** `test_drain_repeats_a_rescale_that_a_stall_aborted` |
+| The two tests of an idle parent table | Yes | Stricter: they use PostgreSQL, and check rows and dead letters |
+| `test_returning_sink_publishes_the_lost_rows_of_release_0_4` | Yes: it now has the server row that 0.4 writes | It asserts more, but not for a database without that row |
+| `test_file_does_not_continue_in_an_omitted_log_with_its_header` | Its directory equals that after a lossy `copytruncate`, which must be reported | **No:** it now expects a warning that is false in its case. The README lists that warning |
+| `test_deep_result_fails_the_job_by_default` | Yes | Yes: it accepts Python 3.14's wording too |
+| The new tests of msgspec's version | Yes | Slightly looser than their first form: they only exclude versions |
+| The new tests of four undone fixes for values, and of an undone rewind, now expected failures | Yes | Their assertions are unchanged |
+| An independent check, the oracle of random graphs | Yes: it lost the order of emission among a timer's or sort's records of one time, which the manual promises | Yes: no comparison is loosened |

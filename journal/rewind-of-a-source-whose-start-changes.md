@@ -1,6 +1,6 @@
 # A rewind withdrew the output of an added source that started elsewhere after the restore
 
-- **Found by** an independent check (fourth session's second retest, a lead of 1), and confirmed on real processes. A source that was added after the backup joined a sink that the backup has.
+- **Found by** an independent check (r4b, a lead of 1), and confirmed on real processes. A source that was added after the backup joined a sink that the backup has.
   The plain `--rewind` lost the output of a custom source that starts at its end, of `KafkaSource(start=datetime.now())`, and of a file that `copytruncate compress` had rotated.
 - **Cause.** `describe_omitted_input` assumed that these sources start at the same position each time. For files that holds only in the directories that the first submission listed.
 - **Fix.** If the backup lacks its offsets, a source may omit input if it overrides `get_start_offset`, if it has any Kafka `start` but `"earliest"`,
