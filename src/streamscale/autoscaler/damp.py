@@ -191,8 +191,6 @@ def _get_blocked_direction(
         hold_s = config.timing.reversal_window_s * UNDONE_HOLD_RATIO ** (change.undone_count - 1)
         if age_s * max(surplus / (MAX_DRAIN_RATIO - 1), 1.0) < min(hold_s, config.timing.memory_s):
             return -1
-    if change.direction < 0 and group.constraint == "schedule":
-        return 0  # The schedule is the user's request, and an earlier bound or quota may have forced the scale-down.
     is_recent = age_s < config.timing.reversal_window_s and age_s * surplus < budget_s
     is_similar = _is_similar(change.load, group.known_load)
     return -change.direction if is_recent and is_similar and not _is_urgent(group, change.parallelism) else 0
