@@ -84,6 +84,7 @@ Each change was judged by the independent check that retested its commit.
 | `test_returning_sink_publishes_the_lost_rows_of_release_0_4` | Yes: it now has the server row that 0.4 writes | It asserts more, but not for a database without that row |
 | `test_file_does_not_continue_in_an_omitted_log_with_its_header` | Its directory equals that after a lossy `copytruncate`, which must be reported | **No:** it now expects a warning that is false in its case. The README lists that warning |
 | `test_deep_result_fails_the_job_by_default` | Yes | Yes: it accepts Python 3.14's wording too |
+| `test_schedule_has_its_capacity_once_a_bound_is_removed`, new and now an expected failure | Yes: its fix made jobs oscillate | It is unchanged |
 | The new tests of msgspec's version | Yes | Slightly looser than their first form: they only exclude versions |
 | The new tests of four undone fixes for values, and of an undone rewind, now expected failures | Yes | Their assertions are unchanged |
 | An independent check, the oracle of random graphs | Yes: it lost the order of emission among a timer's or sort's records of one time, which the manual promises | Yes: no comparison is loosened |

@@ -280,3 +280,17 @@ def test_job_resumes_after_a_stop_during_the_replacement_of_a_file_with_a_half_w
         ids = read_all_ids(log) + read_all_ids(log)
     restart_without_descriptors(log)
     assert (ids + read_all_ids(log), len(log.dead_letters)) == ([], 1)
+
+
+@pytest.mark.xfail(reason="A deleted input file is lost with its worker", strict=True, raises=pytest.fail.Exception)
+def test_append_to_a_deleted_file_that_has_a_successor_is_reported_after_a_stop(tmp_path):
+    log = start_log(tmp_path, [0])
+    with log.path.open("a") as deleted_file:
+        log.path.unlink()
+        log.path.touch()
+        read_all_ids(log)
+        read_all_ids(log)
+        deleted_file.write('{"id": 1}\n')
+    restart_without_descriptors(log)
+    with pytest.raises(InputDeletedError):
+        read_all_ids(log)
